@@ -37,6 +37,7 @@ type provisional struct {
 	granting bool
 	// Of the catalog that it grants from.
 	changed, membersSince ids.Position
+	keysAt                ids.Revision
 	live                  map[ids.Incarnation]bool
 }
 
@@ -167,7 +168,8 @@ func (m *Member) becomeProvisional(image raftlog.Image) {
 	if !p.granting {
 		m.config.Log.Warn("full disks keep this member from being proven; granting leases meanwhile", "revision", c.Applied.Revision)
 	}
-	p.granting, p.changed, p.membersSince, p.live = true, c.Changed, c.Membership.Since, map[ids.Incarnation]bool{}
+	p.granting, p.live = true, map[ids.Incarnation]bool{}
+	p.changed, p.membersSince, p.keysAt = c.Changed, c.Membership.Since, c.RevokedKeys.Revision
 	live, revoked := c.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }), m.revokedInOwnLog()
 	for _, s := range live {
 		p.live[s.Incarnation] = true
