@@ -4,10 +4,10 @@ Date: 2027-01-06. Found by an independent tester.
 
 - **How it showed.** One disk of four was full. Another member, which had been down for a while, was started on a disk
   with little room. The store restarted, and the restart never ended.
-- **Cause.** A restart [waits for a test of the disks](bug-restart-on-full-disks.md), which had three gaps. It was always
-  of 16 KiB, however much the member had to fetch. It used up the room that it showed, and more at every repeat. And the
-  member that began the restart announced its new term before it had saved that, so the others stopped granting for a
-  restart that it could not even enter.
+- **Cause.** A restart [waits for a test of the disks](bug-restart-on-full-disks.md), which had three gaps. It was
+  always of 16 KiB, however much the member had to fetch. It used up the room that it showed, and more at every repeat.
+  And the member that began the restart announced its new term before it had saved that, so the others stopped granting
+  for a restart that it could not even enter.
 - **Fix.** See `core/store/room.go`.
   - Each member's heartbeats say how many bytes a starting member would have to save to get its log: the missed entries
     and a snapshot. The test covers that, each server's registration, and a compaction that is about to fall due.

@@ -8,9 +8,9 @@ Date: 2027-01-06. Found by an independent tester.
   majority could save the new term, so the restart never ended.
 - **Fix.** A member begins no restart unless a majority's disks are beyond doubt (`core/store/room.go`). Each heartbeat
   says whether its sender's is. A disk is in doubt while a save has been under way for 1.5 s. If the restart would stop
-  a proven majority, a disk is also in doubt until it has been tested, since an idle disk shows nothing. The test appends
-  16 KiB of padding, because a full disk may still fit a small record into its file's last block. Members stop granting long
-  leases ahead of a restart, and now go on again once it has been put off for 2 s.
+  a proven majority, a disk is also in doubt until it has been tested, since an idle disk shows nothing. The test
+  appends 16 KiB of padding, because a full disk may still fit a small record into its file's last block. Members stop
+  granting long leases ahead of a restart, and now go on again once it has been put off for 2 s.
 - **Why it is safe.** The rule only delays a restart, as a slow process could, and the models let one begin at any time
   or never. So it does not matter if an old disk, a restored member or a wrong clock makes a heartbeat wrong: the
   restart then begins as it did before, or later. The test changes nothing that the member's disk holds.
@@ -20,8 +20,8 @@ Date: 2027-01-06. Found by an independent tester.
 - **Test.** `TestStartingAMemberWhileNoDiskSavesStopsNoService`, `TestRestartWaitsUntilAMajorityOfDisksCanSaveIt`,
   `TestStartingAMemberStopsNoServiceThoughADiskFilledWhileIdle` and
   `TestPauseOfAMemberBeginsNoRestartThatCannotBeSaved`.
-- **Attacked.** At first the test wrote the whole log anew. An independent tester left two disks room for entries, but not
-  for that. The failed test then held up all their saves: `TestDiskIsTestedWithoutASecondCopyOfItsLog`.
+- **Attacked.** At first the test wrote the whole log anew. An independent tester left two disks room for entries, but
+  not for that. The failed test then held up all their saves: `TestDiskIsTestedWithoutASecondCopyOfItsLog`.
 - **Left over.** A member that was far behind passed the test, and then had no room for what it had to fetch: see
-  [the next fix](bug-disk-filled-in-a-restart.md), which also stops the log from growing. And the new process granted nothing
-  until its start was committed, so it [counted as dead](bug-starts-on-full-disks.md).
+  [the next fix](bug-disk-filled-in-a-restart.md), which also stops the log from growing. And the new process granted
+  nothing until its start was committed, so it [counted as dead](bug-starts-on-full-disks.md).

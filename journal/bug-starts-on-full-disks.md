@@ -15,11 +15,11 @@ Date: 2027-01-06. Found by an independent tester.
     [a restart must not stop in vain](bug-restart-on-full-disks.md).
   - A member's disk is in doubt for its first 0.5 s. Until then it may not have seen the need for a test.
   - A server whose rounds need a member that has forgotten it registers anew only if the store can commit that.
-- **Why it is safe.** A successor is named only after a majority has applied `Revoking` and released the old primary. The
-  danger is a member that released it, and grants again after a start. With a good disk, the member finds that entry in
-  its own log, and refuses the server even if the entry may be uncommitted. With an old disk, it learns of the entry from
-  the majority that it asks, which shares two members with the one that released. So it takes three old disks at once,
-  or one together with a member that was restored from a snapshot, and the guarantees allow only one of either.
+- **Why it is safe.** A successor is named only after a majority has applied `Revoking` and released the old primary.
+  The danger is a member that released it, and grants again after a start. With a good disk, the member finds that entry
+  in its own log, and refuses the server even if the entry may be uncommitted. With an old disk, it learns of the entry
+  from the majority that it asks, which shares two members with the one that released. So it takes three old disks at
+  once, or one together with a member that was restored from a snapshot, and the guarantees allow only one of either.
   `spec/provisional.pml` searches every order of starts with two old disks, or one restored member, and fails without
   any of the three rules. A read gets the furthest log of that majority and of the member itself. A member does not
   become provisional if that log may hold a stuck change of members, or if its own disk has entered a later era. It
@@ -35,10 +35,9 @@ Date: 2027-01-06. Found by an independent tester.
   If it serves now, it repeats its values. Nor can a successor be named, since no majority can save that.
   `TestStartingTwoMembersAtOnceWhileDisksAreFullStopsNoService` is expected to fail.
 - **Still open.** Only a proven member tells clients where the servers are, and which keys are revoked. So once *every*
-  member has started again, new clients are not served, and under TLS no Go client is. Left to try: a provisional
-  member could answer them from the catalog that it has caught up with, after a read of its own.
+  member has started again, new clients are not served, and under TLS no Go client is. Left to try: a provisional member
+  could answer them from the catalog that it has caught up with, after a read of its own.
   `TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient` is expected to fail. A member also still counts as
-  dead if its disk is empty, if the store is odd, or if a revocation of keys or a change of members is stuck; and for one
-  server, if that server's revocation is stuck in the member's own log.
-  A proven member whose disk is full grants to no server that registers later, as all do after a restart of the store.
-  Restarting that member mends this.
+  dead if its disk is empty, if the store is odd, or if a revocation of keys or a change of members is stuck; and for
+  one server, if that server's revocation is stuck in the member's own log. A proven member whose disk is full grants to
+  no server that registers later, as all do after a restart of the store. Restarting that member mends this.
