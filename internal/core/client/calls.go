@@ -10,25 +10,22 @@ import (
 // place numbers the values that a tenant's calls have asked for, from zero: a call for three values takes three places.
 type place uint64
 
-// span is the places that one request asks values for. It is fixed when the request is built, so no later call can join
-// that request. The value for a place is the reply's first value plus the place's distance from the start of the span.
+// span is the places of the calls that one request is for. It is fixed when the request is built, so no later call can join
+// that request. The request asks values only for the calls that wait then. Those that still wait at the reply are among
+// them, so the values are enough.
 type span struct{ from, to place }
 
-// callList is a tenant's waiting calls, oldest first. Building a request costs a search in it, however many calls wait.
+// callList is a tenant's waiting calls, oldest first.
 type callList struct {
 	slots []slot // Invariant: the first slot holds a call.
 	live  int    // Slots that hold a call.
 	end   place  // Where the next call will start.
-
-	requests uint32 // The sum of Requests over all the calls so far. It may wrap round, since only differences are used.
 }
 
 // slot is a call's places. It is left empty when the call ends, until that is worth tidying.
 type slot struct {
 	span
 	call *Call
-
-	requestsBefore, requestsAfter uint32 // The list's count of requests, without and with this call.
 }
 
 func (l *callList) empty() bool { return l.live == 0 }
@@ -39,8 +36,7 @@ func (l *callList) oldest() place { return l.slots[0].from }
 func (l *callList) push(call *Call) {
 	call.start = l.end
 	l.end += place(call.Count)
-	l.slots = append(l.slots, slot{span{call.start, l.end}, call, l.requests, l.requests + call.Requests})
-	l.requests += call.Requests
+	l.slots = append(l.slots, slot{span{call.start, l.end}, call})
 	l.live++
 }
 
@@ -53,43 +49,29 @@ func (l *callList) search(at place) int {
 // within returns the slots that lie in a span.
 func (l *callList) within(s span) []slot { return l.slots[l.search(s.from):l.search(s.to)] }
 
-// requestsIn returns how many clients' requests a span stands for. The span must hold a call.
-func (l *callList) requestsIn(s span) uint32 {
-	slots := l.within(s)
-	return slots[len(slots)-1].requestsAfter - slots[0].requestsBefore
+// wanted returns how many values the calls in a span wait for, and how many clients' requests they stand for. Calls that
+// have ended count for nothing, since a limited tenant pays for all that it asks for.
+func (l *callList) wanted(s span) (values, requests uint32) {
+	for _, slot := range l.within(s) {
+		if slot.call != nil {
+			values, requests = values+slot.call.Count, requests+slot.call.Requests
+		}
+	}
+	return values, requests
 }
 
 // next returns as many whole calls, from a place on, as one request can ask for. The span is empty if there are none.
 func (l *callList) next(from place) span {
 	rest := l.slots[l.search(from):]
+	for len(rest) > 0 && rest[0].call == nil {
+		rest = rest[1:]
+	}
 	if len(rest) == 0 {
 		return span{}
 	}
 	from = rest[0].from
 	tooMany, _ := slices.BinarySearchFunc(rest, from+stamp.MaxCount+1, func(s slot, limit place) int { return cmp.Compare(s.to, limit) })
 	return span{from, rest[tooMany-1].to}
-}
-
-// hasGaps reports whether cancelled calls have left places empty. A request asks for those too.
-func (l *callList) hasGaps() bool {
-	var wanted place
-	for _, s := range l.slots {
-		if s.call != nil {
-			wanted += s.to - s.from
-		}
-	}
-	return !l.empty() && wanted < l.end-l.oldest()
-}
-
-// closeGaps gives the calls new places, which no earlier request is for.
-func (l *callList) closeGaps() {
-	slots := l.slots
-	l.slots, l.live = nil, 0
-	for _, s := range slots {
-		if s.call != nil {
-			l.push(s.call)
-		}
-	}
 }
 
 // markConfirming sets Confirming in the calls of a span.
@@ -117,7 +99,7 @@ func (l *callList) finish(done []*Call, s span, first stamp.Timestamp, err error
 		}
 		call.First, call.Err = 0, err
 		if err == nil {
-			call.First = first + stamp.Timestamp(call.start-s.from)
+			call.First, first = first, first+stamp.Timestamp(call.Count)
 		}
 		slots[i].call, call.tenant = nil, nil
 		l.live--

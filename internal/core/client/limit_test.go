@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The primary has charged the first request, and waits for the store to confirm it. So the repeat is over the limit.
@@ -73,9 +72,6 @@ func TestThrottledTenantTakesValuesThatWereOnTheirWayThoughCallsWereCancelled(t 
 }
 
 func TestTenantDoesNotAskForTheValuesOfCallsThatWereCancelledDuringACut(t *testing.T) {
-	if knownbug.Expect(t, `it asks for \d+ values`) {
-		return
-	}
 	s := begin(t)
 	s.call(1)
 	cancelled := s.start(&Call{Tenant: 1, Count: 1000})
@@ -87,4 +83,25 @@ func TestTenantDoesNotAskForTheValuesOfCallsThatWereCancelledDuringACut(t *testi
 			t.Fatalf("it asks for %d values", r.Count)
 		}
 	})
+}
+
+func TestCallsThatAreLeftShareTheValuesOfTheirRequest(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	refused := s.sentTo("primary")
+	s.refuse(refused, wire.OverLimit)
+	before, during, last := s.start(&Call{Tenant: 1, Count: 1000}), s.start(&Call{Tenant: 1, Count: 10}), s.start(&Call{Tenant: 1, Count: 5})
+	s.cancel(before)
+	s.pass(200 * ms)
+	request := s.sentTo("primary")
+	if request.Count != 16 {
+		t.Fatalf("it asks for %d values", request.Count)
+	}
+	s.cancel(during)
+	late := s.call(1)
+	s.issue(request, 100)
+	s.expect(last, 101)
+	if late.tenant == nil {
+		t.Error("a call that began after the request has had one of its values")
+	}
 }

@@ -81,7 +81,7 @@ var bugs = []bug{
 	leftover("a client hands leftover values to a later call", "!c.config.Forwarder"),
 	leftover("a forwarder hands leftover values to a later request", "c.config.Forwarder"),
 	plant("the calls that share a forwarded request get the same values", "core/client/calls.go",
-		"call.First = first + stamp.Timestamp(call.start-s.from)", "call.First = first; if !call.OnlyPrimary { call.First += stamp.Timestamp(call.start-s.from) }"),
+		"call.First, first = first, first+stamp.Timestamp(call.Count)", "call.First = first; if !call.OnlyPrimary { first += stamp.Timestamp(call.Count) }"),
 	plant("a restarted client reuses request IDs", "core/client/datagram.go",
 		"id := firstID(wire.RequestID(c.config.Rand.Uint64()))", "c.lastID += wire.MaxRequests; id := c.lastID").
 		and("core/client/client.go", "type Core struct {", "type Core struct { lastID wire.RequestID"),
@@ -180,8 +180,8 @@ func unconfirmed(name, condition string) bug {
 // spareValue makes the client cores for which a condition holds ask for one value too many, and give it to a call that
 // began after the request was sent. No value is used twice, so only the order of calls shows this bug.
 func spareValue(name, condition string) bug {
-	return plant(name, "core/client/destination.go", "Count: uint32(calls.to - calls.from),",
-		"Count: min(uint32(calls.to-calls.from)+map[bool]uint32{true: 1}["+condition+"], 1<<16),").
+	return plant(name, "core/client/destination.go", "Count: values,",
+		"Count: min(values+map[bool]uint32{true: 1}["+condition+"], 1<<16),").
 		and("core/client/datagram.go", "\tc.lastIssuer = by\n", "\tc.lastIssuer = by\n"+
 			"if late := t.calls.within(span{calls.to, calls.to + 1}); "+condition+" && len(late) == 1 && late[0].to == calls.to+1 && calls.to-calls.from < 1<<16 { calls.to++ }\n")
 }
