@@ -7,6 +7,10 @@ Date: 2027-01-06. Found by an independent tester.
 - **Fix.** When a call is forbidden, the client looks at its certificate. If that has changed and now covers the tenant,
   the client replaces its ticket and its streams, at most once in 2 s, and asks again.
 - **Cost.** Those handshakes. The files are read once a second, so a call in the first second can still be forbidden.
-  `WithTLS` takes a configuration as it is, and is not reloaded.
 - **Test.** `TestRunningClientIsServedForATenantThatItsRenewedCertificateAdds`.
 - **Attacked.** An independent tester saw a busy stream take up to 4.2 s, since a reply could put off its end. None can now.
+- **Attacked again.** The fix missed `WithTLS`, whose tenant was still forbidden 37 s after the renewal. The client now
+  notes the tenants of each certificate that `GetClientCertificate` gives (`auth/trust/supplier.go`). After a forbidden
+  call it repeats the last handshake's request, at most once a second. That request's context has ended, so a function
+  that needs it shows its renewal only at the next handshake. Test:
+  `TestRunningClientIsServedForATenantThatItsProgramsNewCertificateAdds`.

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -170,9 +172,27 @@ func TestFailedRevocationByNameSaysWhichKeysToRepeatItWith(t *testing.T) {
 }
 
 func TestRunningClientIsServedForATenantThatItsRenewedCertificateAdds(t *testing.T) {
+	renewForAnotherTenant(t, tso.WithCertificates)
+}
+
+func TestRunningClientIsServedForATenantThatItsProgramsNewCertificateAdds(t *testing.T) {
+	renewForAnotherTenant(t, func(dir string) tso.Option {
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(assert.Must(os.ReadFile(filepath.Join(dir, trust.AuthorityFile))))
+		return tso.WithTLS(&tls.Config{RootCAs: roots, GetClientCertificate: func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			own, err := tls.LoadX509KeyPair(filepath.Join(dir, trust.CertificateFile), filepath.Join(dir, trust.KeyFile))
+			if err != nil {
+				return nil, err
+			}
+			return &own, request.SupportsCertificate(&own)
+		}})
+	})
+}
+
+func renewForAnotherTenant(t *testing.T, secured func(dir string) tso.Option) {
 	r := start(t, shape{Config: secure, idle: true})
 	billing := trust.Identity{Role: trust.Client, Name: "billing", Tenants: trust.Tenants{{First: 1, Last: 1}}}
-	files := tso.WithCertificates(assert.Must(r.Certify(billing)))
+	files := secured(assert.Must(r.Certify(billing)))
 	clients := []*tso.Client{r.dial(files), r.dial(files, tso.WithStreamsOnly())}
 	expect := func(tenant tso.TenantID, want error) {
 		t.Helper()

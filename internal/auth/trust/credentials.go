@@ -50,6 +50,8 @@ type Credentials struct {
 	reloading sync.Mutex // Guards loaded, and is held while a read is awaited.
 	loaded    time.Time  // When the last read of the files began.
 	reading   sync.Mutex // Held by the read under way.
+
+	supplier *supplier // Nil unless the certificate comes from the program's GetClientCertificate.
 }
 
 // contents is an immutable snapshot of the credentials.
@@ -66,7 +68,12 @@ func FromConfig(config *tls.Config) (*Credentials, error) {
 		return nil, errors.New("the TLS configuration needs RootCAs, and Certificates or GetClientCertificate")
 	}
 	c := new(Credentials)
-	c.current.Store(&contents{config: config.Clone()})
+	config = config.Clone()
+	if config.GetClientCertificate != nil {
+		c.supplier = &supplier{get: config.GetClientCertificate}
+		config.GetClientCertificate = c.supplier.supply
+	}
+	c.current.Store(&contents{config: config})
 	return c, nil
 }
 
@@ -141,6 +148,9 @@ func (c *Credentials) readAgain(done func()) {
 
 // NowCovers reports whether the certificate covers a tenant, and has replaced one that may not have.
 func (c *Credentials) NowCovers(tenant ids.TenantID) bool {
+	if c.supplier != nil {
+		return c.supplier.nowCovers(tenant)
+	}
 	files := c.reload()
 	return files.tenantsChanged && files.tenants.Allow(tenant)
 }
