@@ -368,6 +368,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Under systemd a process could not list its IPs](bug-units-forbid-netlink.md)
 - [The HAProxy example left the 401st node unanswered](bug-haproxy-connections.md)
 - [The Python example kept drawing silent members](bug-python-silent-members.md)
+- [Another cluster's refusal stopped an HTTP caller for good](bug-final-refusal-from-another-cluster.md) (**open** in part)
 - [The example in C++ could not read a long error](bug-long-error-in-chunks.md)
 - [`tso status` cut a bracket off an IPv6 standby](bug-ipv6-standbys.md)
 

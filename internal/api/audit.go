@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
@@ -126,8 +127,9 @@ func describeList(list protoreflect.List) string {
 
 // denials records calls to the Admin service by those who may not make them.
 type denials struct {
-	store Store // Nil on a timestamp server.
-	log   *slog.Logger
+	store   Store // Nil on a timestamp server.
+	cluster func() ids.ClusterID
+	log     *slog.Logger
 
 	mu       sync.Mutex
 	recorded clock.Instant
@@ -136,7 +138,7 @@ type denials struct {
 
 // guard is guardGRPC, and also records what that denies.
 func (d *denials) guard(ctx context.Context, call *tap.Info) (context.Context, error) {
-	allowed, err := guardGRPC(ctx, call)
+	allowed, err := guardGRPC(ctx, call, d.cluster)
 	method, toAdmin := strings.CutPrefix(call.FullMethodName, "/"+tsov1.Admin_ServiceDesc.ServiceName+"/")
 	if d.store != nil && status.Code(err) == codes.PermissionDenied && toAdmin && access[call.FullMethodName] != 0 {
 		d.record(ctx, method)

@@ -22,6 +22,13 @@ import (
 // maxAddressesAsked bounds the work of one GET /v1/cluster.
 const maxAddressesAsked = 32
 
+const otherCluster = "another cluster has this address; ask at another, or after a restore make a new client"
+
+// clusterNames returns the values with which an HTTP request names its cluster.
+func clusterNames(r *http.Request) []string {
+	return append(r.URL.Query()["cluster"], r.Header.Values(admin.ClusterKey)...)
+}
+
 // namedCluster returns the cluster that a call names in any of some values, or zero if they are all empty.
 func namedCluster(values ...string) (cluster ids.ClusterID, _ error) {
 	for _, value := range values {
@@ -103,8 +110,7 @@ func serveCluster(w http.ResponseWriter, r *http.Request, oracle Oracle) {
 		oracle.Ask(question, func(reply wire.Reply) { replies <- reply })
 		reply := <-replies
 		if reply.Cluster == 0 {
-			w.Header().Set("Retry-After", "1")
-			writeError(w, http.StatusServiceUnavailable, "this process belongs to no cluster yet")
+			writeRetryable(w, "this process belongs to no cluster yet")
 			return
 		}
 		cluster = reply.Cluster
