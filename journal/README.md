@@ -264,6 +264,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Overruling an empty member could lock it out for ten minutes](bug-overruled-member-locked-out.md)
 - [A tenant over its limit starved its neighbours at an agent](bug-limited-tenant-filled-a-stream.md)
 - [A tenant can pass its limit after its primary restarts](bug-limit-after-a-restart.md) (**limit**)
+- [A tenant within its limit on requests was late after an outage](bug-request-limit-after-an-outage.md)
 - [A limited tenant paid for its cancelled calls](bug-cancelled-calls-were-charged.md)
 - [A tenant stayed forbidden after the certificate was renewed to cover it](bug-renewed-certificate-still-forbidden.md)
 - [A forwarder dropped values that a limited tenant had paid for](bug-forwarder-dropped-charged-values.md)

@@ -7,5 +7,6 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cause.** A server that has no record of a tenant gives it the whole credit, of 10 minutes' values.
 - **Why it stays.** After a blackout no process knows what the tenant has used: that is counted in memory, and a request
   must not wait for a disk. Without the credit, the calls that have waited out the outage become a debt, and the next
-  miss the 10 s. The limit on requests has no credit, and order is kept.
+  miss the 10 s. Requests have [such a credit](bug-request-limit-after-an-outage.md) only for
+  10 s. Order is kept.
 - **Test.** `TestLimitHoldsAtAServerThatHasNoRecordOfTheTenant` is expected to fail.

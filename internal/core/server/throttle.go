@@ -16,8 +16,11 @@ const (
 	// limitBurst is how far ahead of its limit a tenant may run. Limits are stated for a second.
 	limitBurst = time.Second
 	// limitCredit is for how long a tenant keeps the values that it has left unused. The calls of an outage are served
-	// together when it ends, and must not become a debt. Requests earn no credit, since those calls are combined.
+	// together when it ends, and must not become a debt.
 	limitCredit = 10 * time.Minute
+	// backlogLife is for how long after an outage a tenant has that credit for requests too, since HTTP and gRPC calls are not
+	// combined. It is the time in which service is promised. Requests earn no other credit: a burst of them costs the server work.
+	backlogLife = 10 * time.Second
 )
 
 // pardons are the times after a revocation at which every debt is ended, since a thief can run up hours of it with one request.
@@ -43,6 +46,25 @@ type allowance struct {
 	requests, values clock.Instant
 }
 
+// interruptions follows the times of over limitBurst in which the server has no lease. The time before it started is one.
+type interruptions struct {
+	confirmed clock.Instant // When a round last was.
+	ended     clock.Instant // When the latest did.
+}
+
+// creditRequestsAfterOutage takes in a round that the store has confirmed, and whether the server had no lease until then.
+// The outage's own length would be too little credit, since forwarders have parked several copies of each waiting request.
+func (s *Server) creditRequestsAfterOutage(lapsed bool) {
+	i := &s.interruptions
+	if lapsed && !i.confirmed.Within(limitBurst, s.now) {
+		i.ended = s.now
+		for tenant, a := range s.allowances {
+			s.allowances[tenant] = allowance{requests: s.now.Add(-limitCredit), values: a.values}
+		}
+	}
+	i.confirmed = s.now
+}
+
 // fill returns a bucket with an amount added to it. What the tenant left unused before the instant since is forfeit.
 func fill(usedUntil, since clock.Instant, amount, perSecond uint32) clock.Instant {
 	if perSecond == 0 {
@@ -60,12 +82,15 @@ func (s *Server) overLimit(tenant ids.TenantID) bool {
 // chargeLimit counts a request that has been served against its tenant's limit.
 func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 	a, known := s.allowances[p.Tenant]
-	creditSince := s.now.Add(-limitCredit)
-	if !known {
-		a.values = creditSince
+	since := allowance{requests: s.now, values: s.now.Add(-limitCredit)}
+	if s.interruptions.ended.Within(backlogLife, s.now) {
+		since.requests = since.values
 	}
-	a.requests = fill(a.requests, s.now, p.ClientRequests(), rates.Requests)
-	a.values = fill(a.values, creditSince, p.Count, rates.Values)
+	if !known {
+		a = since
+	}
+	a.requests = fill(a.requests, since.requests, p.ClientRequests(), rates.Requests)
+	a.values = fill(a.values, since.values, p.Count, rates.Values)
 	s.allowances[p.Tenant] = a
 }
 
@@ -81,7 +106,7 @@ func (s *Server) resetAllowances(d *catalog.Delta) {
 		return
 	}
 	for tenant, rates := range d.Limits {
-		s.allowances[tenant] = allowance{values: s.now}
+		s.allowances[tenant] = allowance{requests: s.now, values: s.now}
 		if rates == (catalog.Rates{}) {
 			delete(s.allowances, tenant)
 		}

@@ -45,6 +45,24 @@ func TestLimitCapsOneTenantsRequestsAndValues(t *testing.T) {
 	}
 }
 
+// HTTP and gRPC callers are not combined, so each call of the outage is a request when it ends. Forwarders' repeats
+// make it several.
+func TestRequestsThatAnOutageHeldUpAreServedWhenItEnds(t *testing.T) {
+	s := begin(t)
+	s.limit(1, catalog.Rates{Requests: 20})
+	s.run(backlogLife, nil)
+	s.servedOf(1, 1, 1)
+	s.pass(25 * time.Second)
+	s.run(time.Second, nil)
+	if backlog := s.servedOf(1000, 1, 1); backlog < 1000 {
+		t.Errorf("%d were served after an outage of 25 s, under a limit of 20 a second", backlog)
+	}
+	s.run(2*backlogLife, nil)
+	if idle := s.servedOf(1000, 1, 1); idle > 21 {
+		t.Errorf("%d were served at once, after a time in which the tenant was merely idle", idle)
+	}
+}
+
 func TestRequestLargerThanTheLimitIsServedAndThenPaidFor(t *testing.T) {
 	s := begin(t)
 	s.limit(1, catalog.Rates{Values: 100})
