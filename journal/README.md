@@ -268,7 +268,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A limited tenant paid for its cancelled calls](bug-cancelled-calls-were-charged.md)
 - [A tenant stayed forbidden after the certificate was renewed to cover it](bug-renewed-certificate-still-forbidden.md)
 - [A forwarder dropped values that a limited tenant had paid for](bug-forwarder-dropped-charged-values.md)
-- [Abandoned attempts took a limited tenant's whole allowance](bug-abandoned-attempts-took-a-limit.md) (**open** in part)
+- [Abandoned attempts took a limited tenant's whole allowance](bug-abandoned-attempts-took-a-limit.md)
+- [A limited tenant paid for values that arrived just after its caller had left](bug-values-after-the-caller-left.md)
 - [The HAProxy example never answered a stream](bug-haproxy-streams.md)
 - [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)

@@ -13,5 +13,4 @@ Date: 2027-01-06. Found by an independent tester.
 - **Test.** `TestAbandonedAttemptsDoNotTakeALimitedTenantsValues`.
 - **Attacked.** An independent tester starved the tenant again on longer paths. The client forgot the throttling while
   each retry was under way, which was when the caller left. It now remembers: `TestTenantStaysHeldBackWhileItAsksAgain`.
-  Values that are already on their way when the caller leaves are still lost, and paid for. With a round trip of 110 ms,
-  one call of eight took 10.9 s. A caller with a debt of seconds should allow an attempt as long.
+  Values that were already on their way when the caller left were [a bug of their own](bug-values-after-the-caller-left.md).

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -103,5 +104,61 @@ func TestCallsThatAreLeftShareTheValuesOfTheirRequest(t *testing.T) {
 	s.expect(last, 101)
 	if late.tenant == nil {
 		t.Error("a call that began after the request has had one of its values")
+	}
+}
+
+// One caller asks for six seconds' worth at a time, in attempts of a second, and the primary is 110 ms away. Each case
+// is a different length of debt, so that some end just as an attempt does.
+func TestLimitedTenantDoesNotPayForValuesThatArriveAfterItsCallerHasLeft(t *testing.T) {
+	const attempt, oneWay = time.Second, 110 * ms
+	for name, call := range map[string]Call{"with a deadline": {Patience: attempt}, "relayed": {Patience: 5 * time.Second, Relayed: true}} {
+		for debt := 5 * time.Second; debt < 7*time.Second; debt += 10 * ms {
+			s := begin(t)
+			paid, due := s.at, map[clock.Instant][]func(){}
+			primary := func(_ ids.Address, r wire.Request) {
+				reply := func() { s.refuse(r, wire.OverLimit) }
+				if arrival := s.at.Add(oneWay); arrival >= paid {
+					paid, reply = arrival.Add(debt), func() { s.issue(r, 100) }
+				}
+				due[s.at.Add(2*oneWay)] = append(due[s.at.Add(2*oneWay)], reply)
+			}
+			for served, since := 0, s.at; served < 4; {
+				call := call
+				call.Tenant, call.Count = 1, 6000
+				s.start(&call)
+				for leaves := s.at.Add(attempt); call.tenant != nil && s.at < leaves; s.pass(ms) {
+					for _, send := range s.take() {
+						for _, r := range send.Requests {
+							if send.To == "primary" {
+								primary(send.To, r)
+							}
+						}
+					}
+					for _, reply := range due[s.at] {
+						reply()
+					}
+					delete(due, s.at)
+				}
+				if call.tenant != nil {
+					s.cancel(&call)
+				} else if call.Err == nil {
+					served, since = served+1, s.at
+				}
+				if waited := s.at.Sub(since); waited > 10*time.Second {
+					t.Fatalf("%s: a debt of %v has cost a wait of %v", name, debt, waited)
+				}
+			}
+		}
+	}
+}
+
+func TestThrottledCallThatHasTimeLeftAsksAgain(t *testing.T) {
+	s := begin(t)
+	hasty, patient := s.start(&Call{Tenant: 1, Count: 1000, Patience: 201 * ms}), s.start(&Call{Tenant: 1, Count: 1, Patience: time.Second})
+	s.live(150*ms, func(_ ids.Address, r wire.Request) { s.refuse(r, wire.OverLimit) })
+	s.live(150*ms, func(_ ids.Address, r wire.Request) { s.issue(r, 100) })
+	s.expect(patient, 100)
+	if hasty.Err != wire.OverLimit {
+		t.Errorf("the call without time ended with %v", hasty.Err)
 	}
 }

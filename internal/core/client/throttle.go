@@ -1,0 +1,101 @@
+package client
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// A throttled tenant asks again after each pause, and pays for the request that gets through. If the caller has left by the
+// time of the reply, the values are lost, and the caller's next attempt waits for the tenant to pay for them. So a call
+// that would not live to see the reply ends instead of asking again.
+
+// relayedPatience is how long the callers of a throttled tenant's relayed calls have been seen to wait. They do not say.
+type relayedPatience struct {
+	shortest time.Duration // Zero if none has left since the throttling began.
+	refused  clock.Instant // When the tenant was last throttled.
+}
+
+func (p *relayedPatience) noteRefused(now clock.Instant) {
+	if !p.refused.Within(pathLife, now) {
+		p.shortest = 0
+	}
+	p.refused = now
+}
+
+// noteLeft takes in how long a caller waited. It leaves a margin for the way back to the caller.
+func (p *relayedPatience) noteLeft(waited time.Duration) {
+	p.shortest = shorterPatience(p.shortest, max(waited-waited/spread, 1))
+}
+
+// shorterPatience returns the less of two times, of which zero is endless.
+func shorterPatience(a, b time.Duration) time.Duration {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+// pause makes a throttled tenant ask nobody for a time.
+func (c *Core) pause(t *tenant, reason wire.Reason) {
+	t.since, t.asked, t.pausedUntil, t.throttled = 0, 0, c.now.Add(maxBackoff), reason
+	t.patience.noteRefused(c.now)
+	c.restart(t)
+}
+
+// resume ends a tenant's pause, unless all its callers are about to leave, and an earlier request may still bring their values.
+func (c *Core) resume(t *tenant) {
+	leaving := c.callsAboutToLeave(t)
+	switch {
+	case len(leaving) == 0:
+	case !c.awaitsAnswer(t):
+		for _, calls := range leaving {
+			c.Done = t.calls.finish(c.Done, calls, 0, t.throttled)
+		}
+	case len(leaving) == t.calls.live:
+		t.pausedUntil = c.now.Add(maxBackoff)
+	}
+	if t.calls.empty() {
+		t.pausedUntil = 0
+		c.rest(t)
+		return
+	}
+	c.restart(t)
+}
+
+// callsAboutToLeave returns the calls whose callers would leave before a new request was answered. It spares those that
+// began since the last refusal, so that every call has a chance.
+func (c *Core) callsAboutToLeave(t *tenant) (leaving []span) {
+	first := c.firstChoice(t)
+	if first == nil || t.throttled == 0 {
+		return nil
+	}
+	roundTrip := max(c.timeout(first), first.roundTrip+first.roundTrip/spread) // A timeout is slow to follow a path that grows longer.
+	answered := max(c.now, first.sent.Add(c.gap(first))).Add(roundTrip)
+	for _, s := range t.calls.slots {
+		if s.call == nil || s.call.began > t.patience.refused {
+			continue
+		}
+		patience := s.call.Patience
+		if s.call.Relayed {
+			patience = shorterPatience(patience, t.patience.shortest)
+		}
+		if patience != 0 && answered.Sub(s.call.began) > patience {
+			leaving = append(leaving, s.span)
+		}
+	}
+	return leaving
+}
+
+// awaitsAnswer reports whether a request for some of a tenant's waiting calls may still be answered.
+func (c *Core) awaitsAnswer(t *tenant) bool {
+	for _, g := range c.datagrams {
+		for i := range g.entries {
+			if e := &g.entries[i]; e.tenant == t && !e.answered && e.calls.to > t.calls.oldest() {
+				return true
+			}
+		}
+	}
+	return false
+}
