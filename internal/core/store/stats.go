@@ -122,6 +122,27 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 	}
 }
 
+// logMissedOffsets is like logOffsets, for a catalog that takes the place of this member's without the entries between them.
+func (m *Member) logMissedOffsets(next *catalog.Catalog) {
+	var before map[ids.TenantID]catalog.Offset
+	if m.catalog != nil {
+		before = m.catalog.Offsets
+	}
+	var furthest ids.TenantID
+	advanced := 0
+	for tenant, record := range next.Offsets {
+		if record.InUse > before[tenant].InUse {
+			advanced++
+			if cmp.Or(cmp.Compare(record.InUse, next.Offsets[furthest].InUse), cmp.Compare(furthest, tenant)) > 0 {
+				furthest = tenant
+			}
+		}
+	}
+	if advanced > 0 {
+		m.config.Log.Info("an advance took effect at some earlier time", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(next.Horizon.Time+next.Offsets[furthest].InUse))
+	}
+}
+
 // explainFailure says why a server is being revoked, and when it was last known to be ready.
 func (m *Member) explainFailure(c *contact, lease time.Duration) (why string, lastReady clock.Instant) {
 	if c.worseSince != 0 && c.lastBad.Within(lease, m.now) {

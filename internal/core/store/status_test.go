@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -88,5 +90,20 @@ func BenchmarkStatus(b *testing.B) {
 			}
 			b.ReportMetric(sum.Seconds()*1000/float64(b.N), "ms/longest-event")
 		})
+	}
+}
+
+// A member that was down during an advance gets another's log, or a snapshot. Its own log may be the only one left for a restore.
+func TestMemberLogsAnAdvanceThatItMissed(t *testing.T) {
+	m, logged := sized(t, catalog.Initial{Groups: 1, Tenants: 3}), new(strings.Builder)
+	m.config.Log = slog.New(slog.NewTextHandler(logged, nil))
+	for range 2 {
+		later := assert.Must(catalog.Load(m.catalog.Snapshot()))
+		later.Offsets[1], later.Offsets[2] = catalog.Offset{InUse: stamp.Second}, catalog.Offset{InUse: 3600 * stamp.Second}
+		m.replaceCatalog(later)
+	}
+	target := fmt.Sprint("furthest=2 advanced_to=", uint64(m.catalog.Horizon.Time+3600*stamp.Second))
+	if strings.Count(logged.String(), "an advance took effect") != 1 || !strings.Contains(logged.String(), target) {
+		t.Errorf("the member has logged %q; want one advance, with %s", logged, target)
 	}
 }
