@@ -33,6 +33,21 @@ func (c *Catalog) deferCreations(op Operation, needs []need) {
 	}
 }
 
+// homesToCome returns how many groups the tenants that op would defer can end up in. The attempt that finds those tenants made
+// has a transfer for each such group, and by then it is too late to refuse the command.
+func (c *Catalog) homesToCome(op Operation, needs []need) int {
+	deferred := 0
+	for _, need := range needs {
+		if c.Owners[need.tenant] == 0 {
+			deferred++
+		}
+	}
+	if op.Target != 0 {
+		return min(deferred, 1)
+	}
+	return min(deferred, MaxCommandGroups)
+}
+
 // cancelCreations keeps tenants that an operator has deleted from being made by an earlier command.
 func (c *Catalog) cancelCreations(tenants []ids.TenantID) {
 	for _, tenant := range tenants {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 const distantTarget = dawn + 1000*hour
@@ -47,5 +48,23 @@ func TestInterruptedCreateAboveUndoesNoLaterDelete(t *testing.T) {
 	s.settle()
 	if s.Owners[99] != 0 {
 		t.Error("tenant 99 was deleted, and exists")
+	}
+}
+
+// Tenant 1 exists, in a group that gets none of the new ones.
+func TestCreateAboveThatWouldChangeTooManyGroupsChangesNothing(t *testing.T) {
+	for fresh, refused := range map[int]bool{MaxCommandGroups - 1: false, MaxCommandGroups: true} {
+		s := formedWhen(t, dawn, version.Newest, "", "", "", "")
+		s.do(Operation{Kind: Init, Initial: Initial{Groups: MaxCommandGroups + 1, Tenants: 1}})
+		create := Operation{Kind: Create, To: dawn + hour, ID: 1}
+		for tenant := range ids.TenantID(fresh + 1) {
+			create.Tenants = append(create.Tenants, tenant+1)
+		}
+		s.ask(create)
+		s.allSave()
+		_, err := s.Plan(create, "")
+		if changed := len(s.Offsets) > 0 || len(s.Owners) > 1; (err != nil) != refused || changed == refused {
+			t.Errorf("with %d new tenants, a retry gets %v, and %d tenants have been advanced", fresh, err, len(s.Offsets))
+		}
 	}
 }
