@@ -174,6 +174,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client that missed a change went over to a second store](bug-client-missed-a-change.md)
 - [A revocation drew a client over to a second store](bug-revocation-undid-a-milestone.md)
 - [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md)
+- [A restore missed an old cluster that was far away](bug-far-old-cluster.md)
+- [A member that missed an advance never logged it](bug-advance-missing-from-a-log.md)
+- [A create was refused after it had taken effect](bug-refused-create-took-effect.md)
+- [A stale status denied a tenant that exists](bug-stale-status-denied-a-tenant.md)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)

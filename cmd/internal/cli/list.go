@@ -43,6 +43,7 @@ func memberList() *cobra.Command {
 // list makes cmd a command that prints one list from the cluster's status.
 func list[R report.Row](cmd *cobra.Command, plural string, choose func(report.Status) ([]R, error)) *cobra.Command {
 	return view(cmd, func(status report.Status) (result, error) {
+		warnIfUnconfirmed(cmd, status)
 		rows, err := choose(status)
 		return result{report.Table(plural, rows), map[string]any{plural: rows}}, err
 	})

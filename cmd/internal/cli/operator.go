@@ -98,6 +98,13 @@ func view(cmd *cobra.Command, format func(report.Status) (result, error)) *cobra
 	})
 }
 
+// warnIfUnconfirmed says that what a command prints may be out of date, if so. It does not disturb JSON.
+func warnIfUnconfirmed(cmd *cobra.Command, status report.Status) {
+	if status.Unconfirmed {
+		fmt.Fprintln(cmd.ErrOrStderr(), status.Caveat())
+	}
+}
+
 // draft is the request for a change, while a command fills it in.
 type draft struct {
 	tsov1.ChangeRequest

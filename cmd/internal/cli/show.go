@@ -46,7 +46,7 @@ func show(cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return result{}, err
 		}
-		detail, err := findDetail(ctx, store, subject)
+		detail, err := findDetail(ctx, cmd, store, subject)
 		if err != nil {
 			return result{}, err
 		}
@@ -60,10 +60,11 @@ func show(cmd *cobra.Command) *cobra.Command {
 	})
 }
 
-func findDetail(ctx context.Context, store admin.Client, subject report.Subject) (report.Detail, error) {
+func findDetail(ctx context.Context, cmd *cobra.Command, store admin.Client, subject report.Subject) (report.Detail, error) {
 	status, err := store.Status(ctx)
 	if err != nil {
 		return report.Detail{}, err
 	}
+	warnIfUnconfirmed(cmd, status)
 	return status.Detail(subject)
 }

@@ -31,7 +31,7 @@ the longest that a request waited inside its server, and how many were refused.
 			return result{}, fmt.Errorf("--rows is %d; it takes 1 to %d, and `tso group list` has every group's rate", *rows, msg.BusiestTenants)
 		}
 		if *subject != (report.Subject{}) {
-			if _, err := findDetail(ctx, store, *subject); err != nil {
+			if _, err := findDetail(ctx, cmd, store, *subject); err != nil {
 				return result{}, err
 			}
 		}

@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"reflect"
 	"strings"
@@ -113,6 +114,30 @@ func paused(t *testing.T) string {
 	return listener.Addr().String()
 }
 
+// far returns an address that leads to another, where each connection takes some time to make.
+func far(t *testing.T, address string, delay time.Duration) string {
+	listener, err := net.Listen("tcp", apitest.AnyPort)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	relay := func(near net.Conn) {
+		defer near.Close()
+		time.Sleep(delay)
+		if other, err := net.Dial("tcp", address); err == nil {
+			defer other.Close()
+			go io.Copy(near, other)
+			io.Copy(other, near)
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go relay(near)
+		}
+	}()
+	return listener.Addr().String()
+}
+
 const dead = "127.0.0.1:1"
 
 func client(members ...string) admin.Client { return admin.Client{Members: members} }
@@ -197,6 +222,37 @@ func TestStatusIsTheLeadersOrElseAnyones(t *testing.T) {
 	leader := newLeader(t, follower)
 	if got, err := c.Status(t.Context()); string(got.Store.Reporter) != leader.address {
 		t.Errorf("Status = %v, %v; want the leader's", got, err)
+	}
+}
+
+// The follower may lag, as it does while its disk is full.
+func TestStatusWithoutTheLeaderDeniesNoTenant(t *testing.T) {
+	t.Parallel()
+	follower := newMember(t)
+	follower.leader.Store(&member{address: paused(t)})
+	status, err := client(follower.address).Status(t.Context())
+	if _, denial := status.Tenant(42); err != nil || !status.Unconfirmed || !strings.Contains(denial.Error(), "may be behind") {
+		t.Errorf("Status = %+v, %v, and of a tenant: %v", status, err, denial)
+	}
+}
+
+func TestStatusIsTheLeadersThoughItIsFarAway(t *testing.T) {
+	t.Parallel()
+	if got, err := client(far(t, newLeader(t).address, 1500*time.Millisecond)).Status(t.Context()); err != nil || got.Unconfirmed {
+		t.Errorf("Status = %+v, %v; want the leader's", got, err)
+	}
+}
+
+func TestRestoreFindsAnOldClusterThatIsFarAway(t *testing.T) {
+	t.Parallel()
+	old := far(t, newMember(t).address, 3200*time.Millisecond)
+	for cluster, want := range map[ids.ClusterID][]string{1: {old}, 3: nil} {
+		t.Run(cluster.Hex(), func(t *testing.T) {
+			t.Parallel()
+			if got := client().Survivors(t.Context(), &catalog.Backup{Cluster: cluster, Peers: []ids.Address{dead, ids.Address(old)}}); !reflect.DeepEqual(got, want) {
+				t.Errorf("Survivors = %v; want %v", got, want)
+			}
+		})
 	}
 }
 

@@ -113,11 +113,14 @@ func (r Status) groupDetail(g Group) Detail {
 	return d
 }
 
-// notFound returns the error for a tenant, group or server that the report does not list. Without a leader the report
+// notFound returns the error for a tenant, group or server that the report does not list. Without the leader the report
 // may be stale, so the error then does not claim that the thing does not exist.
 func (r Status) notFound(thing, next string) error {
 	if r.Store.Leader == "" {
 		return fmt.Errorf("%s knows of no %s, but the store has no leader, so it may be behind", r.Store.Reporter, thing)
+	}
+	if r.Unconfirmed {
+		return fmt.Errorf("%s knows of no %s, but the store's leader did not answer, so it may be behind", r.Store.Reporter, thing)
 	}
 	return fmt.Errorf("there is no %s; %s", thing, next)
 }

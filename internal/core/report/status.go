@@ -30,6 +30,14 @@ type Status struct {
 	BalancerPaused bool        `json:"balancer_paused"`
 	Failovers      []Failover  `json:"failovers"`      // Those that the history still holds, newest first.
 	FailoverCount  uint64      `json:"failover_count"` // Since the cluster formed.
+
+	// Unconfirmed says that no leader answered the operator's client, so that this is only what one member last knew.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// Caveat is what a reader of an Unconfirmed status must be told.
+func (r Status) Caveat() string {
+	return fmt.Sprintf("The store's leader did not answer, so this is only what %s last knew.", r.Store.Reporter)
 }
 
 // Store is the metadata store in a Status.
