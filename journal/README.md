@@ -305,6 +305,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
 - [Repeats of `init` kept every other command out](bug-repeated-init.md)
 - [A restore never finished while the leader kept changing](bug-restore-waits-afresh.md)
+- [A backup of four million tenants could not be restored](bug-largest-restore.md)
+- [A restore undid drains, and moved pinned groups](bug-backup-lacked-drains.md)
+- [A drained server inherited groups from a dead one](bug-drained-server-inherited.md)
 - [An agent told its cluster only when tenant 1 was served](bug-agent-waits-for-tenant-1.md)
 - [gRPC callers stayed unserved after a partition had ended](bug-healed-cut.md) (**limit**)
 - [Members sent callers to servers that could not answer them](bug-redirects-to-hidden-servers.md) (**limit**)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -61,6 +62,9 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	b, err := backup.Decode(file)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	if refusal := b.Check(); refusal != nil && b.Version <= version.Newest { // The catalog says that a later one is later.
+		return adminError(refusal)
 	}
 	if s.credentials != nil { // This member may know of keys that were revoked after the backup was taken.
 		b.RevokedKeys = append(b.RevokedKeys, s.credentials.Revoked.List()...)

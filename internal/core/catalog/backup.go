@@ -52,6 +52,7 @@ type Backup struct {
 
 	RevokedKeys []ids.RevokedKey       `cbor:"12,keyasint,omitempty"`
 	Limits      map[ids.TenantID]Rates `cbor:"20,keyasint,omitempty"`
+	Servers     []SavedServer          `cbor:"21,keyasint,omitempty"`
 }
 
 // BackupID says of which cluster a backup is, and of which point in its log.
@@ -77,11 +78,20 @@ func (b *Backup) Supersedes(other *Backup) bool {
 	return b.id().covers(other.id()) || b.RestoredFrom.covers(other.id())
 }
 
-// SavedGroup is a group without its servers.
+// SavedGroup is a group as a backup holds it.
 type SavedGroup struct {
 	ID      ids.GroupID    `cbor:"1,keyasint"`
 	Tenants []ids.TenantID `cbor:"2,keyasint"`
 	Pinned  bool           `cbor:"3,keyasint,omitempty"`
+	// Members are indexes into Backup.Servers, with the primary first. They are saved only if the balancer leaves the
+	// group where an operator has put it.
+	Members []uint16 `cbor:"4,keyasint,omitempty"`
+}
+
+// SavedServer is a server as a backup holds it.
+type SavedServer struct {
+	Address ids.Address `cbor:"1,keyasint"`
+	Drained bool        `cbor:"2,keyasint,omitempty"`
 }
 
 // originOf identifies a restore, so that a repeat of the restore that made a cluster is recognised.
@@ -99,8 +109,19 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
 	}
+	index := map[ids.Address]uint16{}
+	for i, s := range c.ServersWhere(nil) {
+		index[s.Address] = uint16(i)
+		b.Servers = append(b.Servers, SavedServer{Address: s.Address, Drained: s.Draining})
+	}
 	for _, g := range c.GroupsWhere(nil) {
-		b.Groups = append(b.Groups, SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned})
+		saved := SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned}
+		if g.Pinned || c.BalancerPaused {
+			for _, member := range g.Members {
+				saved.Members = append(saved.Members, index[member])
+			}
+		}
+		b.Groups = append(b.Groups, saved)
 		b.Limit = max(b.Limit, g.Ceiling) // A restart leaves ceilings a little beyond the horizon.
 	}
 	for tenant, record := range c.Offsets {
@@ -166,7 +187,22 @@ func (b *Backup) AdvancedToAfter(advancedTo, now stamp.Timestamp) stamp.Timestam
 	return values + b.excessLead() + b.raise(furthest, advancedTo)
 }
 
-// valid reports whether a catalog could have produced b. A checksum proves only that the file is as it was written.
+// Check refuses a backup that no catalog could have produced. A checksum proves only that the file is as it was written.
+// With millions of tenants this takes longer than an election, so a leader must not call it while its member waits.
+func (b *Backup) Check() *Error {
+	if b == nil || !b.valid() {
+		return refuse("use another", "the backup makes no sense")
+	}
+	return nil
+}
+
+// Outline returns a backup that is quick to check. If b passes Check, a restore refuses the outline just if it refuses b.
+func (b *Backup) Outline() *Backup {
+	outline := *b
+	outline.Groups, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil
+	return &outline
+}
+
 func (b *Backup) valid() bool {
 	switch {
 	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets || len(b.Limits) > MaxLimits:
@@ -175,6 +211,8 @@ func (b *Backup) valid() bool {
 		return false
 	case slices.ContainsFunc(slices.Collect(maps.Values(b.Offsets)), badOffset):
 		return false
+	case len(b.Servers) > ids.MaxServers || slices.ContainsFunc(b.Servers, badAddress):
+		return false
 	}
 	var previous ids.GroupID
 	var tenants []ids.TenantID
@@ -182,10 +220,15 @@ func (b *Backup) valid() bool {
 		if g.ID <= previous || len(g.Tenants) > MaxGroupTenants || !slices.IsSorted(g.Tenants) {
 			return false
 		}
+		if len(g.Members) > ids.GroupSize || len(g.Members) > 0 && int(slices.Max(g.Members)) >= len(b.Servers) {
+			return false
+		}
 		previous, tenants = g.ID, append(tenants, g.Tenants...)
 	}
 	return previous <= b.LastGroup && !slices.Contains(tenants, 0) && len(sortedSet(tenants)) == b.Tenants()
 }
+
+func badAddress(s SavedServer) bool { return s.Address == "" || !ids.ValidName(s.Address) }
 
 func badOffset(offset stamp.Timestamp) bool { return offset > stamp.Max+1 || offset.Counter() != 0 }
 
@@ -211,7 +254,7 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 	case b != nil && b.Version > c.Version:
 		return refuse("restore it into a new cluster of a newer build", "the backup is of cluster version %d, and this cluster is at version %d", b.Version, c.Version)
 	case b == nil || c.Initial.Groups == 0 && !b.valid():
-		return refuse("use another", "the backup makes no sense")
+		return b.Check()
 	case c.Origin == originOf(op):
 		return nil
 	case c.Initial.Groups != 0:
@@ -244,9 +287,27 @@ func (c *Catalog) restore(op Operation) {
 		c.setOffset(tenant, Offset{InUse: b.raise(offset, op.To)})
 	}
 	c.revokeKeys(op)
-	c.layOut(b.Groups)
+	c.drainAgain(b.Servers)
+	c.layOut(b.Groups, b.Servers)
 	c.LastGroup = b.LastGroup
 	for tenant, rates := range b.Limits {
 		c.setLimits([]ids.TenantID{tenant}, rates)
+	}
+}
+
+// drainAgain repeats a backup's drains. An address that has no server gets the record of one that has stopped, since a
+// server is often drained in order to be stopped, and must still be drained when it returns.
+func (c *Catalog) drainAgain(servers []SavedServer) {
+	for _, saved := range servers {
+		if !saved.Drained {
+			continue
+		}
+		if c.Servers[saved.Address] == nil && len(c.Servers) < ids.MaxServers {
+			c.Servers[saved.Address] = &Server{Address: saved.Address, State: Revoked, Since: c.Time}
+		}
+		if s := c.Servers[saved.Address]; s != nil {
+			s.Draining = true
+			c.changedServer(s)
+		}
 	}
 }

@@ -179,3 +179,38 @@ func TestRestoreAfterFastClocksByTheBookClearsAnAdvancedTenant(t *testing.T) {
 		t.Errorf("tenant 1 goes back by %d s", (issued-next.least(1))/stamp.Second)
 	}
 }
+
+func TestARestoreKeepsDrainsAndThePlacesOfPinnedGroups(t *testing.T) {
+	old := formed(t, zoned(2, 2, 1)...)
+	old.do(Operation{Kind: Init, Initial: Initial{Groups: 6, Tenants: 6}})
+	old.do(Operation{Kind: Drain, Server: "s1"})
+	old.do(Operation{Kind: Drain, Server: "s5"})
+	old.do(forced(handover("s4", 1, 2)))
+	old.do(Operation{Kind: Pin, Groups: []ids.GroupID{1, 2}})
+
+	s := formed(t, zoned(2, 2)...) // s5 is still stopped.
+	s.do(Operation{Kind: Restore, Backup: old.backup()})
+	s.register("s5", "")
+	for _, drained := range []ids.Address{"s1", "s5"} {
+		if !s.Servers[drained].Draining || s.Leads(drained) > 0 {
+			t.Errorf("%s is %+v, and leads %d groups", drained, s.Servers[drained], s.Leads(drained))
+		}
+	}
+	for _, id := range []ids.GroupID{1, 2} {
+		if primary := s.Groups[id].Primary; primary != "s4" {
+			t.Errorf("group %d is pinned to %s, and not to s4", id, primary)
+		}
+	}
+}
+
+func TestARestoreThatDrainsEveryServerStillGivesEachGroupAPrimary(t *testing.T) {
+	old := formed(t, zoned(1, 1, 1)...)
+	old.do(Operation{Kind: Init, Initial: Initial{Groups: 6, Tenants: 6}})
+	old.do(Operation{Kind: Drain, Server: "s1"})
+
+	s := formed(t, "")
+	s.do(Operation{Kind: Restore, Backup: old.backup()})
+	if led := s.Leads("s1"); led != 6 || s.Groups[1].Primary != "s1" || !s.Servers["s1"].Draining {
+		t.Errorf("the only server is %+v, and leads %d groups", s.Servers["s1"], led)
+	}
+}

@@ -67,11 +67,22 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 	degraded := func(s *Server) bool { return slices.Contains(c.change.degraded, s.Incarnation) }
 	unfit := func(s *Server) bool { return degraded(s) && !slices.Contains(c.change.busy, s.Incarnation) }
 	// The healthiest server must not get every group, or it fails under them and passes them all on to the next.
-	excess := func(s *Server) int {
-		if served {
-			return 0
+	// But an operator has asked that the others carry a drained server's share, so it never has more room than they.
+	beyondFull := func(s *Server) int { return max(len(c.led[s.Address])+1-c.change.fullAt, 0) }
+	var othersExcess []int
+	for _, s := range found {
+		if !s.Draining && !unfit(s) {
+			othersExcess = append(othersExcess, beyondFull(s))
 		}
-		return max(len(c.led[s.Address])+1-c.change.fullAt, 0)
+	}
+	excess := func(s *Server) int {
+		switch {
+		case served:
+			return 0
+		case s.Draining && len(othersExcess) > 0:
+			return max(beyondFull(s), slices.Min(othersExcess))
+		}
+		return beyondFull(s)
 	}
 	return slices.MinFunc(found, func(a, b *Server) int {
 		return cmp.Or(

@@ -53,3 +53,17 @@ func TestFullServerIsABetterSuccessorThanOneThatServesNothing(t *testing.T) {
 		t.Errorf("the only healthy server leads %d groups; want its own 20 and all 60 others", led)
 	}
 }
+
+func TestDrainedServerInheritsNothingWhileAnotherMemberIsHealthy(t *testing.T) {
+	s := formed(t, zoned(1, 1, 1)...)
+	s.do(Operation{Kind: Init, Initial: Initial{Groups: 90, Tenants: 90}})
+	s.do(Operation{Kind: Drain, Server: "s1"})
+	s.kill("s2")
+	if led := s.Leads("s1"); led != 0 {
+		t.Errorf("the drained server leads %d groups", led)
+	}
+	s.kill("s3")
+	if led := s.Leads("s1"); led != 90 {
+		t.Errorf("the drained server is the last, and leads %d groups of 90", led)
+	}
+}

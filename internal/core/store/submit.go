@@ -70,7 +70,8 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 // Waited set.
 var ErrRestoreMustWait = errors.New("a restore must wait before it starts")
 
-// deferRestore returns ErrRestoreMustWait, unless the restore would be refused after the wait too.
+// deferRestore returns ErrRestoreMustWait, unless the restore would be refused after the wait too. It leaves the check of
+// the backup's contents to the submitter, and to the catalog when it applies the entry.
 func (m *Member) deferRestore(op catalog.Operation) error {
 	if !m.caughtUp() {
 		return m.NotLeader()
@@ -79,6 +80,7 @@ func (m *Member) deferRestore(op catalog.Operation) error {
 	current := *m.catalog
 	latest, _ := m.latestTime()
 	current.Time = max(current.Time, latest)
+	op.Backup = op.Backup.Outline()
 	if _, refusal := current.Plan(op, ""); refusal != nil {
 		return refusal
 	}

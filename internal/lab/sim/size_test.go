@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"errors"
+	"runtime"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store"
 )
 
 // beforeInit returns a cluster whose first view will be about 2 MB.
@@ -132,4 +136,29 @@ func TestARestoreThatIsRepeatedWhileUnderWayPutsItsBackupInTheLogOnce(t *testing
 	}
 	s.until("every copy has succeeded", func() bool { return done == 3 })
 	s.expect(sent < 2*9*backup.Tenants(), "a follower was sent %d bytes", sent)
+}
+
+// A leader sends no heartbeat while it handles a command, and to sort millions of tenants outlasts an election timeout.
+// Time stands still here, so the test counts the memory that such work would take.
+func TestALeaderThatDefersARestoreDoesNotGoThroughItsTenants(t *testing.T) {
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 1}, Seed: 1, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s.until("the server has registered", func() bool { return len(s.Catalog().Servers) == 1 })
+	backup := &catalog.Backup{Cluster: 1, Peers: []ids.Address{"old"}, Time: s.Catalog().Time, LastGroup: 1000, Initial: catalog.Initial{Groups: 1}}
+	for id := range ids.GroupID(1000) {
+		g := catalog.SavedGroup{ID: id + 1}
+		for i := range ids.TenantID(1000) {
+			g.Tenants = append(g.Tenants, ids.TenantID(id)*1000+i+1)
+		}
+		backup.Groups = append(backup.Groups, g)
+	}
+	leader := s.Leader()
+	leader.do(func(now clock.Instant) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before) // It counts for the whole process, so this test is not parallel.
+		err := leader.member().Submit(now, 1, catalog.Operation{Kind: catalog.Restore, Backup: backup, ID: 1})
+		runtime.ReadMemStats(&after)
+		s.expect(errors.Is(err, store.ErrRestoreMustWait), "the leader said: %v", err)
+		allocated := after.TotalAlloc - before.TotalAlloc
+		s.expect(allocated < uint64(backup.Tenants()), "the leader allocated %d bytes", allocated)
+	})
 }
