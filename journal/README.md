@@ -297,6 +297,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
 - [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
 - [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
+- [Service needed TCP](bug-service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
 - [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
 - [A restored server could stay out of service](bug-restored-server-never-served.md)
 - [Late grants of a member's earlier start kept a primary from ever serving](bug-late-grants-of-an-earlier-start.md)

@@ -15,7 +15,8 @@ Date: 2027-01-06. Found by an independent tester.
   round counts, so a member that lies about the list stops a server only until its own key is revoked. The rule does not
   depend on the list's length. A certificate's tenants cannot be changed, only revoked, so nothing else needs the rule.
 - **Cost.** A grant is 8 bytes longer. Servers that miss a revocation serve nobody until the list reaches them. A stuck
-  view with no revocation in it stops nothing.
+  view with no revocation in it stops nothing. Where TCP cannot connect, the list comes
+  [through a tunnel](bug-service-needed-tcp.md), and only the thief is stopped.
 - **Tests.** `TestRevokedClientIsRefusedThoughNoServerReachesTheStoreByTCP`, in `./test`. In `./internal/core/server`:
   `TestPrimaryThatCannotGetTheRevokedKeysStopsUntilTheyCome`, `TestPrimaryThatHearsOfARevocationLateGetsNoGrace` and
   `TestFalseNewsOfARevocationEndsWithTheLiarsGrants`.

@@ -27,12 +27,16 @@ const (
 
 // resetAfterCut has a connection watched until it is closed. It does not block.
 func (e *Endpoint) resetAfterCut(c *inboundConn) {
-	raw, err := c.socket.SyscallConn()
+	socket, isTCP := c.socket.(*net.TCPConn)
+	if !isTCP {
+		return
+	}
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return
 	}
 	// Each of these can fail only if the socket is closed or the kernel is old.
-	_ = c.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: probeInterval, Count: -1})
+	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: probeInterval, Count: -1})
 	_ = raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(probeLimit.Milliseconds()))
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMaxMS, int(probeInterval.Milliseconds()))
@@ -45,7 +49,7 @@ func (e *Endpoint) resetAfterCut(c *inboundConn) {
 		if watched && isCut(info, c.cut.Load()) {
 			c.cut.Store(true)
 		} else if c.cut.Swap(false) {
-			_ = c.socket.SetLinger(0)
+			_ = socket.SetLinger(0)
 			c.Close()
 			return
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/tunnel"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
@@ -92,6 +93,12 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 		backlog := batch.Full()
 		others := batch.Packets[:0]
 		for _, p := range batch.Packets {
+			if len(p.Data) > 0 && p.Data[0] == tunnel.Kind {
+				if err := e.tunnels.Receive(p.Data, p.Peer, backlog); err != nil && !backlog {
+					e.reject(p, err)
+				}
+				continue
+			}
 			if len(p.Data) > 0 && p.Data[0] == kindExpress {
 				p.Data = p.Data[1:]
 			} else if e.requests != nil && len(p.Data) > 0 && p.Data[0] != kindPeer {

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/tunnel"
 )
 
 // dialerFrom returns a dialer that dials from the IP that datagrams leave from, if there is just one, so that a firewall sees one
@@ -34,7 +35,7 @@ func dialerFrom(local *net.UDPAddr) net.Dialer {
 // dialPeer connects to a peer at whichever of its addresses answers first, as the right process if there are credentials.
 // While TCP gets no answer it begins a new attempt at every dial.HedgeDelay, and it has the peer's name looked up again.
 func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) {
-	dialer := dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connected: limitStalls}
+	dialer := dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connect: e.Connect, Connected: limitStalls}
 	if e.credentials != nil {
 		dialer.TLS = func(string) *tls.Config {
 			config := e.credentials.Dialing(peer, trust.Process)
@@ -124,8 +125,11 @@ func (l *link) takeKey(conn *tls.Conn) error {
 
 // hasEnded reports whether a connection has ended, which a write would find out only by losing its message. It neither
 // waits nor takes a byte.
-func hasEnded(conn *net.TCPConn) (ended bool) {
-	socket, err := conn.SyscallConn()
+func hasEnded(conn net.Conn) (ended bool) {
+	if t, isTunnel := conn.(*tunnel.Conn); isTunnel {
+		return t.Ended()
+	}
+	socket, err := conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return true
 	}

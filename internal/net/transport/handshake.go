@@ -124,7 +124,7 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 // handshake holds a slot only while it computes, and never while it waits for the other side.
 type handshake struct {
 	net.Conn
-	socket *net.TCPConn // The socket that Conn wraps.
+	socket net.Conn // The socket that Conn wraps.
 	source share.Party
 	life   context.Context // Ends when this process closes the socket.
 

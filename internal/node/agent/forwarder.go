@@ -23,6 +23,7 @@ type Forwarder struct {
 	Members     func() []ids.Address // Optional. The whole store, in case the member cannot reach its own address.
 	Credentials *trust.Credentials   // Nil without TLS.
 	Source      net.Addr             // Optional. Where the member's other connections come from, so that a firewall sees one IP.
+	Connect     dial.Connect         // Optional. How they are made, so that the streams too get past blocked TCP.
 
 	mu      sync.Mutex
 	client  *tso.Client   // Nil until it is needed.
@@ -82,7 +83,7 @@ func (f *Forwarder) getOrDial(ctx context.Context, cluster ids.ClusterID) (clien
 	if store == nil {
 		store = []string{string(f.Member)}
 	}
-	f.client, err = Dial(dial.WithSource(ctx, f.Source), store, f.Credentials, tso.WithStreamsOnly(), tso.WithCluster(uint64(cluster)))
+	f.client, err = Dial(dial.WithConnect(dial.WithSource(ctx, f.Source), f.Connect), store, f.Credentials, tso.WithStreamsOnly(), tso.WithCluster(uint64(cluster)))
 	return f.client, err
 }
 
