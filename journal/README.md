@@ -169,6 +169,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Wrong answers and lost data
 
+- [A fast clock dropped a revocation](bug-fast-clock-dropped-a-revocation.md)
+- [A restore was refused when the list of revoked keys was full](bug-restore-with-a-full-list.md)
 - [A revoked client was served while no server reached the store by TCP](bug-revocation-without-tcp.md)
 - [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
 - [A client that missed a change went over to a second store](bug-client-missed-a-change.md)
@@ -297,6 +299,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
 - [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
 - [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
+- [A wrong clock shut a process out under TLS](bug-certificates-and-clocks.md) (**open** for a clock past the expiry)
 - [Service needed TCP](bug-service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
 - [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
 - [A restored server could stay out of service](bug-restored-server-never-served.md)

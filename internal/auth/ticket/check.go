@@ -46,16 +46,17 @@ func (r *Keyring) Check() Standing {
 	if r == nil || !r.Current(CurrentFor) {
 		return Standing{}
 	}
-	revoked := r.revokedProcesses(time.Now()) // Another member, which gave the ticket, may have dropped the expired ones.
+	revoked := r.revokedProcesses()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return Standing{Current: true, Revoked: revoked, Members: r.members}
 }
 
-// revokedProcesses returns the revoked keys of processes and authorities, without those whose entries had expired by some time.
-func (r *Keyring) revokedProcesses(by time.Time) (keys []ids.KeyID) {
+// revokedProcesses returns the revoked keys of processes and authorities. It includes those that seem to have expired,
+// since the wall clock may be wrong.
+func (r *Keyring) revokedProcesses() (keys []ids.KeyID) {
 	for _, k := range r.revoked.List() {
-		if k.KnewSecrets && k.Until > by.UnixMilli() {
+		if k.KnewSecrets {
 			keys = append(keys, k.Key)
 		}
 	}
@@ -81,7 +82,7 @@ func (r *Keyring) mixSeed() {
 	if r.seed == nil {
 		return
 	}
-	r.digest = digestOf(r.revokedProcesses(time.Time{}))
+	r.digest = digestOf(r.revokedProcesses())
 	if seed := r.seed(); seed != nil {
 		r.mixed, r.own = deriveKey(seed, r.digest[:]), deriveKey(seed, []byte("voucher"))
 	}

@@ -43,3 +43,12 @@ func TestRestartedMemberPassesItsOldTicketsOnlyIfNoProcessWasRevokedSince(t *tes
 		}
 	}
 }
+
+func TestMemberWithAFastClockTellsClientsOfEveryRevokedKey(t *testing.T) {
+	r := NewKeyring(trust.Store, DefaultLife, new(trust.Revocations))
+	r.Revoke(time.Now(), []ids.RevokedKey{{Key: 7, Until: time.Now().Add(-time.Hour).UnixMilli(), KnewSecrets: true}})
+	r.NoteCurrent(clock.Now())
+	if standing := r.Check(); len(standing.Revoked) != 1 {
+		t.Errorf("the answer to a check is %+v; want key 7 in it", standing)
+	}
+}

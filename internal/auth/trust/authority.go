@@ -27,8 +27,6 @@ const (
 	authorityLife = 20 * 365 * 24 * time.Hour
 	// DefaultLife is how long a certificate lasts, unless its maker says otherwise.
 	DefaultLife = 365 * 24 * time.Hour
-	// backdate is how long before its issue a certificate becomes valid, to allow for clocks that are behind.
-	backdate = 24 * time.Hour
 )
 
 // Authority is a certificate authority. It writes each set of credentials to a directory of its own.
@@ -111,7 +109,7 @@ func certify(template, parent *x509.Certificate, signer crypto.PrivateKey) (cert
 	if signer == nil {
 		signer = key
 	}
-	template.NotBefore = time.Now().Add(-backdate)
+	template.NotBefore = time.Unix(0, 0) // Nobody has the key before now, so a later date would only shut out machines whose clocks are behind.
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
 	secret, secretErr := x509.MarshalPKCS8PrivateKey(key)
 	return certificate, secret, errors.Join(certificateErr, secretErr)

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
@@ -55,27 +56,44 @@ func (r *Revocations) Covers(id Identity) bool {
 // List returns every entry, in no order.
 func (r *Revocations) List() []ids.RevokedKey { return slices.Collect(maps.Values(r.current())) }
 
-// Add revokes keys, and returns the entries that it added or extended. It ignores entries that have expired.
+// Add revokes keys, and returns the entries that it added or extended. An entry that has expired counts too, while there is
+// room: the wall clock may be wrong, and be set back later.
 func (r *Revocations) Add(now time.Time, entries []ids.RevokedKey) (changed []ids.RevokedKey) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	keys := map[ids.KeyID]ids.RevokedKey{}
-	maps.Copy(keys, r.current())
+	old, keys := r.current(), map[ids.KeyID]ids.RevokedKey{}
+	maps.Copy(keys, old)
 	for _, k := range entries {
-		if both := k.Union(keys[k.Key]); k.Until > now.UnixMilli() && both != keys[k.Key] {
-			keys[k.Key], changed = both, append(changed, both)
+		keys[k.Key] = k.Union(keys[k.Key])
+	}
+	makeRoom(now, keys)
+	for key, k := range keys {
+		if k != old[key] {
+			changed = append(changed, k)
 		}
 	}
 	if changed == nil {
 		return nil
 	}
-	// Expired entries stay while there is room, because the wall clock may be wrong, and be set back later.
-	if len(keys) > ids.MaxRevokedKeys {
-		maps.DeleteFunc(keys, func(_ ids.KeyID, k ids.RevokedKey) bool { return k.Until <= now.UnixMilli() })
-	}
 	r.keys.Store(&keys)
 	go r.endWatches() // There may be thousands of connections to close, and the caller may hold up a lease.
 	return changed
+}
+
+// makeRoom drops expired entries while there are too many, the oldest first. So processes that pass their lists around
+// come to agree, and one that is offered a dropped entry again does not take it for news.
+func makeRoom(now time.Time, keys map[ids.KeyID]ids.RevokedKey) {
+	if len(keys) <= ids.MaxRevokedKeys {
+		return
+	}
+	byExpiry := slices.SortedFunc(maps.Values(keys), func(a, b ids.RevokedKey) int {
+		return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.Key, b.Key))
+	})
+	for _, k := range byExpiry[:len(keys)-ids.MaxRevokedKeys] {
+		if k.Until <= now.UnixMilli() {
+			delete(keys, k.Key)
+		}
+	}
 }
 
 // AfterRevoked calls end, perhaps more than once, when an identity is revoked or if it already is. Calling stop cancels that.

@@ -2,7 +2,7 @@ package ids
 
 import "fmt"
 
-// MaxRevokedKeys is how many keys a cluster can have revoked at once.
+// MaxRevokedKeys is how many keys a cluster can have revoked at once. A restore may bring as many more.
 const MaxRevokedKeys = 4096
 
 // KeyID names the public key in a certificate, by the first 64 bits of its SHA-256.

@@ -39,26 +39,31 @@ func (cmd *Command) KeysToRevoke() (keys []ids.RevokedKey) {
 	return keys
 }
 
-// withKeys returns the list as it would be with more keys, and without the entries that have expired.
+// withKeys returns the list as it would be with more keys. The entries that have expired stay while there is room, because
+// the store's time may be wrong, and be set back later.
 func (c *Catalog) withKeys(more []ids.RevokedKey) (keys []ids.RevokedKey) {
 	all, now := slices.Concat(c.RevokedKeys.Keys, more), c.Time.Time().UnixMilli()
 	slices.SortFunc(all, func(a, b ids.RevokedKey) int { return cmp.Compare(a.Key, b.Key) })
 	for _, k := range all {
-		switch last := len(keys) - 1; {
-		case k.Until <= now:
-		case last >= 0 && keys[last].Key == k.Key:
+		if last := len(keys) - 1; last >= 0 && keys[last].Key == k.Key {
 			keys[last] = keys[last].Union(k)
-		default:
+		} else {
 			keys = append(keys, k)
 		}
+	}
+	if len(keys) > ids.MaxRevokedKeys {
+		keys = slices.DeleteFunc(keys, func(k ids.RevokedKey) bool { return k.Until <= now })
 	}
 	return keys
 }
 
 func (c *Catalog) checkKeys(op Operation) *Error {
-	more := keysRevokedBy(op)
-	if len(more) > 0 && len(c.withKeys(more)) > ids.MaxRevokedKeys {
-		return refuse("wait for one to expire, or replace the authority", "a cluster can have %d revoked certificates at most", ids.MaxRevokedKeys)
+	more, limit := keysRevokedBy(op), ids.MaxRevokedKeys
+	if op.Kind == Restore { // It brings the keys that operators have put in files, because the list was full.
+		limit *= 2
+	}
+	if len(more) > 0 && len(c.withKeys(more)) > limit {
+		return refuse("wait for one to expire, or replace the authority", "a cluster can have %d revoked certificates at most", limit)
 	}
 	return nil
 }

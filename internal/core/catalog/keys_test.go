@@ -56,3 +56,27 @@ func TestFullListOfRevokedKeysTakesMoreOnlyOnceSomeExpire(t *testing.T) {
 		t.Errorf("the list has %d keys; want the two that have not expired", len(keys))
 	}
 }
+
+// The first key seems to expire, and the second to have expired already.
+func TestRevokedKeysOutliveAStoreWhoseTimeIsAhead(t *testing.T) {
+	s := small(t)
+	s.do(s.revokeFor(time.Minute, 1))
+	s.wait(61 * stamp.Second)
+	s.do(s.revokeFor(-time.Second, 2))
+	if keys := s.RevokedKeys.Keys; len(keys) != 2 {
+		t.Errorf("the list is %v; want both keys", keys)
+	}
+}
+
+func TestRestoreTakesTheKeysThatAFullListHadNoRoomFor(t *testing.T) {
+	s := small(t)
+	backup, _ := s.Backup()
+	for key := range ids.KeyID(ids.MaxRevokedKeys + 1) {
+		backup.RevokedKeys = append(backup.RevokedKeys, s.revokeFor(time.Hour, 1+key).Keys...)
+	}
+	restored := formed(t, zoned(3)...)
+	restored.do(Operation{Kind: Restore, Backup: backup})
+	if got := len(assert.Must(Load(restored.Snapshot())).RevokedKeys.Keys); got != len(backup.RevokedKeys) {
+		t.Errorf("%d keys are revoked; want %d", got, len(backup.RevokedKeys))
+	}
+}
