@@ -8,9 +8,10 @@ Date: 2027-01-06. Found by an independent tester.
   saved. After the second start only two members granted, and a lease needs three.
 - **Fix.** A member of an even store that only full disks keep from being proven becomes *provisional*, about 2 s after
   its start (`core/store/provisional.go`). It asks a majority of the other members how far they have saved and applied
-  the log, and catches up in memory, from its own log or another's. It then grants leases and answers other members'
-  reads, and catches up again whenever a server renews that has registered since. It stays out of Raft, releases no
-  server, answers no client, and is not ready. Three smaller changes go with it.
+  the log, and catches up in memory, from its own log or another's. It then grants leases, answers other members' reads,
+  and gives clients routes and, after a read of its own, the revoked keys. It catches up again whenever a server renews
+  that has registered since. It stays out of Raft, releases no server, calls no tenant unknown, and is not ready. Three
+  smaller changes go with it.
   - Provisional members count toward the majority whose grants
     [a restart must not stop in vain](bug-restart-on-full-disks.md).
   - A member's disk is in doubt for its first 0.5 s. Until then it may not have seen the need for a test.
@@ -34,10 +35,9 @@ Date: 2027-01-06. Found by an independent tester.
   restored. Every process and disk is as it would be if only B and C had started, and the primary had served nobody.
   If it serves now, it repeats its values. Nor can a successor be named, since no majority can save that.
   `TestStartingTwoMembersAtOnceWhileDisksAreFullStopsNoService` is expected to fail.
-- **Still open.** Only a proven member tells clients where the servers are, and which keys are revoked. So once *every*
-  member has started again, new clients are not served, and under TLS no Go client is. Left to try: a provisional member
-  could answer them from the catalog that it has caught up with, after a read of its own.
-  `TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient` is expected to fail. A member also still counts as
-  dead if its disk is empty, if the store is odd, or if a revocation of keys or a change of members is stuck; and for
-  one server, if that server's revocation is stuck in the member's own log. A proven member whose disk is full grants to
-  no server that registers later, as all do after a restart of the store. Restarting that member mends this.
+- **Still open.** A member that starts still counts as dead if its disk is empty, if the store is odd, or if a
+  revocation of keys or a change of members is stuck; and for one server, if that server's revocation is stuck in the
+  member's own log. `TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService` is expected to fail. Left to try:
+  the answer to a read could tell a stuck revocation of keys, which leases do not depend on, from a stuck change of
+  members. And a *proven* member whose disk is full grants to no server that registers later, as all do after a restart
+  of the store. Restarting that member mends this, and it could withdraw by itself to the same effect.

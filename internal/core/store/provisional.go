@@ -14,8 +14,8 @@ import (
 
 // While disks are full, a member that starts can neither join nor restart the store. If it then did nothing, the start of a
 // second member would leave too few to grant leases. So a member of an even store catches up in memory alone, and becomes
-// provisional: it grants leases and answers other members' reads, much as a proven member with a full disk does. It stays out of
-// Raft, releases no server, and answers no client.
+// provisional: it grants leases, answers other members' reads, and gives clients routes and the revoked keys, much as a
+// proven member with a full disk does. It stays out of Raft, releases no server, and calls no tenant unknown.
 //
 // It must not grant to a server that it released before it started. Two rules see to that, since either source may have forgotten:
 //
@@ -34,18 +34,14 @@ type provisional struct {
 	replies map[ids.Address]msg.ReadReply // From the other members.
 	learned msg.ReadReply                 // The furthest of a majority's replies and its own. Zero until there is a majority.
 
-	granting bool
-	// Of the catalog that it grants from.
-	changed, membersSince ids.Position
-	keysAt                ids.Revision
-	live                  map[ids.Incarnation]bool
+	catalog *catalog.Catalog // What it has caught up with, and grants from. Nil until then.
 }
 
 // isProvisional reports whether this member grants leases though it is not proven. Its heartbeats must not show it in a later era
 // while it does, since a restart counts on the grants of such a member having stopped.
 func (m *Member) isProvisional() bool {
 	p := &m.start.provisional
-	return p.granting && m.failure == nil && p.membersSince == m.latest.Since && ids.EraOf(m.announcedTerm()) <= ids.EraOf(p.learned.Saved.Term)
+	return p.catalog != nil && m.failure == nil && p.catalog.Membership.Updated == m.latest.Updated && ids.EraOf(m.announcedTerm()) <= ids.EraOf(p.learned.Saved.Term)
 }
 
 // grants reports whether p is reachable, and proven or provisional.
@@ -63,13 +59,13 @@ func (m *Member) tickProvisional() {
 		return m.voter(q) && ids.EraOf(q.heartbeat.Committed.Term) > ids.EraOf(p.learned.Saved.Term)
 	}
 	switch {
-	case p.learned.Token != 0 && (m.count(inLaterEra) > 0 || p.granting && !m.isProvisional()):
+	case p.learned.Token != 0 && (m.count(inLaterEra) > 0 || p.catalog != nil && !m.isProvisional()):
 		m.endProvisional()
 	case m.lacksRenewingServer():
 		if p.asked.TryReset(absentWait, m.now) {
-			m.askForLog(func(q *peer) bool { return m.voter(q) && p.changed.Before(q.heartbeat.Committed) })
+			m.askForLog(func(q *peer) bool { return m.voter(q) && p.catalog.Changed.Before(q.heartbeat.Committed) })
 		}
-	case p.granting || !m.mayBecomeProvisional() || m.count(m.grants) < m.majority():
+	case p.catalog != nil || !m.mayBecomeProvisional() || m.count(m.grants) < m.majority():
 	case !p.asked.TryReset(joinInterval, m.now):
 	case p.learned.Token == 0:
 		m.askWhatOthersKnow()
@@ -131,8 +127,8 @@ func (m *Member) fetchAppliedEntries() {
 // entries, while only its own disk is full. It then catches up again.
 func (m *Member) lacksRenewingServer() bool {
 	p := &m.start.provisional
-	return p.granting && slices.ContainsFunc(m.contacts.all, func(c *contact) bool {
-		return c.round != 0 && c.heard.Within(absentWait, m.now) && p.changed.Before(c.view) && !p.live[c.incarnation]
+	return p.catalog != nil && slices.ContainsFunc(m.contacts.all, func(c *contact) bool {
+		return c.round != 0 && c.heard.Within(absentWait, m.now) && p.catalog.Changed.Before(c.view) && p.catalog.Incarnation(c.address, c.incarnation) == nil
 	})
 }
 
@@ -147,7 +143,7 @@ func (m *Member) askForLog(match func(*peer) bool) {
 // awaitsAppliedEntries reports whether this member needs only a log to become provisional, or to catch up again.
 func (m *Member) awaitsAppliedEntries() bool {
 	p := &m.start.provisional
-	return p.learned.Token != 0 && !p.granting && m.mayBecomeProvisional() || m.lacksRenewingServer()
+	return p.learned.Token != 0 && p.catalog == nil && m.mayBecomeProvisional() || m.lacksRenewingServer()
 }
 
 // becomeProvisional begins to grant from a log, if that holds the last entry that is known to have been applied.
@@ -158,22 +154,18 @@ func (m *Member) becomeProvisional(image raftlog.Image) {
 		image.HardState = &pb.HardState{Commit: new(max(image.HardState.GetCommit(), uint64(applied.Revision)))}
 	}
 	c, err := Replay(image)
-	if err != nil || c.Applied.Before(applied) || c.Changed.Before(p.changed) {
+	if err != nil || c.Applied.Before(applied) || p.catalog != nil && c.Applied.Before(p.catalog.Applied) {
 		return
 	}
-	if c.Cluster != m.cluster || c.Era != ids.EraOf(p.learned.Saved.Term) || c.Restarting() || c.Membership.Since != m.latest.Since {
+	if c.Cluster != m.cluster || c.Era != ids.EraOf(p.learned.Saved.Term) || c.Restarting() || c.Membership.Updated != m.latest.Updated {
 		m.endProvisional() // What it has learned is out of date, so it asks again.
 		return
 	}
-	if !p.granting {
+	if p.catalog == nil {
 		m.config.Log.Warn("full disks keep this member from being proven; granting leases meanwhile", "revision", c.Applied.Revision)
 	}
-	p.granting, p.live = true, map[ids.Incarnation]bool{}
-	p.changed, p.membersSince, p.keysAt = c.Changed, c.Membership.Since, c.RevokedKeys.Revision
+	p.catalog = c
 	live, revoked := c.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }), m.revokedInOwnLog()
-	for _, s := range live {
-		p.live[s.Incarnation] = true
-	}
 	m.Grants.replaceServers(m.standing(), slices.DeleteFunc(live, func(s *catalog.Server) bool { return slices.Contains(revoked, s.Incarnation) }))
 }
 
@@ -189,9 +181,27 @@ func (m *Member) revokedInOwnLog() (revoked []ids.Incarnation) {
 
 // endProvisional gives the grant path this member's own catalog back.
 func (m *Member) endProvisional() {
-	granted := m.start.provisional.granting
+	granted := m.start.provisional.catalog != nil
 	m.start.provisional = provisional{}
 	if granted {
 		m.Grants.replaceServers(m.standing(), m.catalog.ServersWhere(nil))
 	}
+}
+
+// hasProvisionalKeys reports whether a majority had saved no change of the revoked keys or of the members that this provisional
+// member lacks, after a read arrived.
+func (m *Member) hasProvisionalKeys(r *read) bool {
+	applied := m.start.provisional.catalog.Applied
+	return m.count(func(p *peer) bool {
+		reply := r.replies[p.address]
+		return reply.KeysAt != 0 && reply.KeysAt <= applied.Revision
+	}) >= m.majority()
+}
+
+// servedCatalog returns the catalog from which this member answers.
+func (m *Member) servedCatalog() *catalog.Catalog {
+	if m.isProvisional() {
+		return m.start.provisional.catalog
+	}
+	return m.catalog
 }

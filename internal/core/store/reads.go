@@ -87,7 +87,7 @@ type doubtful struct {
 // revocation was committed before this call is in the catalog or in pending. The caller must refuse both.
 func (m *Member) ConfirmRevokedKeys(now clock.Instant, done func(pending []ids.RevokedKey, current bool)) {
 	m.now = now
-	if !m.serving() {
+	if !m.serving() && !m.isProvisional() {
 		done(nil, false)
 		return
 	}
@@ -111,7 +111,7 @@ func (m *Member) beginRead(r *read) {
 func (m *Member) askWhatIsSaved() {
 	m.reads.asked = m.now
 	latest := m.reads.waiting[len(m.reads.waiting)-1]
-	for _, address := range m.catalog.Membership.Followers() { // A doubtful entry may make a newcomer a member.
+	for _, address := range m.servedCatalog().Membership.Followers() { // A doubtful entry may make a newcomer a member.
 		if _, answered := latest.replies[address]; !answered {
 			m.sendPeer(m.peerAt(address), &msg.Message{Read: latest.token})
 		}
@@ -131,6 +131,11 @@ func (m *Member) tickReads() {
 }
 
 func (m *Member) readReply(token uint64) msg.ReadReply {
+	if m.isProvisional() {
+		reply := m.start.provisional.learned
+		reply.Token = token
+		return reply
+	}
 	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved(), Applied: m.catalog.Applied}
 	if s := m.scanFor(revokedKeys); !s.passed.Before(reply.Saved) && len(s.doubtful) == 0 {
 		reply.KeysAt = max(m.catalog.RevokedKeys.Revision, m.catalog.Membership.Updated.Revision)
@@ -140,7 +145,7 @@ func (m *Member) readReply(token uint64) msg.ReadReply {
 
 func (m *Member) handleReadReply(p *peer, reply *msg.ReadReply) {
 	answered := slices.IndexFunc(m.reads.waiting, func(r *read) bool { return r.token == reply.Token })
-	if answered < 0 || ids.EraOf(reply.Saved.Term) != m.catalog.Era {
+	if answered < 0 || ids.EraOf(reply.Saved.Term) != m.servedCatalog().Era {
 		return
 	}
 	if m.leadsWithout(reply.Saved) {
@@ -251,8 +256,13 @@ func (m *Member) passOver(r *read) (pending []ids.RevokedKey, current bool) {
 
 func (m *Member) finishReads() {
 	m.reads.waiting = slices.DeleteFunc(m.reads.waiting, func(r *read) bool {
-		switch {
-		case !m.serving() || !r.arrived.Within(readTimeout+2*m.distance(), m.now):
+		switch late := !r.arrived.Within(readTimeout+2*m.distance(), m.now); {
+		case m.isProvisional() && r.concern == revokedKeys && !late:
+			if !m.hasProvisionalKeys(r) {
+				return false
+			}
+			r.done(m.servedCatalog().RevokedKeys.Keys, true)
+		case !m.serving() || late:
 			r.done(nil, false)
 		case m.isCurrent(r, m.catalog.Applied.Revision, nil):
 			r.done(nil, true)

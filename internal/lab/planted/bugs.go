@@ -72,7 +72,7 @@ var bugs = []bug{
 	plant("any command under a completed ID is confirmed", "core/catalog/accepted.go",
 		"earlier.Digest != op.digest()", "false"),
 	plant("a stale catalog says that a tenant is unknown", "core/store/requests.go",
-		"return m.catalog.GroupOf(request.Tenant) == nil || ", "return "),
+		"return c.GroupOf(request.Tenant) == nil || ", "return "),
 
 	// Ask after the call.
 	plant("a caller joins a request in flight", "core/client/datagram.go",

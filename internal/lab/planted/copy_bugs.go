@@ -33,6 +33,9 @@ var copyBugs = []bug{
 	plant("a provisional member believes the others against its own log", "core/store/provisional.go",
 		"slices.Contains(revoked, s.Incarnation)", "len(revoked) < 0").
 		caughtBy(simulator, "TestProvisionalMemberGrantsToNoServerThatItsOwnLogRevokes"),
+	plant("a provisional member confirms its revoked keys by itself", "core/store/reads.go",
+		"!m.hasProvisionalKeys(r)", "false").
+		caughtBy(simulator, "TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys"),
 	plant("a member's shell ignores a revocation that its read passed over", "node/keys.go",
 		"len(pending) > 0", "false").
 		caughtBy("test", "TestStuckRevocationStopsOnlyTheThief"),

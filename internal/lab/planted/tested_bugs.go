@@ -177,7 +177,7 @@ var testedBugs = []bug{
 		"d.named, d.namedFor = byServers, t", "d.named = byStore").
 		caughtBy("internal/core/client", "TestRoutesThatAThiefPlantedAreGoneWithinTenSeconds"),
 	plant("a member contradicts a client's route without the leader", "core/store/requests.go",
-		" || changed.Before(request.Seen)", "").caughtBy(simulator, "TestStaleMemberGivesNoRouteToAClientThatHasSeenMore"),
+		" || c.Changed.Before(request.Seen)", "").caughtBy(simulator, "TestStaleMemberGivesNoRouteToAClientThatHasSeenMore"),
 
 	// Confirmation.
 	unconfirmed("a request in direct mode is not confirmed", "p.Mode == wire.Direct").

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
@@ -38,7 +38,7 @@ func TestMembersStartInTurnWhicheverDisksAreFull(t *testing.T) {
 		full, started []int
 	}{
 		{4, []int{1, 2}, []int{1, 2}}, {4, []int{0, 1}, []int{0, 1}}, {4, []int{0, 1}, []int{2, 3}}, {4, []int{1, 2}, []int{0, 3}},
-		{4, []int{1, 2}, []int{0, 1, 1, 3, 0}}, {4, []int{0, 1, 2, 3}, []int{3, 2, 1}}, {6, []int{1, 2, 3}, []int{1, 0, 2, 5, 3}},
+		{4, []int{1, 2}, []int{0, 1, 1, 3, 0}}, {4, []int{0, 1, 2, 3}, []int{3, 2, 1, 0}}, {6, []int{1, 2, 3}, []int{1, 0, 2, 5, 3}},
 	} {
 		for _, lease := range []time.Duration{adaptive, 3 * time.Second} {
 			t.Run(fmt.Sprintf("%+v, lease %v", c, lease), func(t *testing.T) {
@@ -54,9 +54,9 @@ func TestMembersStartInTurnWhicheverDisksAreFull(t *testing.T) {
 				}
 				s.Run(25 * time.Second)
 				s.served()
-				for i, m := range members {
+				for _, m := range members {
 					_, current := s.revokedKeys(m)
-					s.expect(current || slices.Contains(c.started, i), "%v did not confirm its revoked keys", m)
+					s.expect(current, "%v did not confirm its revoked keys", m)
 				}
 				each(members, (*Machine).RepairDisk)
 				s.recovers()
@@ -175,13 +175,37 @@ func TestStartingTwoMembersAtOnceWhileDisksAreFullStopsNoService(t *testing.T) {
 	s.expectServed(s.Clients[0], 2)
 }
 
-// Only a proven member tells a client where the servers are, or which keys are revoked.
+// No member is proven in the end, and a client must still learn where the servers are.
 func TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	s := newStory(t)
 	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
 	s.startInTurn(s.Members...)
 	s.get(s.NewClient(), 2)
+}
+
+// The first key is revoked before the member starts, and its disk lacks that. The others revoke the second without it.
+func TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.do(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
+	s.startInTurn(s.b)
+	keys, current := s.revokedKeys(s.b)
+	s.expect(current && len(keys) == 1, "it confirmed its revoked keys: %v; with %v", current, keys)
+
+	s.do(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 2, Until: 1 << 50}}})
+	keys, current = s.revokedKeys(s.b)
+	s.expect(!current || len(keys) == 2, "stale catalog: it lacks a revocation that was confirmed")
+}
+
+// A member becomes provisional only if the latest log holds no revocation of keys that may be stuck.
+func TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.submitAt(s.a, catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
+	s.Run(time.Second)
+	s.startInTurn(s.b, s.c)
+	s.expectServed(s.Clients[0], 2)
 }
