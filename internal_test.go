@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -17,8 +18,10 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/patience"
 )
 
 // dialSilentStore returns a client of a store that never answers, and a function that waits for the client's next request.
@@ -208,5 +211,67 @@ func TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed(t *testing.T
 	}
 	if next.Accepts(client.Origin{}) {
 		t.Error("the client has forgotten the milestone")
+	}
+}
+
+// answerRequests answers each request that reaches a socket with the reply that answer returns for it.
+func answerRequests(socket net.PacketConn, answer func(wire.Request) wire.Reply) {
+	for {
+		packet := make([]byte, wire.MaxDatagramBytes)
+		n, from, err := socket.ReadFrom(packet)
+		if err != nil {
+			return
+		}
+		requests, room, _ := wire.ParseRequests(nil, packet[:n])
+		for _, request := range requests {
+			go func() {
+				reply := answer(request)
+				reply.ID, reply.Cluster = request.ID, 1
+				var encoder wire.ReplyEncoder
+				encoder.Reset(make([]byte, wire.MaxDatagramBytes))
+				encoder.Add(&reply, room)
+				socket.WriteTo(encoder.Finish(), from)
+			}()
+		}
+	}
+}
+
+// An agent's call outlasts its caller, so it is never cancelled. The caller has given up all the same.
+func TestAgentWhoseCallersKeepLeavingTellsAStandby(t *testing.T) {
+	listen := func() (net.PacketConn, ids.Address) {
+		socket := assert.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+		t.Cleanup(func() { socket.Close() })
+		return socket, ids.Address(socket.LocalAddr().String())
+	}
+	member, memberAddress := listen()
+	primary, primaryAddress := listen()
+	standby, standbyAddress := listen()
+	go answerRequests(member, func(r wire.Request) wire.Reply {
+		route := wire.Route{Group: 1, Seen: ids.Position{Term: 1, Revision: 1}, Members: []ids.Address{primaryAddress, standbyAddress}}
+		if r.Mode == wire.Locate {
+			route.Members = []ids.Address{memberAddress}
+		}
+		return wire.Reply{Verdict: wire.Redirected, Route: route}
+	})
+	var told atomic.Bool
+	slowly := func(r wire.Request) wire.Reply {
+		if r.Impatient {
+			told.Store(true)
+		}
+		time.Sleep(150 * time.Millisecond)
+		return wire.Reply{Verdict: wire.Issued, First: stamp.At(time.Now()), Forwarded: r.Mode == wire.Standby}
+	}
+	go answerRequests(primary, slowly)
+	go answerRequests(standby, slowly)
+	c := assert.Must(Dial(t.Context(), []string{string(memberAddress)}))
+	defer c.Close()
+
+	for began := time.Now(); !told.Load(); time.Sleep(200 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("no standby was told that the primary is too slow")
+		}
+		caller, leave := context.WithCancel(t.Context())
+		time.AfterFunc(50*time.Millisecond, leave)
+		go c.Next(patience.OnBehalfOf(caller), 1)
 	}
 }

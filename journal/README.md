@@ -310,6 +310,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Repeats of `init` kept every other command out](bug-repeated-init.md)
 - [A restore never finished while the leader kept changing](bug-restore-waits-afresh.md)
 - [A backup of four million tenants could not be restored](bug-largest-restore.md)
+- [A repeat of a change of members ignored a further destroyed disk](bug-destroyed-in-a-repeat.md)
 - [A restore undid drains, and moved pinned groups](bug-backup-lacked-drains.md)
 - [A drained server inherited groups from a dead one](bug-drained-server-inherited.md)
 - [An agent told its cluster only when tenant 1 was served](bug-agent-waits-for-tenant-1.md)
@@ -357,6 +358,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md)
 - [Clients on many islands starved, because claims were not fair](bug-unfair-claims.md) (**open** for very many or far ones)
 - [A caller with short deadlines was never served by a slow primary](bug-impatient-caller.md)
+- [An agent never had a slow primary replaced](bug-impatient-agent.md) (**open** for callers that seldom ask)
 - [A client asked only every other member](bug-client-skipped-members.md)
 - [A member that had followed a second store refused the same append for ever](bug-endless-appends.md)
 - [A member that kept restarting stopped a client's dials](bug-returning-member-stopped-dials.md)

@@ -10,6 +10,9 @@ import (
 // answers is never served. Only its client can know that. So the client tells a standby, which claims the group if it could
 // answer much sooner: see claim.go in package server.
 
+// longestPause is how long a caller may pause between calls, and still count as one that keeps giving up.
+const longestPause = 10 * time.Second
+
 // impatience follows a tenant's callers that give up sooner than the tenant is answered.
 type impatience struct {
 	gaveUp        clock.Instant // When a caller last did.
@@ -21,17 +24,24 @@ func (i *impatience) noteAnswer(now clock.Instant, took time.Duration) {
 	switch {
 	case took <= firstTimeout || !i.gaveUp.Within(replyLife, now):
 		i.since, i.latest = 0, 0
-	case i.latest.Within(replyLife, now):
+	case i.latest.Within(longestPause, now):
 		i.latest = now
 	default:
 		i.since, i.latest = now, now
 	}
 }
 
+// NoteCallerLeft tells the core that the caller behind a relayed call has given up, though the call goes on.
+func (c *Core) NoteCallerLeft(now clock.Instant, call *Call) {
+	if call.tenant != nil {
+		call.tenant.impatience.gaveUp = now
+	}
+}
+
 // impatient reports whether a tenant's answers have been too slow for its callers for some time, and no overload explains that.
 func (c *Core) impatient(t *tenant) bool {
 	i := &t.impatience
-	return i.latest.Within(replyLife, c.now) && i.latest.Sub(i.since) >= replyLife && !c.config.Forwarder && !c.overloaded()
+	return i.latest.Within(longestPause, c.now) && i.latest.Sub(i.since) >= replyLife && !c.config.Forwarder && !c.overloaded()
 }
 
 // tellStandbyIfImpatient sends a trial copy for a tenant that has calls. Its timeouts follow the primary's pace, and would bring none.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -312,4 +313,26 @@ func TestNothingAfterARemovalIsCommittedByTheOldMajority(t *testing.T) {
 	s.expect(s.Catalog().Applied == s.Catalog().Membership.Since, "only one of the two members has saved entry %d", s.Catalog().Applied.Revision)
 	hung.RepairDisk()
 	s.served()
+}
+
+func TestRepeatOfAChangeCanNameAnotherDestroyedDisk(t *testing.T) {
+	for _, kind := range []catalog.Kind{catalog.AddMember, catalog.RemoveMember} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			s := newScenario(t, withMembers(5), func(s *Setup) { s.TrustClocks = true })
+			first, second := s.followers()[0], s.followers()[1]
+			first.Kill()
+			op := removeDead(first)
+			if kind == catalog.AddMember {
+				op = addMember(s.NewMember())
+				op.Members = []ids.Address{first.Address}
+			}
+			second.Kill()
+			s.try(4*time.Second, op)
+			s.expect(slices.Contains(s.Catalog().Membership.Unsaved, second.Address), "the change does not wait for %v", second)
+
+			op.Members = append(op.Members, second.Address)
+			s.do(op)
+			s.expect(len(s.Catalog().Membership.Unsaved) == 0, "the change waits for %v", s.Catalog().Membership.Unsaved)
+		})
+	}
 }

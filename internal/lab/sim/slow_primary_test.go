@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The story of seed 9151001175. The store hears the primary well, and the client reaches both standbys at once.
@@ -41,6 +42,7 @@ func (s scenario) askImpatiently(client *Machine, deadline, pace time.Duration) 
 func TestImpatientCallersAreServedAtAnyPaceThoughThePrimaryIsSlow(t *testing.T) {
 	for _, c := range []struct{ roundTrip, deadline, pace time.Duration }{
 		{400 * ms, 250 * ms, 10 * ms}, {400 * ms, 250 * ms, time.Second}, {400 * ms, 20 * ms, 500 * ms}, {140 * ms, 106 * ms, 110 * ms}, {600 * ms, 500 * ms, 500 * ms},
+		{400 * ms, 250 * ms, 2500 * ms}, {400 * ms, 250 * ms, 3 * time.Second},
 	} {
 		t.Run(fmt.Sprint(c.roundTrip, c.deadline, c.pace), func(t *testing.T) {
 			s := newScenario(t, withLease(adaptive))
@@ -67,4 +69,15 @@ func TestImpatientCallerMovesNoGroupIfThatWouldNotHelp(t *testing.T) {
 			s.expect(s.group(2).Epoch == epoch, "the group has changed its primary")
 		})
 	}
+}
+
+func TestImpatientCallerThatSeldomAsksIsServedThoughThePrimaryIsSlow(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := newScenario(t, withLease(adaptive))
+	client := s.NewClient()
+	s.get(client, 2)
+	s.disturbBoth([]*Machine{s.Primary(2)}, slices.Concat(s.Clients, s.Servers), Noise{Lag: 200 * ms})
+	s.expect(s.askImpatiently(client, 250*ms, 6*time.Second), "not served")
 }
