@@ -52,3 +52,17 @@ func TestMemberWithAFastClockTellsClientsOfEveryRevokedKey(t *testing.T) {
 		t.Errorf("the answer to a check is %+v; want key 7 in it", standing)
 	}
 }
+
+// The secrets that its holder has fetched are still in use.
+func TestFullListKeepsAServerWhoseCertificateHasJustExpired(t *testing.T) {
+	now := time.Now()
+	keys := []ids.RevokedKey{RevocationOf(trust.Identity{Role: trust.Server, Key: 7, Expires: now.Add(-time.Minute)})}
+	for key := range ids.KeyID(ids.MaxRevokedKeys) {
+		keys = append(keys, ids.RevokedKey{Key: 100 + key, Until: now.Add(time.Hour).UnixMilli()})
+	}
+	var revoked trust.Revocations
+	revoked.Add(now, keys)
+	if !revoked.Has(7) {
+		t.Error("the server's key was dropped")
+	}
+}

@@ -265,7 +265,7 @@ var testedBugs = []bug{
 		"added := r.revoked.Add(now, keys)", "added := r.revoked.Add(now, keys); r.informed.Store(true)").
 		caughtBy("internal/node", "TestMemberWithAnOldListOfRevokedKeysHearsNoPeer"),
 	plant("a revocation ends when the certificate does", "auth/ticket/revoked.go",
-		"holder.Expires.Add(MaxSecretLife)", "holder.Expires").caughtBy("test", "TestRevokingAServersExpiredCertificateEndsForgedTickets"),
+		"holder.Expires.Add(MaxSecretLife)", "holder.Expires").caughtBy("internal/auth/ticket", "TestFullListKeepsAServerWhoseCertificateHasJustExpired"),
 
 	// These were written by someone who had not seen the tests. journal/shell-bugs.md says how the tests fared.
 	plant("a cancelled call leaves its wake-up to the next", "../client.go",
