@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -23,6 +24,10 @@ type history struct {
 	// and are at most ids.MaxChanges.
 	kept  []ids.Milestone
 	named ids.Milestone // The last of them that a member has named.
+
+	// shelved has what earlier cores kept, by cluster. A client that starts over before it has returned a value chooses its
+	// cluster again, and may choose the same.
+	shelved map[ids.ClusterID][]ids.Milestone
 }
 
 // milestone returns the one that requests carry.
@@ -58,7 +63,10 @@ type Origin struct {
 }
 
 // Accepts reports whether values may go to their caller. If not, the shell begins the call again.
-func (c *Core) Accepts(o Origin) bool { return c.history.admits(o.asked, o.Milestone) }
+func (c *Core) Accepts(o Origin) bool {
+	ofEarlierCore := c.cluster == 0 && c.history.shelved != nil // This one cannot tell which milestones apply.
+	return !ofEarlierCore && c.history.admits(o.asked, o.Milestone)
+}
 
 // Knows reports whether values have the client's milestone, and a member has named it, as is usual. They are then accepted,
 // and the shell need not call NoteServed.
@@ -73,7 +81,21 @@ func (c *Core) NoteServed(o Origin) { c.history.keep(o.Milestone) }
 func (c *Core) ReliesOnServers() bool { return c.history.milestone() != c.history.named }
 
 // KeepMilestones gives a new core the milestones of the core that it replaces.
-func (c *Core) KeepMilestones(old *Core) { c.history.kept = slices.Clone(old.history.kept) }
+func (c *Core) KeepMilestones(old *Core) {
+	h := &c.history
+	h.shelved = map[ids.ClusterID][]ids.Milestone{}
+	maps.Copy(h.shelved, old.history.shelved)
+	h.shelved[old.cluster] = old.history.kept
+	h.kept = slices.Clone(h.shelved[c.cluster])
+}
+
+// joinCluster makes the choice of a cluster final.
+func (c *Core) joinCluster(cluster ids.ClusterID) {
+	c.cluster = cluster
+	for _, m := range c.history.shelved[cluster] {
+		c.history.keep(m)
+	}
+}
 
 // namesNews reports whether a member's list has a milestone that no member has named yet, and that the client can use.
 func (c *Core) namesNews(reply *wire.Reply) bool {

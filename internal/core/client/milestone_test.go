@@ -144,3 +144,19 @@ func TestClientDropsAFalseMilestoneThatAMemberHasNamed(t *testing.T) {
 		t.Errorf("the client sends %x; want %x", sent, firstChange)
 	}
 }
+
+// The client has returned no value, so it does not take its cluster with it. It then finds a second store of cluster 7, or
+// another cluster, whose ID a thief had hidden.
+func TestClientThatChoosesItsClusterAgainGetsItsMilestoneBack(t *testing.T) {
+	for cluster, want := range map[ids.ClusterID]ids.Milestone{7: firstChange, 9: noChange} {
+		old, between, s := newFixture(t, Config{Cluster: 7}), newFixture(t, Config{}), newFixture(t, Config{})
+		old.core.NoteServed(Origin{Milestone: firstChange})
+		between.core.KeepMilestones(old.core)
+		s.core.KeepMilestones(between.core)
+		call := s.call(1)
+		s.reply(s.sentTo("store"), wire.Reply{Verdict: wire.UnknownTenant, Cluster: cluster})
+		if got := s.core.history.milestone(); got != want || (call.Err == nil) != (cluster == 7) {
+			t.Errorf("in cluster %d the client has the milestone %x, and its call has the error %v", cluster, got, call.Err)
+		}
+	}
+}
