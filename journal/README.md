@@ -175,6 +175,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
 - [A client that missed a change went over to a second store](bug-client-missed-a-change.md)
 - [A revocation drew a client over to a second store](bug-revocation-undid-a-milestone.md)
+- [A client that had returned no value forgot its milestone](bug-unserved-client-forgot-its-milestone.md)
+- [The guide chose between a disk and a backup by their dates](bug-guide-chose-a-backup-by-date.md)
 - [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md)
 - [A restore missed an old cluster that was far away](bug-far-old-cluster.md)
 - [A member that missed an advance never logged it](bug-advance-missing-from-a-log.md)
@@ -219,7 +221,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The leader's monotonic clock moved the horizon](bug-monotonic-clock-moved-the-horizon.md)
 - [One slow wall clock held back a bare majority](bug-slow-clock-held-back-a-bare-majority.md) (**limit**)
 - [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
-- [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**limit**)
+- [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**open** in part)
 - [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
 - [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
 

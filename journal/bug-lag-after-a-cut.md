@@ -23,3 +23,9 @@ Date: 2027-01-05. Found by the outside check.
 - **Test.** `TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore`,
   `TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow`, `TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave`,
   `TestLateAnswerToARaiseDoesNotEndTheWaitForAFreshOne`.
+- **Open: syncs of over 2 s.** On 2027-01-06 an independent tester saw a lag of 9 s, with one member dead and one whose
+  syncs took 2.5 s. Commands were still confirmed. We tried putting every ceiling at the horizon, 5 s ahead and not 3 s.
+  In the simulator that held for 22 s and not 2 s, and the lag then grew as before. It would also lengthen every
+  failover's jump, so it was dropped. The tester saw repeated elections, so a leader that outlasts such syncs is left to
+  try. No rule helps once a save takes longer than the horizon allows.
+  `TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds` is expected to fail.

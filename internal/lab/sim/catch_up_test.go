@@ -113,3 +113,19 @@ func TestTimestampsStayNearRealTimeThoughNoDiskSaves(t *testing.T) {
 	lag := s.now - s.get(s.Clients[0], 2).Time().Sub(origin)
 	s.expect(lag < time.Second, "a timestamp is %v behind real time", lag)
 }
+
+// Real time has passed each ceiling by the time that it is saved.
+func TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := newStory(t)
+	s.Run(maxLead)
+	each(s.Members, func(m *Machine) { m.SlowDisk(2500 * ms) })
+	for range 30 {
+		s.Run(time.Second)
+		call := s.get(s.Clients[0], 2)
+		lag := s.now - call.Time().Sub(origin)
+		s.expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+	}
+}
