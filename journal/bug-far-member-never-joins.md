@@ -8,16 +8,19 @@ Date: 2027-01-06. Found by an independent tester.
   messages. The far member hears them, and so entered their restart. The leader never took its acknowledgements, so it
   never got the entry that opened the era. It could have joined, which needs no Raft message, but only a member outside
   Raft asks to join. A far member that had never stopped was caught in the same way, if the near ones restarted.
-- **Fix.** A member leaves a restart, and joins, once a healthy majority has ended that restart and no member says that
-  it hears this one. It already did so if that majority worked in an earlier era.
+- **Fix.** A member leaves a restart, and joins, once a healthy majority has ended that restart, and no member that can
+  commit says that it hears this one, or its leader has not said so for 2 s. It already did so if that majority worked
+  in an earlier era.
 - **Why it is safe.** To leave Raft is to act as if the process had started again, which may happen at any time. The
   member draws a new nonce, and counts for nothing until the others have committed that. Its log is then replaced, so an
   old disk plays no part, and nor does anything that a restored memory has forgotten. No clock is read.
 - **Not chosen.** To judge a heartbeat's age by its own sender's round trip would let a far member's old reading of its
   clock into every restart, which would have to wait that out.
-- **Cost.** A member whose connections are broken as a restart ends is sent the whole log, and not just what it lacks.
+- **Cost.** A member whose link to the leader is broken as a restart ends may be sent the whole log, and not just what
+  it lacks.
 - **Test.** `TestFarMemberJoinsAfterABlackout` and `TestFarMemberStandsInForANearOneAfterARestart`.
-- **Attacked.** An independent tester put two members of six far away. They heard each other, so neither left. Now only
-  members that can commit count: `TestTwoFarMembersOfSixJoinAfterABlackout`.
-- **Still open.** Another tester put a member halfway. It can commit and hears the far one, which so stays in the restart.
-  Left to try: ask whether the leader hears it. `TestFarMemberJoinsAfterABlackoutThoughAnotherLiesHalfway` is expected to fail.
+- **Attacked.** At first a member stayed if any other heard it. An independent tester put two members of six far away,
+  where they heard each other: `TestTwoFarMembersOfSixJoinAfterABlackout`. Another put a member halfway, which heard the
+  far one and could commit: `TestFarMemberJoinsAfterABlackoutThoughAnotherLiesHalfway`. So now the leader counts by
+  itself. To leave at the first break in that link was wrong: beside a lossy leader it cost a second restart, in one run
+  of twelve of `TestLossyLeaderMakesWayThoughEveryDiskIsSlow`.

@@ -180,9 +180,6 @@ func TestTwoFarMembersOfSixJoinAfterABlackout(t *testing.T) {
 }
 
 func TestFarMemberJoinsAfterABlackoutThoughAnotherLiesHalfway(t *testing.T) {
-	if knownbug.Expect(t, `the far member says: this member is not proven`) {
-		return
-	}
 	s := newScenario(t, withMembers(6), withLease(adaptive))
 	near, halfway, far := s.Members[:4], s.Members[4:5], s.Members[5:]
 	s.disturbBoth(slices.Concat(near, far), halfway, Noise{Lag: 200 * ms})
