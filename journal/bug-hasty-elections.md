@@ -19,3 +19,12 @@ Date: 2027-01-05. Found by the outside check.
   In four slow runs that we traced, elections failed or a new leader was given up, at over a second each. Members that
   wake together campaign at once and split the vote, and one that has just woken refuses a candidate that it has not
   heard lately. Letting the later of two candidates give way changed little in 200 runs, and was dropped.
+- **Two more causes,** traced on 2027-01-06. In a restart, members asked for the latest log after a fixed 600 ms, just
+  as its holder campaigned. They left Raft to save that log, and so dropped their votes. Now the wait grows with the
+  disk's time, and a log that arrives while a vote is being saved is dropped. And a candidate that woke from a stall of
+  200 ms was refused as unhealthy, because its call for votes came before its next heartbeat. That limit now grows with
+  the disk's time too. Both change only when a message is sent or ignored. On slow disks, a holder that cannot win is
+  passed over three syncs later. Tests: `TestRestartOnSlowDisksTakesOneElection` and
+  `TestCandidateOnSlowDisksWinsThoughItStallsBriefly`.
+- **Still open.** Of 1,200 blackouts, 75 took over 7.5 s before that, and 13 after it. The slowest still took 9.9 s: its
+  leader was barred for a second as unsteady just as it opened the era, and so was replaced.

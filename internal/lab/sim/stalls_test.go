@@ -6,11 +6,15 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // The leader's Raft heartbeats and probes pass, and its entries do not. The other members are a healthy majority.
@@ -107,7 +111,7 @@ func TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed(t *testing.T) {
 }
 
 // Found on real processes. The members' machines are busy, and each stalls now and then for longer than an election's timeout.
-// It fails under about one value of -sim.seed in 3,500.
+// It fails under at most one value of -sim.seed in 3,500.
 func TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly(t *testing.T) {
 	knownbug.OnlyOnRequest(t)
 	for failure, fail := range map[string]func(s scenario){
@@ -128,6 +132,48 @@ func TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly(t *testing.T) {
 			t.Logf("served after %v", s.now-began)
 		})
 	}
+}
+
+// One member has a later log than the rest. They must not leave Raft to copy it while they are saving their votes for it.
+func TestRestartOnSlowDisksTakesOneElection(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withMembers(6), func(setup *Setup) { setup.Seed += seed })
+			each(s.followers(), (*Machine).HangDisk)
+			s.Run(1200 * ms)
+			each(s.Members, func(m *Machine) { m.Kill(); m.RepairDisk(); m.SlowDisk(400 * ms) })
+			s.Disturb(s.Members, s.Members, Noise{Late: 1, Delay: time.Second, Only: func(m *msg.Message) bool { return m.JoinReply != nil }})
+			each(s.Members, (*Machine).Start)
+			s.get(s.Clients[0], 2)
+			term := s.Catalog().Applied.Term
+			elections := term - ids.EraOf(term).FirstTerm()
+			s.expect(elections == 1, "the restart took %d elections", elections)
+		})
+	}
+}
+
+// The candidate wakes to find that the others would vote for it, and so calls for their votes before it sends a heartbeat.
+func TestCandidateOnSlowDisksWinsThoughItStallsBriefly(t *testing.T) {
+	s := newScenario(t, withMembers(6))
+	each(s.Members, func(m *Machine) { m.SlowDisk(400 * ms) })
+	s.Run(5 * time.Second)
+	var candidate *Machine
+	each(s.Members, func(m *Machine) {
+		s.Disturb([]*Machine{m}, s.Members, Noise{Loss: 1, Only: func(sent *msg.Message) bool {
+			var message pb.Message
+			campaigns := sent.Raft != nil && proto.Unmarshal(sent.Raft.Data, &message) == nil && message.GetType() == pb.MsgPreVote
+			if campaigns && candidate == nil {
+				candidate = m
+				s.After(0, m.Pause)
+				s.After(230*ms, m.Resume)
+			}
+			return campaigns && m != candidate // The first has no rivals.
+		}})
+	})
+	term := s.Catalog().Applied.Term
+	s.Leader().Kill()
+	s.until("a new leader has committed an entry", func() bool { return s.Catalog().Applied.Term > term })
+	s.expect(s.Catalog().Applied.Term == term+1, "the stall has cost an election")
 }
 
 // keepStalling pauses a machine for up to 300 ms, about twice a second.
