@@ -25,8 +25,16 @@ Date: 2027-01-06. Found by the review of e69f4ed.
   | 1 s | 9.1 s | 10.0 s | 15.1 s |
   | 2 s | 28.5 s | 22.6 s | 50.2 s |
 
-  Every design misses the 10 s at some distance, but one with fewer round trips in a failover would reach further.
+  Since that table, a new leader proposes a revocation without waiting for its own first entry to be committed. That
+  saves one round trip: at 1 s, the middle column is now 8.2 to 9.9 s. An entry that proves needless does nothing.
+
+  Eight and a half round trips remain. It takes about one to miss the leader, two to elect another, and two for each of
+  the entries `Revoking` and `Revoked`, whose places [must be
+  reserved](../docs/architecture.md#a-store-members-memory-is-copied). The members take one in between to release the
+  server, and the news takes half of one to reach its successor. At 1.3 s that is 11 s. Every design misses the 10 s at
+  some distance, but one that revoked with a single entry would reach 1.3 s. Its members would have to stop granting
+  before anything is committed, which is a new rule of safety, and was not tried.
 - **Test.** `TestLateTheStoreWorksOverSlowPaths`, on real processes, and in the simulator
   `TestFailoverIsInTimeThoughTheMembersAreFarApart`, `TestMembersThatAreFarApartElectALeaderInTime` and
-  `TestMembersThatAreFarApartRestartInTime`. `TestFailoverIsInTimeThoughTheMembersAreOverASecondApart` is expected to
-  fail.
+  `TestMembersThatAreFarApartRestartInTime`, and `TestNewLeaderOfMembersThatAreFarApartBeginsARevocationAtOnce`.
+  `TestFailoverIsInTimeThoughTheMembersAreOverASecondApart` is expected to fail.

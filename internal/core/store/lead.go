@@ -55,7 +55,14 @@ func (d *duties) applied(command *catalog.Command) {
 
 // lead proposes whatever the cluster needs next, if this member is a leader that has caught up.
 func (m *Member) lead() {
-	if m.failure != nil || !m.Leading() || m.catalog.Applied.Term != m.log.hard.GetTerm() {
+	if m.failure != nil || !m.Leading() {
+		return
+	}
+	if m.catalog.Applied.Term != m.log.hard.GetTerm() {
+		// A revocation's first step is harmless if it proves needless. Where members are far apart, it should not wait a round trip.
+		if m.distance() > 0 && m.serving() && m.hasLatestMembership() {
+			m.beginRevoking()
+		}
 		return
 	}
 	if m.catalog.Restarting() {
@@ -98,6 +105,15 @@ func (m *Member) longestLease() time.Duration {
 //
 // Once committed, the two commands take effect in the catalog's beginRevoking and finishRevoking.
 func (m *Member) revoke() {
+	m.beginRevoking()
+	released := m.agreed(catalog.Revoking, func(p *peer) []ids.Incarnation { return p.heartbeat.Released })
+	if released != nil {
+		released.Failures = m.failures(released.Incarnations)
+		m.proposeOnce(&m.role.duties.revoked, &catalog.Command{Revoked: released})
+	}
+}
+
+func (m *Member) beginRevoking() {
 	suspects := m.agreed(catalog.Live, func(p *peer) []ids.Incarnation {
 		if !m.heardLately(p) {
 			return nil
@@ -106,11 +122,6 @@ func (m *Member) revoke() {
 	})
 	if suspects != nil {
 		m.proposeOnce(&m.role.duties.revoking, &catalog.Command{Revoking: suspects})
-	}
-	released := m.agreed(catalog.Revoking, func(p *peer) []ids.Incarnation { return p.heartbeat.Released })
-	if released != nil {
-		released.Failures = m.failures(released.Incarnations)
-		m.proposeOnce(&m.role.duties.revoked, &catalog.Command{Revoked: released})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
@@ -53,6 +54,20 @@ func TestMembersThatAreFarApartElectALeaderInTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An entry takes two round trips. A new leader's own first entry takes one, which the revocation need not wait for.
+func TestNewLeaderOfMembersThatAreFarApartBeginsARevocationAtOnce(t *testing.T) {
+	const roundTrip = time.Second
+	s := newScenario(t, withMembers(4), withLease(lease.Max))
+	s.Disturb(s.Members, s.Members, Noise{Lag: roundTrip / 2})
+	s.Run(15 * time.Second)
+	dead, old := s.Primary(2), s.Leader()
+	dead.PowerOff()
+	old.PowerOff()
+	s.until("there is a new leader", func() bool { return s.Leader() != nil && s.Leader() != old })
+	begun := s.Await(5*roundTrip/2, func() bool { return s.Catalog().Servers[dead.Address].State != catalog.Live })
+	s.expect(begun, "the revocation is slow to begin")
 }
 
 func TestMembersThatAreFarApartRestartInTime(t *testing.T) {
