@@ -255,9 +255,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Late or stuck
 
-- [Servers that are all far from the store are revoked in turn](bug-far-servers-revoked-in-turn.md) (**open**)
+- [Servers that were all far from the store were revoked in turn](bug-far-servers-revoked-in-turn.md) (**open** in part)
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
-- [A far member did not join after a blackout](bug-far-member-never-joins.md) (**open** in part)
+- [A far member did not join after a blackout](bug-far-member-never-joins.md)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)
 - [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)

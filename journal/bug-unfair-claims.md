@@ -20,11 +20,19 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** A claim can wait 0.4 s behind a claimant that has given up, 2 s behind one whose view is stuck, and 2 s for
   a winner that cannot serve. In the simulator the longest wait is now about 2.5 s on four islands and 5 s on eight.
 - **Open.** The turns add up. Each takes four round trips between a server and the store, so eight islands at 400 ms
-  miss the 10 s: `TestClientsOnManyFarIslandsAreAllServedInTime`. A client also tries only two servers a second, and
-  took 7 to 9 s among sixteen islands. One group has one issuer at a time, so only forwarding through the store's
-  members could serve any number of islands. That has not been tried.
+  miss the 10 s: `TestClientsOnManyFarIslandsAreAllServedInTime`. So can eight at 200 ms, three at 800 ms, or one of
+  three at 1.2 s. A client also tries only two servers a second, and took 7 to 9 s among sixteen islands. One group
+  has one issuer at a time, so only forwarding through the store's members could serve any number of islands. That has
+  not been tried.
 - **Tests.** `TestClientsOnManyIslandsAreAllServedInTime`, `TestClientsFindTheirIslandsAmongManyServers` and
   `TestIslandThatIsFarFromTheStoreGetsItsTurn`, in the simulator; and
   `TestClaimantThatCannotTakeItsTurnHoldsUpTheNextOnlyForAWhile`.
-- **Attacked.** An independent tester put one island of three 800 ms from the store. Its caller waited up to 19 s, where it
-  had never been served before. Left to try: a turn that grows with the claimant's round trip.
+- **Attacked.** An independent tester put one island of three 800 ms from the store. Its caller waited up to 19 s. Its
+  server was [revoked at every turn](bug-far-servers-revoked-in-turn.md), for the time that the next seal took to reach
+  it. And a claimant lost its turn while it paused to give a new primary a chance. Now the line's limits grow with the
+  claimant's distance, so a far one that has given up holds up the next for up to 1 s more. That caller waits 6 to 8 s:
+  `TestClientsOnAFewFarIslandsAreAllServedInTime`.
+- **Tried in vain.** To end a far winner's turn after 1.25 or 1.5 round trips, and not 2, helped some cases and hurt
+  others. One island at 1.2 s can fail to claim at all, because the near ones pass the group on so often that its
+  client's route is always later than its server's view. To park such requests for a round trip still left waits of 9.3
+  s or more.

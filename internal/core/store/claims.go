@@ -21,7 +21,7 @@ const (
 	// claimGap is the silence after which a claimant holds up nobody. It allows for a few lost claims.
 	claimGap = 400 * time.Millisecond
 	// turnLimit is the longest that others wait for a slow claimant to take one step: to hear of the group's present epoch, or
-	// to serve once it has the group.
+	// to serve once it has the group. The claimant's distance from the store is added.
 	turnLimit = 2 * behindLimit
 	// maxClaimants bounds a line. A server that finds it full waits for a place.
 	maxClaimants = 64
@@ -39,6 +39,8 @@ type claimant struct {
 	claimed clock.Instant // When its latest claim came.
 	epoch   ids.Epoch     // The latest that it has named.
 	keptUp  clock.Instant // When it last named the group's present epoch, or a later one than before.
+
+	distance time.Duration // Its server's, at its latest claim.
 }
 
 // claimsInTurn puts a server in line for the groups that it claims, and returns the claims that need not wait.
@@ -62,6 +64,9 @@ func (m *Member) claimsInTurn(p *catalog.Proposal) (inTurn []catalog.Claim) {
 		}
 		line.follow(m.now, g)
 		ahead := line.join(m.now, p.Server, claim.Epoch)
+		if at := len(ahead); at < len(line.waiting) {
+			line.waiting[at].distance = m.distanceOf(p.Server)
+		}
 		if !slices.ContainsFunc(ahead, m.stillClaims) && !m.winnerHasYetToServe(line, g) {
 			inTurn = append(inTurn, claim)
 		}
@@ -106,14 +111,15 @@ func (l *claimLine) join(now clock.Instant, address ids.Address, epoch ids.Epoch
 }
 
 // stillClaims reports whether a claimant is worth waiting for. One whose view is stuck names an old epoch for ever, in vain.
+// A claimant pauses to give each new primary a chance. A far one is waited for longer, since a turn that it misses costs seconds.
 func (m *Member) stillClaims(c claimant) bool {
-	return c.claimed.Within(claimGap+m.distance(), m.now) && c.keptUp.Within(turnLimit, m.now)
+	return c.claimed.Within(claimGap+m.distance()+min(2*c.distance, behindLimit), m.now) && c.keptUp.Within(turnLimit+c.distance, m.now)
 }
 
 // winnerHasYetToServe reports whether a claimant has just got a group, and has not completed a round of renewals since. Until
 // then it can answer nobody, so the next claim would waste its turn.
 func (m *Member) winnerHasYetToServe(line *claimLine, g *catalog.Group) bool {
-	if !line.won.Within(turnLimit, m.now) || !m.Hears(m.now, g.Primary) {
+	if !line.won.Within(turnLimit+m.distanceOf(g.Primary), m.now) || !m.Hears(m.now, g.Primary) {
 		return false
 	}
 	return m.contacts.byIncarnation[m.catalog.Servers[g.Primary].Incarnation].confirmed < g.Promoted

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 
 // Nothing fails here, and no server is worse than another. Commands change the catalog, which each hears of late.
 func TestServersThatAreAllFarFromTheStoreAreNotRevokedInTurn(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It fails under about half of the seeds, the default among them.
 	s := newScenario(t, withLease(adaptive), func(s *Setup) { s.Servers = 3 })
 	withBalancer(s)
 	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 1200 * ms})
@@ -28,4 +28,36 @@ func TestServersThatAreAllFarFromTheStoreAreNotRevokedInTurn(t *testing.T) {
 	}
 	s.expect(revoked == 0, "equally far servers were revoked as worse than the others %d times", revoked)
 	s.servedThroughout(s.NewClient(), time.Minute)
+}
+
+// farServers makes a scenario whose three servers have all been at one round trip from the store for a while.
+func farServers(t *testing.T, roundTrip time.Duration) scenario {
+	s := newScenario(t, withLease(adaptive), func(s *Setup) { s.Servers = 3 })
+	withBalancer(s)
+	s.disturbBoth(s.Servers, s.Members, Noise{Lag: roundTrip / 2})
+	s.Run(20 * time.Second)
+	return s
+}
+
+// Its successor is slow to serve, its new incarnation has no bad renewals yet, and the balancer would like to give it a group.
+func TestRestartOfOneFarServerCostsOneFailover(t *testing.T) {
+	for _, roundTrip := range []time.Duration{300 * ms, 900 * ms, 1800 * ms, 2400 * ms} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			s := farServers(t, roundTrip)
+			before, primary := s.Catalog().History.Failovers, s.Primary(2)
+			s.After(time.Second, func() { primary.Kill(); primary.Start() })
+			s.servedThroughout(s.NewClient(), 40*time.Second)
+			failovers := s.Catalog().History.Failovers - before
+			s.expect(failovers == 1, "there were %d failovers", failovers)
+		})
+	}
+}
+
+func TestOperatorsHandoverBetweenVeryFarServersIsInTime(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := farServers(t, 2600*ms)
+	s.After(5*time.Second, func() { s.begin(handover(s.group(2).ID, s.standby(2))) })
+	s.servedThroughout(s.NewClient(), 20*time.Second)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,21 @@ func TestIslandThatIsFarFromTheStoreGetsItsTurn(t *testing.T) {
 	each(s.Servers, func(m *Machine) { m.BiasTime(0) }) // Or one would wait for a higher ceiling at every turn.
 	s.Run(5 * time.Second)
 	s.serveIslands()
+}
+
+// A far primary is not revoked for the time that a seal takes to reach it, and a far claimant keeps its place in the line.
+func TestClientsOnAFewFarIslandsAreAllServedInTime(t *testing.T) {
+	for far, roundTrip := range map[int]time.Duration{1: 800 * ms, 3: 600 * ms} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprintf("%d of three at %v, seed %d", far, roundTrip, seed), func(t *testing.T) {
+				s := newScenario(t, withLease(adaptive), func(s *Setup) { s.Servers, s.Seed = 3, s.Seed+seed })
+				s.disturbBoth(s.Servers[:far], s.Members, Noise{Lag: roundTrip / 2})
+				each(s.Servers, func(m *Machine) { m.BiasTime(0) })
+				s.Run(5 * time.Second)
+				s.serveIslands()
+			})
+		}
+	}
 }
 
 // Each turn takes four round trips to the store, so eight turns take over 10 s.
