@@ -275,3 +275,21 @@ func TestAgentWhoseCallersKeepLeavingTellsAStandby(t *testing.T) {
 		go c.Next(patience.OnBehalfOf(caller), 1)
 	}
 }
+
+// An agent's probe may get no other answer. Without its cluster the client would not poll, and would miss all later changes.
+func TestClientThatKnowsOnlyOfAnUnknownTenantKeepsItsClusterWhenItStartsOver(t *testing.T) {
+	c, nextRequest := dialSilentStore(t)
+	ended := make(chan error)
+	go func() {
+		_, err := c.Next(t.Context(), 1)
+		ended <- err
+	}()
+	handler{c}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: nextRequest().ID, Cluster: 7, Verdict: wire.UnknownTenant}})
+	if err := <-ended; !errors.Is(err, ErrUnknownTenant) {
+		t.Fatal(err)
+	}
+	handler{c}.StartOver([]ids.Address{"127.0.0.1:1"})
+	if cluster := c.Cluster(); cluster != 7 {
+		t.Errorf("the client's cluster is %d", cluster)
+	}
+}

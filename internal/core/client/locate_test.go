@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // idle lets some time pass, in which the shell calls Poll. It returns what the client sends.
@@ -75,5 +76,59 @@ func TestClientAsksEveryMemberThoughRemovedOnesRefuse(t *testing.T) {
 		if len(asked) < len(members) {
 			t.Errorf("of %v, the client asked only %v", members, asked)
 		}
+	}
+}
+
+// idleWithoutUDP is idle, where only what goes on a stream is answered, and only by one member.
+func (s *fixture) idleWithoutUDP(d time.Duration, member ids.Address, changes uint8, members ...ids.Address) {
+	for end := s.at.Add(d); s.at < end; {
+		wait := s.core.Poll(s.at, 1)
+		s.flush()
+		for _, send := range s.take() {
+			if send.To == member && send.Stream {
+				reply := wire.Reply{ID: send.Requests[0].ID, Verdict: wire.Redirected, Cluster: 7, Membership: changes, Route: route(100*ids.Revision(changes), members...)}
+				s.core.Receive(s.at, &reply, true)
+			}
+		}
+		s.pass(min(wait, end.Sub(s.at)))
+	}
+}
+
+func TestIdleClientWithoutUDPFollowsAChangeThoughItsMemberIsGone(t *testing.T) {
+	for _, startsOver := range []bool{false, true} {
+		for _, left := range []ids.Address{"b", "c", "d"} {
+			config := Config{Cluster: 7, Store: []ids.Address{"a", "b", "c", "d"}}
+			s := newFixture(t, config)
+			s.idleWithoutUDP(5*time.Minute, "a", 0, "a")
+			s.core.Unreachable(s.at, "a")
+			if old := s.core; startsOver {
+				s = newFixture(t, config)
+				s.core.KeepTransport(old)
+			}
+			s.idleWithoutUDP(3*time.Second, left, 1, "new")
+			if !slices.Equal(s.core.Store(), []ids.Address{"new"}) {
+				t.Errorf("with %s left, the client looks for the store at %v", left, s.core.Store())
+			}
+		}
+	}
+}
+
+// A restart of the store voids a client's ticket, which to the core is the same as UDP that has just been blocked.
+func TestIdleClientFollowsAChangeJustAfterItsDatagramsHaveStoppedWorking(t *testing.T) {
+	if knownbug.Expect(t, `still looks for the store`) {
+		return
+	}
+	s := beginWith(t, Config{Cluster: 7})
+	s.idle(5*time.Second, s.membersAt("store", 7, 0, "store"))
+	s.idleWithoutUDP(3*time.Second, "store", 1, "new")
+	if !slices.Equal(s.core.Store(), []ids.Address{"new"}) {
+		t.Errorf("the client still looks for the store at %v", s.core.Store())
+	}
+}
+
+func TestIdleClientDoubtsItsTicketWhenPollsGoUnanswered(t *testing.T) {
+	s := beginWith(t, Config{Cluster: 7})
+	if sent := s.idle(10*time.Second, silence); !slices.ContainsFunc(sent, func(send Send) bool { return send.Ignored }) {
+		t.Error("no poll has cast doubt on the ticket")
 	}
 }
