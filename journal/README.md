@@ -372,7 +372,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A drain just after a restart of the store did nothing](bug-drain-of-vacant-groups.md)
 - [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)
 - [A busy client's window stayed shut while rounds were slow](bug-window-shut-by-slow-rounds.md)
-- [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md) (**open** in part)
+- [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md)
+- [Thousands of tenants were late at one far server](bug-many-tenants-at-a-far-server.md) (**open** in part)
 - [Short queues stayed full after an overload](bug-short-queues.md) (**open**)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)

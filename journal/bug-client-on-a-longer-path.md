@@ -24,9 +24,7 @@ The longest wait in that test's story, when the fault lasts for 30 s:
 | 2,000 tenants | 1.9 s | 2.4 s | 3.7 s | 6.9 s | 15 s |
 | 5,000 tenants | 2.0 s | 2.9 s | 8.1 s | 17 s | 21 s |
 
-**Still open.** The three that are over 10 s meet an older limit: eight datagrams, or about 100 tenants, in each round
-trip to one server. `TestClientWithThousandsOfBusyTenantsIsServedThroughOneFarServer` shows it. A wider window was not
-tried, since slow replies are also what an overload looks like.
+The three that are over 10 s met an older limit, which has [a fix of its own](bug-many-tenants-at-a-far-server.md).
 
 **What did not help.** Taking a round trip that is steady for 3 s for the path's own: the test failed as before, and the
 client no longer slowed down behind a lasting queue. Letting the queue with the older first tenant go first: a tenant

@@ -11,18 +11,23 @@ import (
 
 // A busy client loses two of three servers, and its round trip to the third grows by 100 ms.
 func TestBusyClientIsServedThroughAStandbyWhosePathGrowsLonger(t *testing.T) {
-	serveThroughALongerPath(t, 2000, 100*ms)
+	serveThroughALongerPath(t, 2000, 100*ms, 0)
 }
 
-// Eight datagrams in each round trip are too few for so many tenants.
+// Eight datagrams in each round trip would be too few for so many tenants.
 func TestClientWithThousandsOfBusyTenantsIsServedThroughOneFarServer(t *testing.T) {
+	serveThroughALongerPath(t, 10_000, 600*ms, 0)
+}
+
+// A path that is far and lossy looks like a queue that overflows.
+func TestClientWithThousandsOfBusyTenantsIsServedThroughOneFarAndLossyServer(t *testing.T) {
 	if knownbug.Expect(t, `calls have waited for over 10 s`) {
 		return
 	}
-	serveThroughALongerPath(t, 10_000, 600*ms)
+	serveThroughALongerPath(t, 10_000, 600*ms, 0.2)
 }
 
-func serveThroughALongerPath(t *testing.T, tenants int, longer time.Duration) {
+func serveThroughALongerPath(t *testing.T, tenants int, longer time.Duration, loss float64) {
 	const callsPerMillisecond = 2
 	f := newOverloadedFleet(t, 3)
 	for i := range tenants {
@@ -49,6 +54,7 @@ func serveThroughALongerPath(t *testing.T, tenants int, longer time.Duration) {
 		return calls
 	}
 	offer(time.Second, ms, false)
+	f.loss = loss
 	early := offer(5*time.Second, longer, true)
 	offer(10*time.Second, longer, true)
 	late := 0
@@ -59,5 +65,37 @@ func serveThroughALongerPath(t *testing.T, tenants int, longer time.Duration) {
 	}
 	if late > 0 {
 		t.Errorf("%d of %d calls have waited for over 10 s", late, len(early))
+	}
+}
+
+// The same backlog, but the round trip is the server's own queue: it serves a datagram in each 40 ms.
+func TestSlowServerIsNotTakenForAFarOne(t *testing.T) {
+	const tenants, service = 10_000, 40 * ms
+	f := newOverloadedFleet(t, 1)
+	f.answer = func(r wire.Request) { f.issue(r, 200) }
+	for i := range ids.TenantID(tenants) {
+		f.know(10_000+i, server(0))
+	}
+	free, longest, began := f.at, time.Duration(0), f.at
+	for range 60_000 {
+		f.call(ids.TenantID(10_000 + f.rand.IntN(tenants)))
+		f.pass(ms)
+		for _, send := range f.take() {
+			if send.To == server(0) {
+				free = max(free, f.at).Add(service)
+				f.delay = func() time.Duration { return free.Sub(f.at) }
+				f.carry(send)
+			}
+		}
+		for _, do := range f.due[f.at] {
+			do()
+		}
+		delete(f.due, f.at)
+		if f.at.Sub(began) > 20*time.Second { // The client has learnt the round trip.
+			longest = max(longest, free.Sub(f.at))
+		}
+	}
+	if longest >= maxTimeout {
+		t.Errorf("the client has made a queue of %v", longest)
 	}
 }
