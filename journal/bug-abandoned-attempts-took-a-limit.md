@@ -13,4 +13,5 @@ Date: 2027-01-06. Found by an independent tester.
 - **Test.** `TestAbandonedAttemptsDoNotTakeALimitedTenantsValues`.
 - **Attacked.** An independent tester starved the tenant again on longer paths. The client forgot the throttling while
   each retry was under way, which was when the caller left. It now remembers: `TestTenantStaysHeldBackWhileItAsksAgain`.
-  Values that were already on their way when the caller left were [a bug of their own](bug-values-after-the-caller-left.md).
+  Values that were already on their way when the caller left were
+  [a bug of their own](bug-values-after-the-caller-left.md).

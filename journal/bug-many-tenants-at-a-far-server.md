@@ -7,8 +7,8 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cause.** At most eight datagrams were in flight to a server, which is about 100 tenants in each round trip.
 - **Fix.** The window grows by half in each round trip, until it gives every waiting tenant a turn in 5 s, up to 128
   datagrams (`core/client/far.go`). Slow replies are also what [an overload](bug-lasting-overload.md) looks like, but a
-  queue either grows with the window or overflows. So the window falls back at once if a round trip rises by a quarter or
-  passes 1 s, if one datagram in nine goes missing, or if two servers are slow. Retries and copies still cost tokens.
+  queue either grows with the window or overflows. So the window falls back at once if a round trip rises by a quarter
+  or passes 1 s, if one datagram in nine goes missing, or if two servers are slow. Retries and copies still cost tokens.
 - **Cost.** A client with thousands of waiting tenants probes a slow server now and then. In the client's core, that
   took the window to 16 or 23 and added at most 0.3 s to the queue, and no fewer calls were served.
 - **Tests.** `TestClientWithThousandsOfBusyTenantsIsServedThroughOneFarServer`, `TestSlowServerIsNotTakenForAFarOne`.

@@ -5,8 +5,8 @@ Date: 2027-01-06. Found by an independent tester.
 - **How it showed.** Under `--values 1000`, a caller asked a member or an agent for 6,000 values at a time, in attempts
   of 1 s. The servers were 110 ms away. Each call should wait 6 s, and some waited 18 or 36 s. At a server none did.
 - **Cause.** The Go client, which members and agents use too, asks for a throttled tenant again after each pause of
-  200 ms. The request that ends a debt is charged. If the caller left during its round trip, the values were dropped, and
-  the next attempt met a whole new debt. The chance of that is the round trip's share of an attempt, at every debt.
+  200 ms. The request that ends a debt is charged. If the caller left during its round trip, the values were dropped,
+  and the next attempt met a whole new debt. The chance of that is the round trip's share of an attempt, at every debt.
 - **Fix.** After a pause, a call is not asked for again if its caller would leave before the reply
   (`core/client/throttle.go`). A Go call then waits out its deadline, and a member or agent refuses at once. Those two
   are not told their callers' timeouts. They go by the shortest wait of any caller that has left while the tenant was
