@@ -14,7 +14,7 @@ Date: 2027-01-06. Found by an independent tester.
   smaller changes go with it.
   - Provisional members count toward the majority whose grants
     [a restart must not stop in vain](bug-restart-on-full-disks.md).
-  - A member's disk is in doubt for its first 0.5 s. Until then it may not have seen the need for a test.
+  - A member's disk is in doubt for 0.5 s after it is first heard. It may not yet have seen the need for a test.
   - A server whose rounds need a member that has forgotten it registers anew only if the store can commit that.
 - **Why it is safe.** A successor is named only after a majority has applied `Revoking` and released the old primary.
   The danger is a member that released it, and grants again after a start. With a good disk, the member finds that entry
@@ -29,6 +29,9 @@ Date: 2027-01-06. Found by an independent tester.
   is provisional. Nothing changes while the disks save.
 - **Test.** `TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService`, the tests in `provisional_test.go` in
   `internal/lab/sim`, and on real processes `TestMembersStartInTurnThoughHalfOfTheDisksAreFull`.
+- **Attacked.** At first those 0.5 s counted from the member's start. An independent tester brought its network up
+  later, and a provisional member began a restart that could not be saved:
+  `TestMemberWhoseNetworkComesUpLateSetsOffNoRestartThatCannotBeSaved`.
 - **What no design can fix.** Two members of four that start *at once* still stop service. Suppose that a primary and
   member A are both copied by a snapshot, and that the primary then serves with A, B and C, while D is cut off. The
   disks of B and C are full, so only their memories and A's record that. Now B and C start again, and both snapshots are
@@ -41,3 +44,7 @@ Date: 2027-01-06. Found by an independent tester.
   the answer to a read could tell a stuck revocation of keys, which leases do not depend on, from a stuck change of
   members. And a *proven* member whose disk is full grants to no server that registers later, as all do after a restart
   of the store. Restarting that member mends this, and it could withdraw by itself to the same effect.
+  That was not tried, since a disk that is only slow would then leave Raft again and again.
+  `TestMemberWithAFullDiskGrantsToServersThatRegisterLater` is expected to fail. So is
+  `TestBackupIsGivenThoughBothMembersWithGoodDisksAreProvisional`: the proven members lack the end of the latest log,
+  and a provisional member gives no backup. Left to try: it could give one from its own log, if a read finds no later.

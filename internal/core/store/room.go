@@ -127,12 +127,13 @@ func (m *Member) saveIsStuck() bool {
 }
 
 // restartAwaitsDisks reports whether a majority is in reach, but too few of its disks are beyond doubt. This member's own test
-// must end first in any case, since by then the others have seen the need for theirs. One that has only just started has not.
+// must end first in any case, since by then the others have seen the need for theirs. One that has only just been
+// heard for the first time has not.
 func (m *Member) restartAwaitsDisks() bool {
 	tests := m.grantingMajorityHasNewcomer()
 	saves := func(p *peer) bool {
-		justStarted := tests && p != m.self && p.heartbeat.SinceStart < listenTime
-		return m.reachable(p) && !p.heartbeat.DiskInDoubt && !justStarted
+		justHeard := tests && p != m.self && p.heartbeat.Origin.Sent.Sub(p.firstSent) < listenTime
+		return m.reachable(p) && !p.heartbeat.DiskInDoubt && !justHeard
 	}
 	return m.diskNeedsTest() || m.count(m.reachable) >= m.majority() && m.count(saves) < m.majority()
 }

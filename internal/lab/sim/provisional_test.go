@@ -209,3 +209,50 @@ func TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService(t *testing.T)
 	s.startInTurn(s.b, s.c)
 	s.expectServed(s.Clients[0], 2)
 }
+
+// The first member's own test is long over when the second is first heard, and the second has yet to see the need for one.
+func TestMemberWhoseNetworkComesUpLateSetsOffNoRestartThatCannotBeSaved(t *testing.T) {
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.startInTurn(s.followers()[2])
+	for range 4 {
+		s.b.Kill()
+		heal := s.cutOff(s.b)
+		s.b.Start()
+		s.Run(1500 * ms)
+		heal()
+		s.Run(7 * time.Second)
+	}
+	s.served()
+}
+
+// The start of the second member restarts the store, so every server registers anew. The first cannot save that, or apply it.
+func TestMemberWithAFullDiskGrantsToServersThatRegisterLater(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	s.b.HangDisk()
+	s.startInTurn(s.c)
+	s.a.Kill()
+	s.Run(time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The latest log ends in entries that are not committed, and that neither of the proven members holds.
+func TestBackupIsGivenThoughBothMembersWithGoodDisksAreProvisional(t *testing.T) {
+	if knownbug.Expect(t, `no member gave a backup`) {
+		return
+	}
+	s := newStory(t)
+	good := []*Machine{s.followers()[2], s.a}
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.Run(5 * time.Second)
+	s.startInTurn(good...)
+	given := false
+	for _, m := range s.Members {
+		_, _, backup := s.reads(m)
+		given = given || backup != nil
+	}
+	s.expect(given, "no member gave a backup")
+}
