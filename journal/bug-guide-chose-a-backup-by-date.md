@@ -8,4 +8,7 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cause.** A backup's date is its last entry's time, which can go back. Only its place in the log orders it.
 - **Fix.** The guide now has each disk saved over a copy of the backup. `tso backup` already
   [replaces a file only with a later one](bug-backup-replaced.md), by term and revision. That costs nothing.
-- **Test.** No code has changed, so there is no new test.
+- **Attacked.** Another tester saved a deposed leader's long log first. A shorter one of a later term, with a confirmed
+  advance, was then refused because the file was "later", and the tenant went back an hour. Where term and revision
+  disagree, the refusal now says that each may lack the other's commands, and asks for `--advanced-to`.
+- **Test.** `TestSaveCallsTheHeldBackupLaterOnlyIfItIs`.

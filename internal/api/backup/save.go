@@ -98,6 +98,10 @@ func checkReplaces(path string, file []byte) error {
 		return err
 	case b.Supersedes(old):
 		return nil
+	case b.Cluster == old.Cluster && !old.Supersedes(b):
+		return fmt.Errorf("%s was left as it is, but each of the two backups may lack commands of the other's (it is of term %d and revision %d, "+
+			"and this one of term %d and revision %d); give another name, and restore either with an --advanced-to that covers the advances of both",
+			path, old.Term, old.Revision, b.Term, b.Revision)
 	case b.Cluster == old.Cluster:
 		return fmt.Errorf("%s holds a later backup (revision %d, and this one is of revision %d), and was left as it is; "+
 			"use that one, or give another name", path, old.Revision, b.Revision)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -48,6 +49,22 @@ func TestSaveReplacesOnlyWhatTheNewBackupSupersedes(t *testing.T) {
 		}
 		if err := Save(path, c.next); (err == nil) != c.replaces || holds(path, c.next) != c.replaces {
 			t.Errorf("%s: Save = %v; want it to replace the file: %v", name, err, c.replaces)
+		}
+	}
+}
+
+// An operator who is told that the file is later restores it, and assumes that it has every advance.
+func TestSaveCallsTheHeldBackupLaterOnlyIfItIs(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tso.backup")
+	if err := Save(path, fileAt(1, 5, 50)); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		next []byte
+		want string
+	}{{fileAt(1, 5, 49), "holds a later backup"}, {fileAt(1, 6, 40), "--advanced-to"}, {fileAt(1, 4, 60), "--advanced-to"}} {
+		if err := Save(path, c.next); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("Save = %v; want %q in it", err, c.want)
 		}
 	}
 }
