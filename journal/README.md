@@ -263,7 +263,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
 - [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md)
-- [So did a removal that could not be saved, if another member was dead](bug-stuck-removal-and-a-dead-member.md)
+- [So did a removal that could not be saved, if another member was dead](bug-stuck-removal-and-a-dead-member.md) (**open** in part)
 - [A large entry stopped reads while disks were full](bug-reads-behind-a-large-entry.md)
 - [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)
 - [One member's death broke a TiKV client that was starting](bug-tikv-constructor-and-one-member.md) (**limit**)

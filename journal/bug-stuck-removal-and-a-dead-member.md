@@ -21,3 +21,6 @@ Date: 2027-01-06. Found by an independent tester.
   `TestRestoredLeaderConfirmsNoStaleKeysBehindARemovalThatFewHaveApplied`,
   `TestRevocationThatWaitsForARemovalToSpreadHoldsUpNoOtherCommand`, and on real processes
   `TestStuckRemovalStopsNoClientThoughAnotherMemberIsDead`.
+- **Still open.** An independent tester showed the same for a stuck addition, once the newcomer and one other member are
+  dead. Left to try: the same two rules, with the newcomer left out of the count of members that have applied the change.
+  `TestRevokedKeysAreConfirmedThoughAnAdditionIsStuckAndTheNewcomerIsDead` is expected to fail.

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // reads tells which reads a member completes within a second.
@@ -296,4 +297,23 @@ func TestRevocationThatWaitsForARemovalToSpreadHoldsUpNoOtherCommand(t *testing.
 	s.submitAt(s.a, remove)
 	s.submitAt(s.a, revoke)
 	s.until("the key is revoked", func() bool { return len(s.a.member().Catalog().RevokedKeys.Keys) > 0 })
+}
+
+// Three members are a majority of the four and of the five, but not enough of the five.
+func TestRevokedKeysAreConfirmedThoughAnAdditionIsStuckAndTheNewcomerIsDead(t *testing.T) {
+	if knownbug.Expect(t, `did not confirm its revoked keys`) {
+		return
+	}
+	s := newStory(t)
+	newcomer := s.NewMember()
+	s.Run(time.Second)
+	s.submitAt(s.a, addMember(newcomer))
+	s.Run(5 * time.Second)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.submitAt(s.a, addMember(newcomer))
+	s.until("the change is stuck", func() bool { return s.a.drive.view().Membership.Has(newcomer.Address) })
+	each([]*Machine{s.b, newcomer}, (*Machine).Kill)
+	s.Run(time.Second)
+	_, current := s.revokedKeys(s.a)
+	s.expect(current, "the leader did not confirm its revoked keys")
 }
