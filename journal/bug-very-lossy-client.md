@@ -22,9 +22,14 @@ Date: 2027-01-06. Found by an independent tester.
 - **Tests.** `TestBusyClientIsServedThoughMostOfItsDatagramsAreLost`, in `internal/core/client`, where many calls waited
   for the whole 30 s, and `TestBusyClientIsServedThoughItsPathIsAsBadForStreams`. The other tests in `rescue_test.go`
   hold rescues to their bounds.
-- **Still open.** In the client's core, with 75% of the datagrams lost and no TCP at all, 1,500 callers waited for 8 to
-  13 s. With 10 or 50 callers, 4 runs of 32 took 10.6 to 11.3 s. Larger bounds would shorten that, at more risk in an
-  overload. `TestThousandsOfCallersAreServedThoughTheirPathIsAsBadForStreams` shows it.
+- **Thousands of callers** still waited for 9 to 17 s in the client's core, with 75% of the datagrams lost and no TCP.
+  Each step of the rescue looked at only 256 tenants, and spent only eight of the datagrams that it had earned. It now
+  looks at 4,096 and spends all, and 1,500 to 6,000 callers wait for 4 to 6 s. Either change alone left waits of over
+  10 s. The bounds are the same, but 32 datagrams can leave at once. Test:
+  `TestThousandsOfCallersAreServedThoughTheirPathIsAsBadForStreams`.
+- **Still open.** With 10 or 50 callers on that path, 4 runs of 32 took 10.6 to 11.3 s. They earn too few datagrams to
+  outlast bad luck. Larger bounds would shorten that, at more risk in an overload.
+  `TestFewCallersAreAlwaysServedThoughTheirPathIsAsBadForStreams` is expected to fail.
 
 ## Measured
 

@@ -83,7 +83,7 @@ func (c *Core) stepRescue() {
 	c.timers.set(&r.timer, c.now.Add(firstTimeout))
 	d := c.nextRescueStream()
 	if d == nil || c.sendRescues(d, onStream, maxFlight) == 0 {
-		r.datagrams -= c.sendRescues(r.lossy, inDatagram, min(r.datagrams, maxFlight))
+		r.datagrams -= c.sendRescues(r.lossy, inDatagram, r.datagrams)
 		return
 	}
 	if d != r.through || !r.useful.Within(pathLife, c.now) {
@@ -112,7 +112,7 @@ func (c *Core) sendRescues(d *destination, way way, most int) (sent int) {
 	}
 	r := &c.rescue
 	var g *datagram
-	for looked := 0; looked < min(len(c.waiting), maxTimersPerTick) && sent < most; looked++ {
+	for looked := 0; looked < min(len(c.waiting), maxRescueLooks) && sent < most; looked++ {
 		r.next = (r.next + 1) % len(c.waiting)
 		t := c.waiting[r.next]
 		if !c.starved(t) || !t.rescueTurns.take(c.now, way, 2*c.timeout(d)) { // The reply takes two hops.

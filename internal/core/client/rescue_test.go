@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -111,50 +112,62 @@ func TestBusyClientIsServedThoughItsPathIsAsBadForStreams(t *testing.T) {
 }
 
 func TestThousandsOfCallersAreServedThoughTheirPathIsAsBadForStreams(t *testing.T) {
+	serveWithoutStreams(t, 3000)
+}
+
+// Few callers earn few datagrams, so a run of bad luck can outlast them.
+func TestFewCallersAreAlwaysServedThoughTheirPathIsAsBadForStreams(t *testing.T) {
 	if knownbug.Expect(t, `want 10 s at most`) {
 		return
 	}
-	serveWithoutStreams(t, 3000)
+	for seed := uint64(0); seed < 500 && !t.Failed(); seed++ {
+		f := newLossyFleet(t, 0.75)
+		f.rand = rand.New(rand.NewPCG(seed, 0))
+		serveCrowdWithoutStreams(t, f, 10)
+	}
 }
 
 func serveWithoutStreams(t *testing.T, crowds ...int) {
 	for _, callers := range crowds {
-		f := newLossyFleet(t, 0.75)
-		f.answer = func(r wire.Request) { f.issue(r, 200) }
-		calls, began := make([]*Call, callers), make([]clock.Instant, callers)
-		var longest time.Duration
-		starved, rescues := 0, 0
-		for range 30_000 {
-			for i, call := range calls {
-				longest = max(longest, f.at.Sub(cmp.Or(began[i], f.at)))
-				if call != nil && call.First == 0 {
-					continue
-				}
-				if call != nil && f.at.Sub(began[i]) >= 3*time.Second {
-					starved++
-				}
-				calls[i], began[i] = f.call(ids.TenantID(1000+f.rand.IntN(2000))), f.at
+		serveCrowdWithoutStreams(t, newLossyFleet(t, 0.75), callers)
+	}
+}
+
+func serveCrowdWithoutStreams(t *testing.T, f *overloadedFleet, callers int) {
+	f.answer = func(r wire.Request) { f.issue(r, 200) }
+	calls, began := make([]*Call, callers), make([]clock.Instant, callers)
+	var longest time.Duration
+	starved, rescues := 0, 0
+	for range 30_000 {
+		for i, call := range calls {
+			longest = max(longest, f.at.Sub(cmp.Or(began[i], f.at)))
+			if call != nil && call.First == 0 {
+				continue
 			}
-			f.pass(ms)
-			for _, send := range f.take() {
-				if f.core.datagrams[send.Requests[0].ID].rescue == inDatagram {
-					rescues++
-				}
-				if send.Datagram {
-					f.carry(send)
-				}
+			if call != nil && f.at.Sub(began[i]) >= 3*time.Second {
+				starved++
 			}
-			for _, do := range f.due[f.at] {
-				do()
+			calls[i], began[i] = f.call(ids.TenantID(1000+f.rand.IntN(2000))), f.at
+		}
+		f.pass(ms)
+		for _, send := range f.take() {
+			if f.core.datagrams[send.Requests[0].ID].rescue == inDatagram {
+				rescues++
 			}
-			delete(f.due, f.at)
+			if send.Datagram {
+				f.carry(send)
+			}
 		}
-		t.Logf("%d callers: the longest wait was %v, and %d calls that starved brought %d datagrams", callers, longest, starved, rescues)
-		if longest > 10*time.Second {
-			t.Errorf("a call waited %v; want 10 s at most", longest)
+		for _, do := range f.due[f.at] {
+			do()
 		}
-		if rescues > starved {
-			t.Errorf("%d calls that starved brought %d datagrams; want one each at most", starved, rescues)
-		}
+		delete(f.due, f.at)
+	}
+	t.Logf("%d callers: the longest wait was %v, and %d calls that starved brought %d datagrams", callers, longest, starved, rescues)
+	if longest > 10*time.Second {
+		t.Errorf("a call waited %v; want 10 s at most", longest)
+	}
+	if rescues > starved {
+		t.Errorf("%d calls that starved brought %d datagrams; want one each at most", starved, rescues)
 	}
 }
