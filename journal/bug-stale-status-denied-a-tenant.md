@@ -11,4 +11,6 @@ Date: 2027-01-06. Found by an independent tester.
   `list` says on standard error whose knowledge it prints. They still print it, since operators need it most when the
   store is broken. If the member's own answer was slow too, the command asks the leader again, and waits longer.
 - **Cost.** A far operator's command takes one more call. If that fails too, the command takes about three times as long.
-- **Test.** `TestStatusWithoutTheLeaderDeniesNoTenant` and `TestStatusIsTheLeadersThoughItIsFarAway`.
+- **Attacked.** Another tester found that `tso upgrade status` still gave a stale version without the warning. It now warns.
+- **Test.** `TestEveryViewSaysWhenNoLeaderHasConfirmedIt`,
+  `TestStatusWithoutTheLeaderDeniesNoTenant` and `TestStatusIsTheLeadersThoughItIsFarAway`.

@@ -116,3 +116,18 @@ func TestProfilesAreServedOnlyWhereAsked(t *testing.T) {
 	}
 	rejects(t, r.Cluster, "serve --listen 127.0.0.1:1 --pprof :6060", "not a loopback")
 }
+
+func TestEveryViewSaysWhenNoLeaderHasConfirmedIt(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{idle: true})
+	absent := without(r.Members(), r.leader())
+	killAll(absent)
+	r.await("the store has no leader", func(s cluster.Status) bool { return s.Store.Leader == "" })
+	for _, view := range []string{"upgrade status", "member list", "tenant show 1"} {
+		printed, err := exec.Command(binary, words("%s --store %s", view, r.StoreFlag())...).CombinedOutput()
+		if err != nil || !strings.Contains(string(printed), "leader did not answer") {
+			t.Errorf("tso %s: %v; it printed:\n%s", view, err, printed)
+		}
+	}
+	r.restart(absent...)
+}

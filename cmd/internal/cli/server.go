@@ -10,7 +10,8 @@ func init() {
 	drain := change(&cobra.Command{
 		Use:   "drain SERVER",
 		Short: "Hand over all of a server's primaries, and keep new ones away",
-		Long: `Drain hands over all of a server's primaries, and keeps new ones away unless their other members fail.
+		Long: `Drain hands over all of a server's primaries, and keeps new ones away unless their other members fail,
+or have failed in the last half minute.
 The server stays drained, even if it restarts, until it is undrained or removed.
 A plain restart does not need it: SIGTERM hands over too.`,
 		Example: `  tso server drain 127.0.0.1:7101`,

@@ -10,13 +10,15 @@ import (
 )
 
 func init() {
-	status := view(&cobra.Command{
+	status := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's version, and every process's build",
 		Example: `  tso upgrade status
   tso upgrade status --json | jq .waiting     # the processes that still need the newer build`,
-	}, func(status report.Status) (result, error) {
-		return result{status.Upgrade().Text(), status.Upgrade()}, nil
+	}
+	view(status, func(seen report.Status) (result, error) {
+		warnIfUnconfirmed(status, seen)
+		return result{seen.Upgrade().Text(), seen.Upgrade()}, nil
 	})
 	finalize := change(&cobra.Command{
 		Use:   "finalize",
