@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// In these scenarios a process works now and then, which does more harm than if it were dead.
+
+// Every link is as slow as a working one may be, so every server misses most of its leases.
+// See journal/bug-short-lease-hides-a-lossy-primary.md.
+func TestLossyPrimaryIsReplacedThoughTheLeaseIsTooShortForEveryServer(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withLease(30*ms), func(s *Setup) { s.Seed += seed })
+			s.Disturb(s.machines, s.machines, Noise{Loss: tolerableLoss, Late: 1, Delay: tolerableDelay})
+			s.Run(2 * time.Second)
+			bad := s.Primary(1)
+			s.disturb(bad, Noise{Loss: 0.45})
+			s.expect(s.Await(3*time.Second, func() bool { return s.Primary(1) != bad }), "it still leads the group")
+			s.served()
+		})
+	}
+}
+
+func TestLeaseThatIsTooShortForEveryServerCausesNoFailover(t *testing.T) {
+	s := newScenario(t, withLease(30*ms))
+	s.Disturb(s.machines, s.machines, Noise{Loss: tolerableLoss, Late: 1, Delay: tolerableDelay})
+	s.Run(2 * time.Second)
+	s.undisturbed(20*time.Second, recoveryLimit)
+}
+
+// The other servers lose grants too, so that no comparison with them condemns the primary.
+// See journal/bug-claim-waits-for-a-leaseless-primary.md.
+func TestPrimaryThatCompletesNoRoundHoldsUpNoClaim(t *testing.T) {
+	s := newScenario(t, withLease(time.Second))
+	primary := s.Primary(1)
+	grants := func(m *msg.Message) bool { return m != nil && m.Grant != nil }
+	for i, m := range where(s.Servers, func(m *Machine) bool { return m != primary }) {
+		s.Disturb(s.Members[i:i+1], []*Machine{m}, Noise{Loss: 1, Only: grants})
+		s.Disturb(s.Members, []*Machine{m}, Noise{Loss: 0.15, Only: grants})
+	}
+	s.Run(3 * time.Second)
+	s.expect(s.Primary(1) == primary, "the group has moved, so the scenario has missed its point")
+	s.Cut([]*Machine{primary}, slices.Concat(s.Clients, s.Servers))
+	s.until("a claim seals the group", func() bool { return len(s.Catalog().Transfers) > 0 })
+	s.Disturb(s.Members, []*Machine{primary}, Noise{Loss: 1, Only: grants})
+	replaced := func() bool { return s.Primary(1) != nil && s.Primary(1) != primary }
+	s.expect(s.Await(3*time.Second, replaced), "the claim still waits for the primary")
+	s.served()
+}
+
+// The standby is up just long enough to answer a datagram, and never forwards. See journal/bug-flapping-server-stops-dials.md.
+func TestClientDialsItsPrimaryThoughAnotherServerKeepsFailingAndReturning(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(s *Setup) { s.Seed, s.Servers = s.Seed+seed, 3 })
+			const tenant = ids.TenantID(1)
+			client, primary, flapping := []*Machine{s.NewClient()}, s.Primary(tenant), s.standby(tenant)
+			s.get(client[0], tenant)
+			s.at[s.group(tenant).Members[2]].PowerOff()
+			s.Cut([]*Machine{flapping}, append([]*Machine{primary}, s.Members...))
+			mend := s.Cut(client, []*Machine{primary})
+			var flap func()
+			flap = func() {
+				heal := s.Cut(client, []*Machine{flapping})
+				s.After(1900*ms, heal)
+				s.After(2500*ms, flap)
+			}
+			flap()
+			call := client[0].Call(tenant, 1, noTimeout)
+			s.Run(s.between(4*time.Second, 9*time.Second))
+			mend()
+			s.disturbBoth(client, []*Machine{primary}, Noise{Loss: 1, Only: clientDatagrams})
+			s.until("the call ends", func() bool { return call.Ended })
+			s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+		})
+	}
+}
