@@ -216,6 +216,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The Kubernetes guide did not rule out two processes under one name](bug-forced-deletion-of-a-pod.md)
 - [An outage could give a permanent error](bug-wrong-cluster-in-an-outage.md)
 - [TiKV's client was told that an unknown keyspace had been deleted](bug-keyspace-tombstone.md)
+- [The first servers to answer decided the time of a restart](bug-first-clocks-decide.md)
 - [Two clocks that were fast in turn dragged timestamps ahead](bug-fast-clocks-in-turn.md)
 - [Two fast clocks of six dragged a restart ahead](bug-two-fast-clocks-of-six.md)
 - [The leader's monotonic clock moved the horizon](bug-monotonic-clock-moved-the-horizon.md)

@@ -326,9 +326,10 @@ var testedBugs = []bug{
 		"c.LastDropped, c.Accepted = a.At,", "c.LastDropped = c.Accepted[0].At; c.Accepted =").
 		caughtBy(simulator, "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
 	plant("a majority of the listed servers' clocks is enough", "core/store/time.go",
-		"servers++", "").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),
+		" + len(unlisted)", "").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),
 	plant("only the listed servers' clocks count", "core/store/time.go",
-		"servers++", "walls = walls[:len(walls)-1]").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
+		"if wall := c.clock.extrapolate", "if m.catalog.Servers[c.address] == nil { continue }; if wall := c.clock.extrapolate").
+		caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
 	plant("a backup of a disk skips the last entries of an earlier term", "core/store/backup.go",
 		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",
 		"if last := lastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").

@@ -208,6 +208,34 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.
 	s.served()
 }
 
+// A new leader asks for every clock anew, and the sharers answer first. See journal/bug-first-clocks-decide.md.
+func TestServersThatOldDisksDoNotListCountBeforeTheirClocksAreRead(t *testing.T) {
+	s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 3 })
+	down, reverted := s.followers()[0], s.followers()[1]
+	sharers := slices.Clone(s.Servers[1:])
+	each(sharers, func(m *Machine) { m.ShareWall(reverted) })
+	snapshot, taken := reverted.Backup(), s.now
+	down.PowerOff()
+	for i := range 3 {
+		s.Servers = append(s.Servers, s.addMachine(fmt.Sprint("added", i), startServer))
+	}
+	s.Run(time.Minute)
+	s.served()
+
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	s.Run(time.Second)
+	reverted.SwapDisk(snapshot)
+	reverted.SetWall(taken - s.now)
+	others := where(s.Servers, func(m *Machine) bool { return !slices.Contains(sharers, m) })
+	s.Disturb(others, s.Members, Noise{Lag: 200 * ms, Only: func(m *msg.Message) bool { return m != nil && m.ClockAnswer != nil }})
+	each([]*Machine{down, reverted, s.Servers[3]}, (*Machine).Start)
+	s.Run(time.Second)
+	each(sharers, (*Machine).Start)
+	s.Run(8 * time.Second)
+	each(s.Servers, (*Machine).Start)
+	s.served()
+}
+
 // A thief with a server's key can claim any time, answer first, and do so as any number of incarnations.
 func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {
