@@ -1,10 +1,10 @@
 # A lease too short for the network hid a lossy primary
 
-Date: 2027-01-06. Found by a sweep of the simulator: seeds 934543807763917, at 560f3b10, and 114444954841719, at
-db6bd437.
+Date: 2027-01-06. Found by a sweep of the simulator: seeds 934543807763917, at 560f3b10; 114444954841719, at db6bd437;
+and 371758438218546, at 03206519.
 
 - **How it showed.** The lease was fixed at 30 ms, and every link delayed messages by up to 25 ms. A primary's link also
-  lost 38% or 47% of its packets. It held a lease only now and then, for a moment, and was never replaced. Calls missed
+  lost 38 to 49% of its packets. It held a lease only now and then, for a moment, and was never replaced. Calls missed
   the 10 s.
 - **Cause.** The store finds a bad link by comparing servers' shares of bad renewals, and a late grant makes a renewal
   bad. The best server's share was 40 to 80%, so even 100% was not clearly worse. No standby claimed the group, since
