@@ -11,6 +11,9 @@ Date: 2027-01-06. Found by a sweep of the simulator: seed 512021502544196, at 31
   are in trouble too.
 - **Fix.** A member also suspects a primary that has not confirmed a claim's seal, and has said for 500 ms that it
   cannot serve. See `holdsUpClaim` in `core/store/health.go`. The seed's longest wait is now 7.5 s.
+- **What failed.** At first the rule held for every server. `TestStallOfOneBusyServerBringsDownNoOther` then lost an
+  overloaded one under 3 seeds of 16. So it holds only under a fixed lease over 250 ms, and for a server with at most
+  300 requests a second. A busier one is still left to the comparison.
 - **Cost.** Such a primary loses all its groups, and not only the claimed one. That can befall a healthy primary, if a
   claim is under way when the whole store stops granting for 500 ms.
 - **Test.** `TestPrimaryThatCompletesNoRoundHoldsUpNoClaim`. Its handover took 4.5 s, and now takes 1.6 s.

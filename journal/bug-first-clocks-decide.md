@@ -13,4 +13,4 @@ seeds of 400.
   in `core/store/time.go`.
 - **Cost.** An unlisted server that the members hear, and that cannot hear them, now counts as a missing vote. The
   decision may then need one more server, or the restart waits out the difference between the clocks.
-- **Test.** `TestServersThatOldDisksDoNotListCountBeforeTheirClocksAreRead`, in which the true clocks answer 200 ms late.
+- **Test.** `TestServersThatOldDisksDoNotListCountBeforeTheirClocksAreRead`. Its true clocks answer late.

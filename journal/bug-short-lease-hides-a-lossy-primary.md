@@ -1,7 +1,7 @@
 # A lease too short for the network hid a lossy primary
 
 Date: 2027-01-06. Found by a sweep of the simulator: seeds 934543807763917, at 560f3b10; 114444954841719, at db6bd437;
-and 371758438218546, at 03206519.
+371758438218546, at 03206519; and 382717866615395, at f59a0949.
 
 - **How it showed.** The lease was fixed at 30 ms, and every link delayed messages by up to 25 ms. A primary's link also
   lost 38 to 49% of its packets. It held a lease only now and then, for a moment, and was never replaced. Calls missed
