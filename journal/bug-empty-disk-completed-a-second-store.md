@@ -20,6 +20,10 @@ Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
   operator. The simulator's judge owes no service then, as it already did not for two members.
   `TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty` is now expected to fail.
 - **What stays.** An odd store still counts an empty disk, which is how its operator ends a wait. Its other disks are
-  then a majority.
+  then a majority. In a store of three, one old disk and one that was not destroyed are that majority, even under
+  `--strict`. All three members are then present, and hold just what they would after a blackout that emptied one disk.
+  To wait would only pass the choice to an operator who sees the same. Seed 371758438219644 found this, and
+  `TestOldDiskAndTwoFormerMembersOfThreeStartNoSecondStore` is expected to fail. The judge does not excuse it, so a
+  sweep reports it about once in 90,000 seeds.
 - **Test.** `TestOldDiskAndTwoFormerMembersStartNoSecondStore`, `TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand`,
   `TestOperatorRestartsAnEvenStoreFromHalfOfItsDisks`.

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // C is down, and is removed with a false --destroyed. Later D is removed too, and runs on with an empty disk. Then B gets
@@ -35,6 +36,30 @@ func TestOldDiskAndTwoFormerMembersStartNoSecondStore(t *testing.T) {
 		each(side, (*Machine).Start)
 		s.expectStillAbove(stamp.Timestamp(s.ask(stray, 2).First), client)
 	})
+}
+
+// The same in a store of three, where the old disk and the one that was not destroyed are a majority.
+func TestOldDiskAndTwoFormerMembersOfThreeStartNoSecondStore(t *testing.T) {
+	if knownbug.Expect(t, `second store: \w+ was elected`) {
+		return
+	}
+	s := newStory(t, strict)
+	disk, server, stray := s.b.Backup(), s.Servers[3], s.Clients[1]
+	s.c.PowerOff()
+	s.do(removeDead(s.c))
+	s.do(addMember(s.NewMember()))
+	s.do(addMember(s.NewMember()))
+	s.do(removeMember(s.a))
+	s.Run(time.Second)
+
+	client, side := s.NewClient(), []*Machine{s.a, s.b, s.c, server, stray}
+	s.cutOff(side...)
+	each(side, (*Machine).Kill)
+	s.Run(time.Second)
+	s.b.SwapDisk(disk)
+	s.a.SwapDisk(nil)
+	each(side, (*Machine).Start)
+	s.expectStillAbove(stamp.Timestamp(s.ask(stray, 2).First), client)
 }
 
 // The create is on a bare majority of the disks. After a blackout one of those is old, one is empty, and the rest are away.
