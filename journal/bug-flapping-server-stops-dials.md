@@ -15,3 +15,6 @@ and 457363310752089, at cef711dc.
 - **Cost.** While processes keep returning, a client with a late tenant dials its silent servers as often as at other
   times, which falls to once in 3 s for each. It still dials no server in an overload.
 - **Test.** `TestClientDialsItsPrimaryThoughAnotherServerKeepsFailingAndReturning`.
+- **Still open.** The store's members are spared as before, so a client that needs one over TCP can be late, as in seed
+  887352383449334, at 09a879e8. No fix has been tried: it would need measuring with a crowd of clients under TLS.
+  `TestClientDialsAMemberThoughAServerKeepsFailingAndReturning` shows it in 3 runs of 16, with `-knownbugs`.

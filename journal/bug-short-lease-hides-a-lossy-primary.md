@@ -24,3 +24,7 @@ Date: 2027-01-06. Found by a sweep of the simulator: seeds 934543807763917, at 5
 - **Cost.** With such a lease and network, a primary is replaced after a shorter spell of bad luck.
 - **Tests.** `TestLossyPrimaryIsReplacedThoughTheLeaseIsTooShortForEveryServer`, and
   `TestLeaseThatIsTooShortForEveryServerCausesNoFailover` for the other side.
+- **Still open.** With such a lease every server counts as congested, and waits 3 s before it claims a group. A server
+  outside the group claims only for one request that has waited so long, and it keeps a request for only 1 s. So it
+  never claims. Seed 282341462212549, at 892322db, seems to miss the 10 s in this way. No fix has been tried.
+  `TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer` shows it.

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In these scenarios a process works now and then, which does more harm than if it were dead.
@@ -82,4 +83,49 @@ func TestClientDialsItsPrimaryThoughAnotherServerKeepsFailingAndReturning(t *tes
 			s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
 		})
 	}
+}
+
+// Only a member can say that a tenant is unknown. See journal/bug-flapping-server-stops-dials.md.
+func TestClientDialsAMemberThoughAServerKeepsFailingAndReturning(t *testing.T) {
+	knownbug.OnlyOnRequest(t)
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(s *Setup) { s.Seed, s.Servers = s.Seed+seed, 3 })
+			client, flapping := []*Machine{s.NewClient()}, s.Primary(1)
+			s.get(client[0], 1)
+			s.follower().PowerOff()
+			s.Cut(client, where(s.Servers, func(m *Machine) bool { return m != flapping }))
+			s.disturbBoth(client, s.Members, Noise{Loss: 1, Only: clientDatagrams})
+			var flap func()
+			flap = func() {
+				s.After(1900*ms, s.Cut(client, []*Machine{flapping}))
+				s.After(2500*ms, flap)
+			}
+			flap()
+			s.Cut([]*Machine{flapping}, s.Members)
+			client[0].Call(1, 1, noTimeout)
+			s.Run(s.between(time.Second, 3*time.Second))
+			call := client[0].Call(99, 1, noTimeout)
+			s.until("the call ends", func() bool { return call.Ended })
+		})
+	}
+}
+
+// See journal/bug-short-lease-hides-a-lossy-primary.md.
+func TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := newScenario(t, withLease(30*ms))
+	client := s.NewClient()
+	for tenant := range s.setup.Tenants {
+		s.get(client, ids.TenantID(1+tenant))
+	}
+	inGroup := func(m *Machine) bool { return slices.Contains(s.group(1).Members, m.Address) }
+	hidden := where(s.Servers, inGroup)
+	s.Disturb(s.machines, s.machines, Noise{Loss: tolerableLoss, Late: 1, Delay: tolerableDelay})
+	s.follower().PowerOff()
+	s.Run(2 * time.Second)
+	s.Cut(hidden, slices.Concat(s.Clients, s.Servers))
+	s.get(client, 1)
 }
