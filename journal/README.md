@@ -333,6 +333,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A claim waited for a primary that completed no round](bug-claim-waits-for-a-leaseless-primary.md)
 - [A lease too short for the network hid a lossy primary](bug-short-lease-hides-a-lossy-primary.md) (**open** in part)
 - [One server that kept failing and returning stopped a client from dialling another](bug-flapping-server-stops-dials.md) (**open** in part)
+- [Two seeds miss the 10 s, and have not been traced](bug-seeds-that-miss.md) (**open**)
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
 - [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
 - [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)

@@ -129,3 +129,11 @@ func TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer(t *te
 	s.Cut(hidden, slices.Concat(s.Clients, s.Servers))
 	s.get(client, 1)
 }
+
+// A change to a core can send a seed another way. See journal/bug-seeds-that-miss.md.
+func TestSeedsThatMissedTheTenSecondsAreServedInTime(t *testing.T) {
+	knownbug.OnlyOnRequest(t)
+	for _, seed := range []uint64{32373979279698, 32373979284935} {
+		mustPass(t, Run(seed, Size{}, nil))
+	}
+}
