@@ -304,6 +304,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
 - [A wrong clock shut a process out under TLS](bug-certificates-and-clocks.md) (**open** for a clock past the expiry)
 - [Service needed TCP](bug-service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
+- [A large view never got through a tunnel](bug-large-view-in-a-tunnel.md) (**open** for being late)
+- [Tunnels come late on long paths](bug-tunnels-late-on-long-paths.md) (**open**)
+- [Strangers kept a process's tunnel out](bug-strangers-evicted-a-tunnel.md)
+- [A closed tunnel could deliver its stream again](bug-closed-tunnel-replayed.md)
 - [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
 - [A restored server could stay out of service](bug-restored-server-never-served.md)
 - [Late grants of a member's earlier start kept a primary from ever serving](bug-late-grants-of-an-earlier-start.md)

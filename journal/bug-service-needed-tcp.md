@@ -1,6 +1,6 @@
 # Service needed TCP
 
-Date: 2027-01-06. Found by an independent review. **Open** for TCP that connects and then carries nothing.
+Date: 2027-01-06. Found by an independent review. **Open** for TCP that connects and then carries nothing, and on long paths.
 
 - **How it showed.** A firewall dropped TCP and passed UDP. Servers went on serving, but a dead primary got no successor.
   Under TLS a new Go client was never served. A member could forward no HTTP call, and no server
@@ -24,6 +24,7 @@ Date: 2027-01-06. Found by an independent review. **Open** for TCP that connects
 - **Still open.** A firewall, or too small an MTU, can let TCP connect and then drop its data. No tunnel is made then. Left
   to try: examine a path after a link stalls too, and count a trial as passed only once a full segment is acknowledged.
   The danger is that a lossy path would more often pass for a blocked one.
+- **Also open,** on long paths: tunnels [come late](bug-tunnels-late-on-long-paths.md), and [move a large view slowly](bug-large-view-in-a-tunnel.md).
 - **Tests,** in `./test/pods`: `TestLateAPrimaryDiesWhileTCPIsBlocked`, `TestLateAGoClientNeedsNoTCPUnderTLS`,
   `TestLateAMemberServesHTTPThoughTCPToTheServersIsBlocked`, `TestLateARevocationWithoutTCPStopsOnlyTheThief` and
   `TestLateAClusterStartsWithoutTCPAndReturnsToIt`. `TestLateAPrimaryDiesWhileTCPConnectsAndCarriesNothing` is expected

@@ -45,8 +45,8 @@ type Conn struct {
 	readDeadline, writeDeadline time.Time
 
 	in       [window][]byte // The segments that have arrived, each at its number modulo window.
-	read     uint64         // How many have been read.
-	reported uint64         // How many the peer has been told of.
+	read     uint64         // The number of the next to be read.
+	reported uint64         // What the peer was last told of that.
 
 	out              []*segment // Those that the peer is not known to have read.
 	outFrom          uint64     // The number of the first.

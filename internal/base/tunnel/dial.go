@@ -71,8 +71,9 @@ func open(ctx context.Context, tcp net.Dialer, address string, ended func()) (*C
 		return nil, err
 	}
 	cookie, roundTrip, err := c.hello(dial.HedgeDelay)
+	var ack packet
 	if err == nil {
-		_, err = c.ask(packet{form: formOpen, number: cookie, stamp: roundTrip}, formAck, dial.HedgeDelay)
+		ack, err = c.ask(packet{form: formOpen, number: cookie, stamp: roundTrip}, formAck, dial.HedgeDelay)
 	}
 	if err == nil && !keep() {
 		err = ctx.Err()
@@ -82,6 +83,7 @@ func open(ctx context.Context, tcp net.Dialer, address string, ended func()) (*C
 	}
 	send := func(datagram []byte) { _, _ = c.socket.Write(datagram) } // A failure is the same as a loss on the way.
 	conn := newConn(c.id, c.socket.LocalAddr(), c.socket.RemoteAddr(), roundTrip, send, func() { c.socket.Close(); ended() })
+	conn.outFrom = ack.number
 	go c.readFor(conn)
 	return conn, nil
 }

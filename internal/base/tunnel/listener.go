@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/tso/internal/base/entropy"
 )
 
 // cookiePeriod is how often cookies change. Each is good for one period more.
@@ -63,6 +65,9 @@ func (l *Listener) Receive(datagram []byte, from netip.AddrPort, backlog bool) e
 func (l *Listener) open(key connKey, p packet) {
 	send := func(datagram []byte) { l.send(datagram, key.peer) }
 	c := newConn(key.id, l.local, net.UDPAddrFromAddrPort(key.peer), p.stamp, send, func() { l.conns.Delete(key) })
+	// A late copy of an opening makes a closed tunnel anew. The copies of its segments then have the wrong numbers.
+	c.read = entropy.Uint64() >> 1
+	c.reported = c.read
 	if _, known := l.conns.LoadOrStore(key, c); !known { // Another reader may have had a copy of the packet.
 		c.receive(p)
 		l.accept(c)

@@ -32,9 +32,9 @@ type form uint8
 const (
 	formHello  form = iota + 1 // Asks for a cookie.
 	formCookie                 // Number is the cookie.
-	formOpen                   // Number is the cookie, and stamp the round trip. It is answered with formAck.
+	formOpen                   // Number is the cookie, and stamp the round trip. The formAck that answers it gives the first segment's number.
 	formData                   // Number counts the segments.
-	formAck                    // Number is how many segments have been read. Held has a bit for each later one that has arrived.
+	formAck                    // Number is that of the next segment to be read. Held has a bit for each later one that has arrived.
 	formClose                  // The sender has closed the tunnel, or does not know of it.
 )
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // pair returns the ends of a tunnel whose packets each arrive after every delay that network gives.
@@ -143,6 +144,30 @@ func TestForgedSourceGetsNoTunnelAndNoLargerAnswer(t *testing.T) {
 	}
 }
 
+func TestLateCopiesOfAClosedTunnelsPacketsDeliverNothing(t *testing.T) {
+	from := netip.MustParseAddrPort("192.0.2.1:1")
+	var answer packet
+	var conn *Conn
+	l := NewListener(nil, func(datagram []byte, _ netip.AddrPort) { answer = assert.Must(decode(datagram)) }, func(c *Conn) { conn = c })
+	receive := func(p packet) packet {
+		assert.NoError(l.Receive(p.encode(), from, false))
+		return p
+	}
+	receive(packet{form: formHello, tunnel: 7})
+	opening := receive(packet{form: formOpen, tunnel: 7, number: answer.number})
+	data := receive(packet{form: formData, tunnel: 7, number: answer.number, data: []byte("once")})
+	closing := receive(packet{form: formClose, tunnel: 7})
+	if got := assert.Must(io.ReadAll(conn)); string(got) != "once" {
+		t.Fatalf("the tunnel delivered %q", got)
+	}
+	for _, p := range []packet{opening, data, closing} {
+		receive(p)
+	}
+	if got := assert.Must(io.ReadAll(conn)); len(got) > 0 {
+		t.Errorf("the copies delivered %q", got)
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	f.Add(byte(formData), uint64(1<<64-1), uint64(0), int64(0), []byte("x"))
 	f.Add(byte(formAck), uint64(2), uint64(1<<64-1), int64(-1<<63), []byte{})
@@ -160,6 +185,7 @@ type echoPort struct {
 	address   string
 	datagrams atomic.Int64
 	deaf      atomic.Bool
+	delay     atomic.Int64 // Of each datagram that it sends.
 }
 
 func newEchoPort(t *testing.T) *echoPort {
@@ -170,7 +196,14 @@ func newEchoPort(t *testing.T) *echoPort {
 	}
 	t.Cleanup(func() { socket.Close() })
 	p := &echoPort{address: socket.LocalAddr().String()}
-	send := func(datagram []byte, to netip.AddrPort) { _, _ = socket.WriteToUDPAddrPort(datagram, to) }
+	send := func(datagram []byte, to netip.AddrPort) {
+		write := func() { _, _ = socket.WriteToUDPAddrPort(datagram, to) }
+		if delay := p.delay.Load(); delay > 0 {
+			time.AfterFunc(time.Duration(delay), write)
+		} else {
+			write()
+		}
+	}
 	l := NewListener(socket.LocalAddr(), send, func(c *Conn) { go io.Copy(c, c) })
 	go func() {
 		for buffer := make([]byte, maxPacketBytes); ; {
@@ -240,4 +273,32 @@ func TestProcessThatReturnsIsReachedByTCP(t *testing.T) {
 	if _, isTCP := connectWithin(t, time.Minute, f, p.address).(*net.TCPConn); !isTCP {
 		t.Fatal("the connection is not TCP's")
 	}
+}
+
+// After a restart of the store, a call can wait for three paths in turn: between members, to a server, and the forwarder's.
+func TestThreeLongPathsInTurnGetTunnelsWithinTenSeconds(t *testing.T) {
+	if knownbug.Expect(t, `no tunnel on path \d within 10 s`) {
+		return
+	}
+	f, deadline := NewFallback(t.Context(), nil), time.Now().Add(10*time.Second)
+	for i := range 3 {
+		p := newEchoPort(t)
+		p.delay.Store(int64(300 * time.Millisecond))
+		if connectWithin(t, time.Until(deadline), f, p.address) == nil {
+			t.Fatalf("no tunnel on path %d within 10 s", i+1)
+		}
+	}
+}
+
+// A restarted server serves nothing until it has a view of every tenant.
+func TestMegabytesCrossALongPathWithinTenSeconds(t *testing.T) {
+	if knownbug.Expect(t, `bytes came back, with error i/o timeout`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a, b := pair(t, 200*time.Millisecond, steady(100*time.Millisecond))
+		go io.Copy(b, b)
+		a.SetReadDeadline(time.Now().Add(10 * time.Second))
+		expectEcho(t, a, 5<<20)
+	})
 }

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/share"
+	"github.com/ledgerline/tso/internal/base/tunnel"
+)
+
+// portWithoutTCP returns the address of a port that accepts only tunnels, and whose datagrams take a round trip to leave.
+func portWithoutTCP(t *testing.T, roundTrip time.Duration, accept func(*tunnel.Conn)) string {
+	// No other test uses this IP, so the TCP port is free too.
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 1, 251)})
+	if err != nil {
+		t.Skip("this system has one loopback address:", err)
+	}
+	t.Cleanup(func() { socket.Close() })
+	l := tunnel.NewListener(socket.LocalAddr(), func(datagram []byte, to netip.AddrPort) {
+		time.AfterFunc(roundTrip, func() { _, _ = socket.WriteToUDPAddrPort(datagram, to) })
+	}, accept)
+	go func() {
+		for buffer := make([]byte, 2048); ; {
+			n, from, err := socket.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			_ = l.Receive(buffer[:n], from, false)
+		}
+	}()
+	return socket.LocalAddr().String()
+}
+
+func TestLargeMessageCrossesALongTunnel(t *testing.T) {
+	t.Parallel()
+	arrived, arrive := context.WithCancel(t.Context())
+	defer arrive()
+	address := portWithoutTCP(t, 250*time.Millisecond, func(conn *tunnel.Conn) {
+		go func() {
+			defer conn.Close()
+			if _, err := readFrame(bufio.NewReader(conn)); err == nil {
+				arrive()
+			}
+		}()
+	})
+	sender, payload := start(t, anyPort), make([]byte, 900<<10)
+	rand.Read(payload)
+	for began := time.Now(); arrived.Err() == nil; time.Sleep(maxQueuedAge) {
+		if time.Since(began) > 2*patience {
+			t.Fatal("the message never arrived")
+		}
+		if l := sender.link(address); l != nil {
+			l.take() // Several copies in one batch would be given more time.
+		}
+		sender.Send(address, payload)
+	}
+}
+
+func TestStrangersCannotEvictATunnelFromAKnownIP(t *testing.T) {
+	t.Parallel()
+	authority, _, member := acquainted(t)
+	for i := range strangersMemory / connectionBytes { // Each holds a health check.
+		member.pools.strangers.Take(share.Party(strconv.Itoa(i)), func(bool) {}).Grow(connectionBytes)
+	}
+	address := portWithoutTCP(t, 0, func(conn *tunnel.Conn) { member.accept(conn) })
+	config := credentialsOf(authority, trust.Server, "127.0.0.1:1").Dialing(member.Address(), trust.Store)
+	fallback, fromKnownIP := tunnel.NewFallback(t.Context(), nil), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if conn, err := fallback.Connect(ctx, fromKnownIP, address); err == nil {
+			err = tls.Client(conn, config).HandshakeContext(ctx)
+			conn.Close()
+			if err == nil {
+				return
+			}
+		}
+	}
+	t.Fatal("no handshake got through a tunnel")
+}
