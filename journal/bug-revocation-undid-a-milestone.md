@@ -20,8 +20,8 @@ Date: 2027-01-06. Found by an independent tester, and by the author of [the fix 
 - **Gain.** A false milestone no longer stops a client until the thief is revoked, but only until it has asked the store.
   That holds without TLS too.
 - **Cost.** A milestone takes 16 bytes and not 8, and a list of members has it in that field, and not in place of a
-  group. There is a new reason for a refusal. A member's disk now holds a key. Each false milestone costs a client a
-  round trip, and a thief can give it 1,500. A client that reaches only one member drops none. And see below.
+  group. There is a new reason for a refusal. A member's disk now holds a key. Each false milestone cost a client a
+  round trip, until [a later fix](bug-false-milestones-dropped-one-by-one.md). A client that reaches only one member drops none. And see below.
 - **Test.** `TestClientStaysOutOfASecondStoreInWhichAKeyIsRevoked` and
   `TestOldRevocationDoesNotUndoAForwardedMilestone` were expected to fail. The second now runs real processes. In both,
   the stand-in for the real store's server now signs its milestone, since it would otherwise be a thief. New are
@@ -39,3 +39,4 @@ revokes it. In the other, an honest member names a true change, and a second sto
 member. The client hears the same in both. It must be served in the first, and must not be in the second, so safety
 decides. A new key at each revocation would not help, since a second store can revoke too.
 `TestThiefWithAMembersLogCannotPlantAMilestoneForGood` is expected to fail.
+[A later fix](bug-revoked-member-stranded-new-clients.md) spares clients that start after the revocation.

@@ -138,3 +138,34 @@ func (s *theft) stayOutOfASecondStore(meanwhile func(), replies ...wire.Reply) {
 		}
 	}
 }
+
+// The client starts after the revocation, and at first hears only the thief, who can sign.
+func TestRevokedMemberCannotPlantAMilestoneInANewClient(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	r, member, key, dir := stealMember(t)
+	honest, own := without(r.Members(), member), uint64(r.ownCluster())
+	list := wire.Reply{Verdict: wire.Redirected, Membership: 99, Milestone: (&theft{rig: r}).signed(99)}
+	list.Route = wire.Route{Seen: endOfTime, Members: []ids.Address{ids.Address(member.Address)}}
+	var planted atomic.Bool
+	answerStreamsAt(t, key, member.Address, func(request wire.Request) wire.Reply {
+		if request.Milestone == list.Milestone {
+			planted.Store(true)
+		}
+		return list
+	})
+	client := r.dial(tso.WithCertificates(dir), tso.WithStreamsOnly(), tso.WithCluster(own))
+	for _, p := range honest {
+		p.Pause()
+	}
+	client.Next(deadline(t, promise), 1)
+	for _, p := range honest {
+		p.Resume()
+	}
+	if !planted.Load() {
+		t.Fatal("no request has carried the thief's milestone")
+	}
+	if _, err := client.Next(deadline(t, promise), 1); err != nil {
+		t.Errorf("10 s after the other members returned: %v", err)
+	}
+}

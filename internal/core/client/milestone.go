@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,7 +17,8 @@ import (
 // The client learns milestones from the members' lists, and with values, because it may be served without hearing any member.
 // A thief can make one up, and every process then refuses the client. But the members sign true milestones, under a key that
 // a second store has too (see ids.MilestoneKey). So one rule takes a milestone back: a member says that it is not signed. No
-// store says that of a true one, whatever it lacks and whatever it has revoked.
+// store says that of a true one, whatever it lacks and whatever it has revoked. A client that has returned no value
+// has one more rule, against a thief that can sign: see Disregard.
 
 // history is what the client knows of the settled changes of its store's members.
 type history struct {
@@ -24,6 +26,8 @@ type history struct {
 	// and are at most ids.MaxChanges.
 	kept  []ids.Milestone
 	named ids.Milestone // The last of them that a member has named.
+
+	doubted uint64 // The number of the last that the client has asked about, after another proved false.
 
 	// shelved has what earlier cores kept, by cluster. A client that starts over before it has returned a value chooses its
 	// cluster again, and may choose the same.
@@ -47,6 +51,24 @@ func (h *history) keep(m ids.Milestone) {
 	if h.isLater(m) {
 		h.kept = append(h.kept, m)
 	}
+}
+
+// find returns where in kept a number is, or would be.
+func (h *history) find(number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(h.kept, number, func(m ids.Milestone, n uint64) int { return cmp.Compare(m.Number(), n) })
+}
+
+// remove reports whether the milestone was kept.
+func (h *history) remove(m ids.Milestone) bool {
+	i, found := h.find(m.Number())
+	if !found || h.kept[i] != m {
+		return false
+	}
+	h.kept = slices.Delete(h.kept, i, i+1)
+	if h.named == m {
+		h.named = ids.Milestone{}
+	}
+	return true
 }
 
 // admits reports whether a reply is known to be from a history that has passed the client's milestone. It takes the milestones
@@ -102,21 +124,55 @@ func (c *Core) namesNews(reply *wire.Reply) bool {
 	return c.cluster != 0 && (c.history.isLater(reply.Milestone) || reply.Milestone == c.history.milestone() && c.ReliesOnServers())
 }
 
+// NamesLater reports whether a reply names a milestone that would be new to the client.
+func (c *Core) NamesLater(reply *wire.Reply) bool {
+	return c.cluster != 0 && c.history.isLater(reply.Milestone)
+}
+
+// Disregard takes a milestone back as if nobody had named it. Only a client that has returned no value may do that.
+func (c *Core) Disregard(cluster ids.ClusterID, m ids.Milestone) {
+	h := &c.history
+	if cluster == c.cluster {
+		h.remove(m)
+	} else if kept, shelved := h.shelved[cluster]; shelved {
+		h.shelved[cluster] = slices.DeleteFunc(kept, func(other ids.Milestone) bool { return other == m })
+	}
+}
+
 // DropMilestone takes in a member's word that the milestone of a request is false, and reports whether the client had it still.
 // The shell must believe that member, and call Receive afterwards.
 func (c *Core) DropMilestone(now clock.Instant, refusal *wire.Reply) bool {
 	c.now = now
 	h := &c.history
 	g, index := c.datagrams[firstID(refusal.ID)], int(refusal.ID%wire.MaxRequests)
-	if g == nil || index >= len(g.entries) || refusal.Cluster != c.cluster || len(h.kept) == 0 || g.entries[index].Milestone != h.milestone() {
+	if g == nil || index >= len(g.entries) || refusal.Cluster != c.cluster || !h.remove(g.entries[index].Milestone) {
 		return false
 	}
-	if !c.ReliesOnServers() {
-		h.named = ids.Milestone{}
+	if !g.entries[index].doubts {
+		h.doubted = 0
 	}
-	h.kept = h.kept[:len(h.kept)-1]
-	if len(h.kept) > 0 { // The thief may have made up many.
-		c.locate(c.store, g.address, g.entries[index].Tenant)
+	c.locator.tenant = g.entries[index].Tenant
+	for range min(doubtsPerDrop, len(h.kept)) {
+		c.askIfSigned(g.address, h.nextToDoubt())
 	}
 	return true
+}
+
+// doubtsPerDrop is how many other milestones the client asks about when one proves false. A thief can give it ids.MaxChanges,
+// with true ones among them, so each needs an answer of its own. This doubles the questions in each round trip.
+const doubtsPerDrop = 2
+
+// nextToDoubt goes through the kept milestones from the latest down. It then begins again, since questions get lost.
+func (h *history) nextToDoubt() ids.Milestone {
+	above, _ := h.find(h.doubted)
+	m := h.kept[cmp.Or(above, len(h.kept))-1]
+	h.doubted = m.Number()
+	return m
+}
+
+func (c *Core) askIfSigned(member ids.Address, m ids.Milestone) {
+	g := c.newDatagram(c.store, member)
+	c.addLocateRequest(g)
+	g.entries[0].Milestone, g.entries[0].doubts = m, true
+	c.launchLocate(g)
 }

@@ -160,3 +160,42 @@ func TestClientThatChoosesItsClusterAgainGetsItsMilestoneBack(t *testing.T) {
 		}
 	}
 }
+
+// The thief has put a true milestone among its own. The store is 200 ms away, and one answer in ten is lost.
+func TestClientDropsManyFalseMilestonesInFewRoundTrips(t *testing.T) {
+	const roundTrip = 200 * ms
+	s, among := beginWith(t, Config{Cluster: 7}), ids.MilestoneOf(700, ids.Position{Revision: 50})
+	for number := uint64(1); number <= ids.MaxChanges; number++ {
+		if number == among.Number() {
+			s.core.NoteServed(Origin{Milestone: among})
+		}
+		s.core.NoteServed(Origin{Milestone: ids.MilestoneOf(number, ids.Position{})})
+	}
+	call, asked := s.call(1), 0
+	var replies []wire.Reply
+	for range 10 * time.Second / roundTrip {
+		for _, reply := range replies {
+			if reply.Reason == wire.FalseMilestone {
+				s.core.DropMilestone(s.core.now, &reply)
+			}
+			s.reply(wire.Request{ID: reply.ID}, reply)
+		}
+		replies = nil
+		s.live(roundTrip, func(to ids.Address, r wire.Request) {
+			reply := wire.Reply{ID: r.ID, Cluster: 7, Verdict: wire.Refused, Reason: wire.Behind}
+			switch {
+			case r.Milestone == among && to != "store":
+				reply.Verdict, reply.Reason, reply.First = wire.Issued, 0, 200
+			case r.Milestone != among && to == "store":
+				reply.Reason = wire.FalseMilestone
+			}
+			if asked++; asked%10 != 0 {
+				replies = append(replies, reply)
+			}
+		})
+	}
+	s.expect(call, 200)
+	if got := s.core.history.milestone(); got != among || asked > 3*ids.MaxChanges {
+		t.Errorf("after %d requests the client has the milestone %x; want %x", asked, got, among)
+	}
+}
