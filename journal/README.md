@@ -263,6 +263,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A far member did not join after a blackout](bug-far-member-never-joins.md)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)
+- [A member with a full disk granted to no server that registered later](bug-full-disk-and-later-servers.md) (**open** in part)
 - [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
 - [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md)

@@ -42,9 +42,6 @@ Date: 2027-01-06. Found by an independent tester.
   revocation of keys or a change of members is stuck; and for one server, if that server's revocation is stuck in the
   member's own log. `TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService` is expected to fail. Left to try:
   the answer to a read could tell a stuck revocation of keys, which leases do not depend on, from a stuck change of
-  members. And a *proven* member whose disk is full grants to no server that registers later, as all do after a restart
-  of the store. Restarting that member mends this, and it could withdraw by itself to the same effect.
-  That was not tried, since a disk that is only slow would then leave Raft again and again.
-  `TestMemberWithAFullDiskGrantsToServersThatRegisterLater` is expected to fail. So is
-  `TestBackupIsGivenThoughBothMembersWithGoodDisksAreProvisional`: the proven members lack the end of the latest log,
+  members. A *proven* member whose disk is full has [its own entry](bug-full-disk-and-later-servers.md). Also expected
+  to fail is `TestBackupIsGivenThoughBothMembersWithGoodDisksAreProvisional`: the proven members lack the end of the latest log,
   and a provisional member gives no backup. Left to try: it could give one from its own log, if a read finds no later.

@@ -46,7 +46,7 @@ inline member(m) {
 	:: d_step { has(proven, m) && committed != 0 -> with(saved, m); with(applied, m) }
 	:: d_step { has(proven, m) && has(applied, m) -> with(released, m) }
 
-	/* It starts again, and does not know what its log has committed. */
+	/* It starts again, and does not know what its log has committed. One that withdraws over a full disk forgets less. */
 	:: d_step {
 		without(proven, m); without(provisional, m); without(applied, m);
 		if :: asker == m -> stop_asking() :: else fi

@@ -24,6 +24,9 @@ import (
 //   - It grants to no server that its own log revokes, whether or not that entry is committed. The others may include one that
 //     was restored from a snapshot of its memory.
 //
+// A proven member whose disk is full applies nothing, so it knows no server that registers later. It withdraws, which counts as a
+// start, and becomes provisional by the same rules.
+//
 // A server counts these grants as it does those of any member that has started: only after a round that did without them.
 // spec/provisional.pml models the rules.
 
@@ -37,7 +40,7 @@ type provisional struct {
 	catalog *catalog.Catalog // What it has caught up with, and grants from. Nil until then.
 }
 
-// isProvisional reports whether this member grants leases though it is not proven. Its heartbeats must not show it in a later era
+// isProvisional reports whether this member grants leases though it is not serving. Its heartbeats must not show it in a later era
 // while it does, since a restart counts on the grants of such a member having stopped.
 func (m *Member) isProvisional() bool {
 	p := &m.start.provisional
@@ -47,10 +50,21 @@ func (m *Member) isProvisional() bool {
 // grants reports whether p is reachable, and proven or provisional.
 func (m *Member) grants(p *peer) bool { return m.voter(p) || m.reachable(p) && p.heartbeat.Provisional }
 
-// mayBecomeProvisional reports whether only full disks keep this member from being proven.
+// mayBecomeProvisional reports whether only full disks keep this member from serving. One that is proven, and has left Raft to
+// save the log of a later era, need not withdraw first.
 func (m *Member) mayBecomeProvisional() bool {
-	starting := !m.start.proven && m.node == nil && m.latest.Has(m.self.address) && even(m.latest.Members)
+	starting := (!m.start.proven || m.start.installing && m.saveIsStuck() && !m.serving()) && m.node == nil && m.latest.Has(m.self.address) && even(m.latest.Members)
 	return starting && m.cluster != 0 && !m.blank() && !m.stale() && (m.start.installing && m.saveIsStuck() || m.restartIsPutOff())
+}
+
+// isLeftBehind reports whether this member's disk keeps it from granting to a server, and the others can spare it while it withdraws.
+// They must be a majority that commits, since it will need them to commit its new nonce and to answer its read.
+func (m *Member) isLeftBehind() bool {
+	commits := func(p *peer) bool {
+		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt
+	}
+	return m.start.proven && even(m.latest.Members) && m.saveIsStuck() && !m.log.savingSince.Within(absentWait, m.now) &&
+		m.hearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
 }
 
 func (m *Member) tickProvisional() {
@@ -126,9 +140,13 @@ func (m *Member) fetchAppliedEntries() {
 // lacksRenewingServer reports whether a server has registered since this member became provisional. The others may be committing
 // entries, while only its own disk is full. It then catches up again.
 func (m *Member) lacksRenewingServer() bool {
-	p := &m.start.provisional
-	return p.catalog != nil && slices.ContainsFunc(m.contacts.all, func(c *contact) bool {
-		return c.round != 0 && c.heard.Within(absentWait, m.now) && p.catalog.Changed.Before(c.view) && p.catalog.Incarnation(c.address, c.incarnation) == nil
+	return m.start.provisional.catalog != nil && m.hearsServerMissingFrom(m.start.provisional.catalog)
+}
+
+// hearsServerMissingFrom reports whether a server renews that has registered since a catalog's last change.
+func (m *Member) hearsServerMissingFrom(known *catalog.Catalog) bool {
+	return slices.ContainsFunc(m.contacts.all, func(c *contact) bool {
+		return c.round != 0 && c.heard.Within(absentWait, m.now) && known.Changed.Before(c.view) && known.Incarnation(c.address, c.incarnation) == nil
 	})
 }
 

@@ -228,14 +228,70 @@ func TestMemberWhoseNetworkComesUpLateSetsOffNoRestartThatCannotBeSaved(t *testi
 
 // The start of the second member restarts the store, so every server registers anew. The first cannot save that, or apply it.
 func TestMemberWithAFullDiskGrantsToServersThatRegisterLater(t *testing.T) {
-	if knownbug.Expect(t, `was not served within 10 s`) {
-		return
-	}
 	s := newStory(t)
 	s.b.HangDisk()
 	s.startInTurn(s.c)
 	s.a.Kill()
 	s.Run(time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// One disk fills, and then the servers register anew: because they start, or because a member's start restarts the store.
+func TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew(t *testing.T) {
+	t.Parallel()
+	for full := range 4 { // Each member is counted from the leader.
+		for started := range 4 {
+			for dead := range 4 {
+				if dead == full {
+					continue
+				}
+				t.Run(fmt.Sprintf("full %d, started %d, dead %d", full, started, dead), func(t *testing.T) {
+					s := newStory(t)
+					members := append([]*Machine{s.Leader()}, s.followers()...)
+					members[full].HangDisk()
+					s.Run(3 * time.Second)
+					if started == full {
+						s.startInTurn(s.Servers...)
+					} else {
+						s.startInTurn(members[started])
+					}
+					members[dead].Kill()
+					s.Run(time.Second)
+					s.served()
+					members[full].RepairDisk()
+					s.recovers()
+				})
+			}
+		}
+	}
+}
+
+// No member of an odd store becomes provisional.
+func TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t, withMembers(3))
+	s.b.HangDisk()
+	s.startInTurn(s.Servers...)
+	s.c.Kill()
+	s.Run(time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The member could not become provisional without the one that is cut off, and the servers that it knows need its grants.
+func TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	for _, server := range s.Servers {
+		if server != s.Primary(2) {
+			server.Kill()
+			server.Start()
+		}
+	}
+	s.Run(time.Second)
+	s.cutOff(s.c)
+	s.Run(5 * time.Second)
 	s.expectServed(s.Clients[0], 2)
 }
 

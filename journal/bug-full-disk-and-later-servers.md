@@ -1,0 +1,25 @@
+# A member with a full disk granted to no server that registered later
+
+Date: 2027-01-06. Found by an independent tester.
+
+- **How it showed.** One disk of four was full. Another member was restarted, or the servers were. Then one member died,
+  and all service stopped, though three members and every server were up.
+- **Cause.** A member applies only the entries that it has saved. So with a full disk it knew no server that registered
+  later, and granted it no lease. With one disk full, any member's start restarts the store, and every server registers
+  anew.
+- **Fix.** The member does what its own restart would do: it withdraws from Raft, and becomes
+  [provisional](bug-starts-on-full-disks.md) (`isLeftBehind` in `core/store/provisional.go`). It does so only if a save
+  has been stuck for 2 s, a server that it lacks is renewing, and a majority of the *other* members can commit, so that
+  nothing needs it meanwhile. A member that has already left Raft, to save the log of a later era, becomes provisional
+  without withdrawing.
+- **Why it is safe.** It takes the same steps as a member that has started, and has forgotten less. So
+  `spec/provisional.pml` covers it.
+- **Cost.** The member grants nothing until it has caught up. If another dies in just that moment, the servers that it
+  did know lose its grants too. A disk whose syncs take over 2 s makes its member join again when a server registers,
+  which costs a copy of the log. Nothing changes while the disks save.
+- **Test.** `TestMemberWithAFullDiskGrantsToServersThatRegisterLater`,
+  `TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew` and
+  `TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt`, in `internal/lab/sim`.
+- **Still open.** The member stays behind if the others lose their majority before it has caught up, or if the store is
+  odd: `TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater` is expected to fail. Left to try: a proven
+  member could apply committed entries in memory, ahead of its disk.
