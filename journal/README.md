@@ -264,6 +264,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)
 - [A member with a full disk granted to no server that registered later](bug-full-disk-and-later-servers.md) (**open** in part)
+- [With half of the disks full, restarting the other members stopped backups](bug-no-backup-from-provisional-members.md)
 - [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
 - [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md)

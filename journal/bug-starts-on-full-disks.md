@@ -42,6 +42,5 @@ Date: 2027-01-06. Found by an independent tester.
   revocation of keys or a change of members is stuck; and for one server, if that server's revocation is stuck in the
   member's own log. `TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService` is expected to fail. Left to try:
   the answer to a read could tell a stuck revocation of keys, which leases do not depend on, from a stuck change of
-  members. A *proven* member whose disk is full has [its own entry](bug-full-disk-and-later-servers.md). Also expected
-  to fail is `TestBackupIsGivenThoughBothMembersWithGoodDisksAreProvisional`: the proven members lack the end of the latest log,
-  and a provisional member gives no backup. Left to try: it could give one from its own log, if a read finds no later.
+  members. A *proven* member whose disk is full has [its own entry](bug-full-disk-and-later-servers.md).
+  So do [backups](bug-no-backup-from-provisional-members.md).

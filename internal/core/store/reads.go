@@ -95,6 +95,12 @@ func (m *Member) ConfirmRevokedKeys(now clock.Instant, done func(pending []ids.R
 	m.settle()
 }
 
+// mayRead reports whether this member may answer from its own catalog and log, once a read finds them current. A provisional
+// member's disk may be old, but it answers its own read with what the others told it. So it may give its log as a backup.
+func (m *Member) mayRead(about concern) bool {
+	return m.serving() || about == onlyEra && m.isProvisional()
+}
+
 // read calls done once the catalog is current, or once it has waited too long for that.
 func (m *Member) read(about concern, done func(current bool)) {
 	m.beginRead(&read{concern: about, done: func(_ []ids.RevokedKey, current bool) { done(current) }})
@@ -262,7 +268,7 @@ func (m *Member) finishReads() {
 				return false
 			}
 			r.done(m.servedCatalog().RevokedKeys.Keys, true)
-		case !m.serving() || late:
+		case !m.mayRead(r.concern) || late:
 			r.done(nil, false)
 		case m.isCurrent(r, m.catalog.Applied.Revision, nil):
 			r.done(nil, true)

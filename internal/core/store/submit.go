@@ -144,7 +144,7 @@ const electionsFailed = 3 * time.Second
 func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
 	m.now = now
 	defer m.settle()
-	if !m.serving() || !m.Leading() && m.reads.led.Within(electionsFailed, now) || len(m.reads.waiting) >= maxReads {
+	if !m.mayRead(onlyEra) || !m.Leading() && m.reads.led.Within(electionsFailed, now) || len(m.reads.waiting) >= maxReads {
 		done(raftlog.Image{}, m.NotLeader())
 		return
 	}

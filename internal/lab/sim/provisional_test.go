@@ -271,7 +271,7 @@ func TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater(t *test
 	if knownbug.Expect(t, `was not served within 10 s`) {
 		return
 	}
-	s := newStory(t, withMembers(3))
+	s := newStory(t, trusting(3))
 	s.b.HangDisk()
 	s.startInTurn(s.Servers...)
 	s.c.Kill()
@@ -297,9 +297,6 @@ func TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt(t *testing.T)
 
 // The latest log ends in entries that are not committed, and that neither of the proven members holds.
 func TestBackupIsGivenThoughBothMembersWithGoodDisksAreProvisional(t *testing.T) {
-	if knownbug.Expect(t, `no member gave a backup`) {
-		return
-	}
 	s := newStory(t)
 	good := []*Machine{s.followers()[2], s.a}
 	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
@@ -311,4 +308,24 @@ func TestBackupIsGivenThoughBothMembersWithGoodDisksAreProvisional(t *testing.T)
 		given = given || backup != nil
 	}
 	s.expect(given, "no member gave a backup")
+}
+
+// The member's own log lacks a command, whether that was committed before it started or after.
+func TestProvisionalMemberGivesNoBackupThatLacksACommand(t *testing.T) {
+	for _, startsFirst := range []bool{false, true} {
+		t.Run(fmt.Sprintf("it starts first: %v", startsFirst), func(t *testing.T) {
+			s := newStory(t)
+			s.b.HangDisk()
+			if startsFirst {
+				s.startInTurn(s.b)
+			}
+			s.do(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
+			if !startsFirst {
+				s.startInTurn(s.b)
+			}
+			s.expect(s.grantsTo(s.b, *s.Catalog().Servers[s.Servers[0].Address]), "the member is not provisional")
+			_, _, backup := s.reads(s.b)
+			s.expect(backup == nil, "it gave a backup that lacks a confirmed command")
+		})
+	}
 }
