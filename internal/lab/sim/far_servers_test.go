@@ -61,3 +61,17 @@ func TestOperatorsHandoverBetweenVeryFarServersIsInTime(t *testing.T) {
 	s.After(5*time.Second, func() { s.begin(handover(s.group(2).ID, s.standby(2))) })
 	s.servedThroughout(s.NewClient(), 20*time.Second)
 }
+
+// The primary's renewals still arrive, and nearly all renewals of the other servers are bad too, since their grants are late.
+func TestFarPrimaryThatStopsHearingTheStoreIsReplaced(t *testing.T) {
+	for _, roundTrip := range []time.Duration{160 * ms, 300 * ms, 600 * ms, 1200 * ms} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			s := farServers(t, roundTrip)
+			before, primary := s.Catalog().History.Failovers, s.Primary(2)
+			s.After(5*time.Second, func() { s.Disturb(s.Members, []*Machine{primary}, Noise{Loss: 1}) })
+			s.servedThroughout(s.NewClient(), 30*time.Second)
+			failovers := s.Catalog().History.Failovers - before
+			s.expect(failovers == 1, "there were %d failovers", failovers)
+		})
+	}
+}
