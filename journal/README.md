@@ -259,6 +259,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 ### Late or stuck
 
 - [Servers that were all far from the store were revoked in turn](bug-far-servers-revoked-in-turn.md) (**open** in part)
+- [A primary that was deaf to the store was never replaced, if all servers were far](bug-deaf-far-primary.md)
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
 - [A far member did not join after a blackout](bug-far-member-never-joins.md)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
@@ -387,6 +388,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A busy client's window stayed shut while rounds were slow](bug-window-shut-by-slow-rounds.md)
 - [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md)
 - [Thousands of tenants were late at one far server](bug-many-tenants-at-a-far-server.md) (**open** in part)
+- [Thousands of tenants are late when all servers grow far at once](bug-many-tenants-at-far-servers.md) (**open**)
 - [Short queues stayed full after an overload](bug-short-queues.md) (**open**)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)
