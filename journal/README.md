@@ -176,7 +176,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client that missed a change went over to a second store](bug-client-missed-a-change.md)
 - [A revocation drew a client over to a second store](bug-revocation-undid-a-milestone.md)
 - [A client that had returned no value forgot its milestone](bug-unserved-client-forgot-its-milestone.md)
-- [A member that was revoked earlier stranded new clients](bug-revoked-member-stranded-new-clients.md)
+- [A member that was revoked earlier can strand new clients](bug-revoked-member-stranded-new-clients.md) (**open**)
+- [A routine revocation made a new client drop a true milestone](bug-new-client-dropped-a-true-milestone.md)
 - [Each false milestone cost a client a round trip](bug-false-milestones-dropped-one-by-one.md)
 - [The guide chose between a disk and a backup by their dates](bug-guide-chose-a-backup-by-date.md)
 - [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md)

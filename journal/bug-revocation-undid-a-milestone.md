@@ -39,4 +39,4 @@ revokes it. In the other, an honest member names a true change, and a second sto
 member. The client hears the same in both. It must be served in the first, and must not be in the second, so safety
 decides. A new key at each revocation would not help, since a second store can revoke too.
 `TestThiefWithAMembersLogCannotPlantAMilestoneForGood` is expected to fail.
-[A later fix](bug-revoked-member-stranded-new-clients.md) spares clients that start after the revocation.
+[An attempt](bug-revoked-member-stranded-new-clients.md) to spare clients that start after the revocation was undone.

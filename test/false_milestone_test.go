@@ -142,7 +142,9 @@ func (s *theft) stayOutOfASecondStore(meanwhile func(), replies ...wire.Reply) {
 // The client starts after the revocation, and at first hears only the thief, who can sign.
 func TestRevokedMemberCannotPlantAMilestoneInANewClient(t *testing.T) {
 	longTest(t)
-	t.Parallel()
+	if knownbug.Expect(t, `10 s after the other members returned: .*deadline exceeded`) {
+		return
+	}
 	r, member, key, dir := stealMember(t)
 	honest, own := without(r.Members(), member), uint64(r.ownCluster())
 	list := wire.Reply{Verdict: wire.Redirected, Membership: 99, Milestone: (&theft{rig: r}).signed(99)}

@@ -17,8 +17,7 @@ import (
 // The client learns milestones from the members' lists, and with values, because it may be served without hearing any member.
 // A thief can make one up, and every process then refuses the client. But the members sign true milestones, under a key that
 // a second store has too (see ids.MilestoneKey). So one rule takes a milestone back: a member says that it is not signed. No
-// store says that of a true one, whatever it lacks and whatever it has revoked. A client that has returned no value
-// has one more rule, against a thief that can sign: see Disregard.
+// store says that of a true one, whatever it lacks and whatever it has revoked.
 
 // history is what the client knows of the settled changes of its store's members.
 type history struct {
@@ -122,21 +121,6 @@ func (c *Core) joinCluster(cluster ids.ClusterID) {
 // namesNews reports whether a member's list has a milestone that no member has named yet, and that the client can use.
 func (c *Core) namesNews(reply *wire.Reply) bool {
 	return c.cluster != 0 && (c.history.isLater(reply.Milestone) || reply.Milestone == c.history.milestone() && c.ReliesOnServers())
-}
-
-// NamesLater reports whether a reply names a milestone that would be new to the client.
-func (c *Core) NamesLater(reply *wire.Reply) bool {
-	return c.cluster != 0 && c.history.isLater(reply.Milestone)
-}
-
-// Disregard takes a milestone back as if nobody had named it. Only a client that has returned no value may do that.
-func (c *Core) Disregard(cluster ids.ClusterID, m ids.Milestone) {
-	h := &c.history
-	if cluster == c.cluster {
-		h.remove(m)
-	} else if kept, shelved := h.shelved[cluster]; shelved {
-		h.shelved[cluster] = slices.DeleteFunc(kept, func(other ids.Milestone) bool { return other == m })
-	}
 }
 
 // DropMilestone takes in a member's word that the milestone of a request is false, and reports whether the client had it still.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
-	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -42,39 +41,11 @@ type audit struct {
 	mu    sync.Mutex
 	words []word
 	store []ids.Address // As it was before the first of the words.
-
-	cleared map[ids.KeyID]bool // The members whose word or ticket an audit has ever cleared.
 }
 
 func (a *audit) need() {
 	a.used.Store(int64(clock.Now()))
 	a.due.Raise()
-}
-
-// noteCleared records that a second member has cleared a source. The caller holds a.mu.
-func (a *audit) noteCleared(from Source) {
-	if a.cleared == nil {
-		a.cleared = map[ids.KeyID]bool{}
-	}
-	if who := from.Speaker(); who != nil {
-		a.cleared[who.Key] = true
-	}
-}
-
-// Speaker returns the member on whose key a word of the store's rests: the one on the stream, or the ticket's issuer. It
-// returns nil without TLS.
-func (s Source) Speaker() *trust.Identity {
-	if s.Ticket != nil {
-		return &s.Ticket.Issuer
-	}
-	return s.Member
-}
-
-// IsImpostor reports whether a member's very key is refused, and no audit had cleared it before that.
-func (c *Conn) IsImpostor(who trust.Identity) bool {
-	c.audit.mu.Lock()
-	defer c.audit.mu.Unlock()
-	return !c.audit.cleared[who.Key] && c.credentials.Revoked.Covers(who)
 }
 
 // NoteWord says that the client is about to act on what has come from a member at some address.
@@ -214,9 +185,6 @@ func (c *Conn) settle() (open, disputed bool) {
 			accusers = verdict.accusers[:2]
 		}
 		disputed = disputed || len(verdict.accusers) > 0
-		if verdict.cleared {
-			a.noteCleared(w.from)
-		}
 		return verdict.cleared
 	})
 	if accusers != nil {

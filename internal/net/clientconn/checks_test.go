@@ -30,22 +30,3 @@ func TestOnlyAMemberThatAnotherHasClearedIsBelieved(t *testing.T) {
 		t.Error("a revoked member is believed, or a server")
 	}
 }
-
-// A second store may revoke an honest member, whose milestones the client must keep.
-func TestMemberThatWasOnceClearedIsNoImpostor(t *testing.T) {
-	c := &Conn{credentials: new(trust.Credentials)}
-	c.store.Store(new([]ids.Address))
-	later := time.Now().Add(time.Hour)
-	honest, thief := trust.Identity{Name: "a", Key: 1}, trust.Identity{Name: "b", Key: 2}
-	c.NoteWord(Source{Member: &honest}, "a")
-	c.NoteWord(Source{Member: &thief}, "b")
-	c.vouching.noteStanding("c", trust.Identity{Name: "c", Key: 3, Expires: later}, clock.Now(), ticket.Standing{Current: true, Revoked: []ids.KeyID{2}})
-	c.settle()
-	if c.IsImpostor(thief) {
-		t.Error("one accuser is enough")
-	}
-	c.credentials.Revoked.Add(time.Now(), []ids.RevokedKey{{Key: 1, Until: later.UnixMilli()}, {Key: 2, Until: later.UnixMilli()}})
-	if c.IsImpostor(honest) || !c.IsImpostor(thief) {
-		t.Errorf("impostors: the cleared member %t, the thief %t", c.IsImpostor(honest), c.IsImpostor(thief))
-	}
-}
