@@ -15,8 +15,11 @@ Date: 2027-01-06. Found by an independent tester.
 - **Why it is safe.** It takes the same steps as a member that has started, and has forgotten less. So
   `spec/provisional.pml` covers it.
 - **Cost.** The member grants nothing until it has caught up. If another dies in just that moment, the servers that it
-  did know lose its grants too. A disk whose syncs take over 2 s makes its member join again when a server registers,
-  which costs a copy of the log. Nothing changes while the disks save.
+  did know lose its grants too. A disk that suddenly takes over 2 s makes its member join again if a server registers
+  just then, which costs a copy of the log. Nothing changes while the disks save.
+- **Attacked.** Another tester gave one disk syncs of 3 s, and cut the servers off from another member. The slow member
+  withdrew whenever a server registered, so its grants never counted, and the server registered anew, without end. The
+  2 s now grow by twice the time of the last save. `TestMemberWithASlowDiskStaysProvenWhenServersRegister` shows it.
 - **Test.** `TestMemberWithAFullDiskGrantsToServersThatRegisterLater`,
   `TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew` and
   `TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt`, in `internal/lab/sim`.

@@ -266,6 +266,21 @@ func TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew(t *testing.
 	}
 }
 
+// The servers need the slow member, since they do not reach another. If it withdrew whenever one registered, it would never count.
+func TestMemberWithASlowDiskStaysProvenWhenServersRegister(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.Second} {
+		t.Run(sync.String(), func(t *testing.T) {
+			s := newStory(t)
+			s.b.SlowDisk(sync)
+			s.Run(3 * sync)
+			s.Cut(s.Servers, []*Machine{s.c})
+			s.startInTurn(s.Servers...)
+			s.expectServed(s.Clients[0], 2)
+		})
+	}
+}
+
 // No member of an odd store becomes provisional.
 func TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater(t *testing.T) {
 	if knownbug.Expect(t, `was not served within 10 s`) {
