@@ -19,10 +19,14 @@ Date: 2027-01-06. Found by an independent tester.
   just then, which costs a copy of the log. Nothing changes while the disks save.
 - **Attacked.** Another tester gave one disk syncs of 3 s, and cut the servers off from another member. The slow member
   withdrew whenever a server registered, so its grants never counted, and the server registered anew, without end. The
-  2 s now grow by twice the time of the last save. `TestMemberWithASlowDiskStaysProvenWhenServersRegister` shows it.
+  2 s now grow by twice the time of the last save. `TestMemberWithASlowDiskStaysProvenWhenServersRegister` shows it. With a
+  full disk and the same cut, one new server made the member withdraw, and all the others lost its grants. It now stays
+  while one of those other members hears fewer servers than it does:
+  `TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt`.
 - **Test.** `TestMemberWithAFullDiskGrantsToServersThatRegisterLater`,
   `TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew` and
   `TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt`, in `internal/lab/sim`.
-- **Still open.** The member stays behind if the others lose their majority before it has caught up, or if the store is
+- **Still open.** The member stays behind if the others lose their majority before it has caught up, while a server is cut off
+  from one of them, or if the store is
   odd: `TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater` is expected to fail. Left to try: a proven
   member could apply committed entries in memory, ahead of its disk.

@@ -58,11 +58,12 @@ func (m *Member) mayBecomeProvisional() bool {
 }
 
 // isLeftBehind reports whether this member's disk keeps it from granting to a server, and the others can spare it while it withdraws.
-// They must be a majority that commits, since it will need them to commit its new nonce and to answer its read. A disk that is
-// only slow will catch up, and the servers may need this member, so the wait grows with the time of the last save.
+// They must be a majority that commits, since it will need them to commit its new nonce and to answer its read. Each must also hear as
+// many servers as it does, since one that they miss needs its grants. A disk that is only slow will catch up, so the wait grows
+// with the time of the last save.
 func (m *Member) isLeftBehind() bool {
 	commits := func(p *peer) bool {
-		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt
+		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.serversHeard()
 	}
 	return m.start.proven && even(m.latest.Members) && m.saveIsStuck() && !m.log.savingSince.Within(absentWait+2*m.log.saveTime, m.now) &&
 		m.hearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()

@@ -281,6 +281,18 @@ func TestMemberWithASlowDiskStaysProvenWhenServersRegister(t *testing.T) {
 	}
 }
 
+// The members could spare the full one, but the servers cannot, since they do not reach another.
+func TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt(t *testing.T) {
+	s := newStory(t)
+	s.startInTurn(s.b)
+	s.b.HangDisk()
+	s.Cut(s.Servers, []*Machine{s.c})
+	s.Run(3 * time.Second)
+	s.startInTurn(where(s.Servers, func(m *Machine) bool { return m != s.Primary(2) })[0])
+	s.Run(10 * time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
 // No member of an odd store becomes provisional.
 func TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater(t *testing.T) {
 	if knownbug.Expect(t, `was not served within 10 s`) {
