@@ -341,9 +341,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
 - [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md)
 - [A claim waited for a primary that completed no round](bug-claim-waits-for-a-leaseless-primary.md)
-- [A lease too short for the network hid a lossy primary](bug-short-lease-hides-a-lossy-primary.md) (**open** in part)
-- [One server that kept failing and returning stopped a client from dialling another](bug-flapping-server-stops-dials.md) (**open** in part)
-- [Two seeds miss the 10 s, and have not been traced](bug-seeds-that-miss.md) (**open**)
+- [A lease too short for the network hid a lossy primary](bug-short-lease-hides-a-lossy-primary.md)
+- [One server that kept failing and returning stopped a client from dialling another](bug-flapping-server-stops-dials.md)
+- [Six seeds missed the 10 s, for five causes](bug-seeds-that-miss.md)
+- [A member that kept restarting hid a primary that could confirm nothing](bug-restarting-member-hid-a-forgotten-primary.md)
+- [A deaf member passed for a far one, and slowed a restart](bug-deaf-member-passed-for-a-far-one.md)
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
 - [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
 - [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)

@@ -15,6 +15,7 @@ and 457363310752089, at cef711dc.
 - **Cost.** While processes keep returning, a client with a late tenant dials its silent servers as often as at other
   times, which falls to once in 3 s for each. It still dials no server in an overload.
 - **Test.** `TestClientDialsItsPrimaryThoughAnotherServerKeepsFailingAndReturning`.
-- **Still open.** The store's members are spared as before, so a client that needs one over TCP can be late, as in seed
-  887352383449334, at 09a879e8. No fix has been tried: it would need measuring with a crowd of clients under TLS.
-  `TestClientDialsAMemberThoughAServerKeepsFailingAndReturning` shows it in 3 runs of 16, with `-knownbugs`.
+- **Members too.** At first the store's members were spared as before, so a client that needed one over TCP could be
+  late, as in seed 887352383449334, at 09a879e8. The same rule now holds for them while the store is failing, when
+  there is no server to dial. Such a client dials each silent member up to once in 3 s. That has not been measured with
+  a crowd of real clients under TLS. Test: `TestClientDialsAMemberThoughAServerKeepsFailingAndReturning`.

@@ -1,11 +1,16 @@
-# Two seeds miss the 10 s, and have not been traced
+# Six seeds missed the 10 s, for five causes
 
-Date: 2027-01-06. Found by a sweep of the simulator. **Open.**
+Date: 2027-01-06. Found by a sweep of the simulator.
 
-- **How it showed.** Both fail with "no service", at d99998a0 and at eaa2c09a. Replay one with
-  `tso-lab sim --seed N --trace`.
-  - 32373979279698 has the default lease. Its primary cannot send to its standbys, or to one member of three.
-  - 32373979284935 has a lease of 30 ms on slow links, and its primary loses 38% of its packets. It may be what is left
-    of [an earlier bug](bug-short-lease-hides-a-lossy-primary.md), whose fix is slow at such a loss.
-- **Cause.** Not known. No fix has been tried.
-- **Test.** `TestSeedsThatMissedTheTenSecondsAreServedInTime`, with `-knownbugs`.
+All six failed with "no service" at 47a241b3. Replay one with `tso-lab sim --seed N --trace`. Each cause's entry has its
+fix, its cost and a scenario that fails without the fix.
+
+| Seed | Cause |
+|---|---|
+| 32373979279698, 893056134300644 | [A member kept restarting](bug-restarting-member-hid-a-forgotten-primary.md) |
+| 893056134301465 | [A deaf member passed for a far one](bug-deaf-member-passed-for-a-far-one.md) |
+| 32373979284935 | [A primary held a short lease for moments](bug-short-lease-hides-a-lossy-primary.md#two-more-ways) |
+| 282341462212549 | [A server outside a group never claimed it](bug-short-lease-hides-a-lossy-primary.md#two-more-ways) |
+| 887352383449334 | [A client dialled members too seldom](bug-flapping-server-stops-dials.md) |
+
+`TestSeedsThatMissedTheTenSecondsAreServedInTime` replays two of them.

@@ -24,7 +24,18 @@ Date: 2027-01-06. Found by a sweep of the simulator: seeds 934543807763917, at 5
 - **Cost.** With such a lease and network, a primary is replaced after a shorter spell of bad luck.
 - **Tests.** `TestLossyPrimaryIsReplacedThoughTheLeaseIsTooShortForEveryServer`, and
   `TestLeaseThatIsTooShortForEveryServerCausesNoFailover` for the other side.
-- **Still open.** With such a lease every server counts as congested, and waits 3 s before it claims a group. A server
-  outside the group claims only for one request that has waited so long, and it keeps a request for only 1 s. So it
-  never claims. Seed 282341462212549, at 892322db, seems to miss the 10 s in this way. No fix has been tried.
-  `TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer` shows it.
+
+## Two more ways
+
+**A moment with a lease began the 250 ms anew,** so members seldom suspected the primary at once, and a patient one, which
+waits 2 s, hardly ever did. Seed 32373979284935, at d99998a0, missed the 10 s. Now a moment of readiness makes up for only
+six times its length. At a loss of 35%, the slowest of 48 replacements took 2.7 s, where it took over 9 s. The cost is that
+a server which is ready for under a sixth as long as the others are is replaced in the end. Test:
+`TestPrimaryThatHoldsAShortLeaseOnlyForMomentsIsReplaced`.
+
+**A server outside a group never claimed it.** With such a lease every server counts as congested, and waits 3 s before it
+claims. One outside the group claimed only for a request that had waited so long, and it keeps a request for 1 s. Seed
+282341462212549, at 892322db, missed the 10 s. Now the primary's silence must last the 3 s, and the request need wait only
+as long as without congestion. The cost, under any lease, is that such a server can claim from an overloaded primary that
+answers it nothing for over 3 s, as a standby can. Test:
+`TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer`.

@@ -75,6 +75,7 @@ type history struct {
 	start      ids.Nonce
 	countsFrom lease.Round
 	startHeard clock.Instant
+	relapsed   bool // Rounds were granted during its previous start too, and none became exclusive.
 }
 
 // noteLink takes in the link that a grant repeats, and returns whether a later round is now exclusive.
@@ -84,6 +85,7 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 		if grant.Round < h.countsFrom {
 			return false // It may be a late grant from an earlier start. A later start will grant a later round too.
 		}
+		h.relapsed = c.exclusive < h.countsFrom && c.holder.Confirmed(h.countsFrom)
 		h.start, h.countsFrom, h.startHeard = grant.Start, c.holder.Next(), s.now
 	}
 	round := h.chain.NoteAccepted(grant.Link)
@@ -124,14 +126,20 @@ func (s *Server) handleFork(m *member) {
 	s.reincarnate()
 }
 
+// relapseWait is how long the members that count have to make a round exclusive, if they failed to during a member's previous start.
+const relapseWait = lease.AdaptiveCap / 2
+
 // reincarnateIfForgotten starts afresh if a majority grants this incarnation's rounds, but only with a member that does not
 // count. No round can then become exclusive. The members that grant will all see the new incarnation register.
 // While the store cannot commit, it could not register, so the server waits for the members that count.
 func (s *Server) reincarnateIfForgotten() {
 	c := &s.current
 	stuck := func(m *member) bool {
-		h := &m.history
-		return c.exclusive < h.countsFrom && c.holder.Confirmed(h.countsFrom) && s.heardRecently(m) && !h.startHeard.Within(s.roundLimit(), s.now)
+		h, patience := &m.history, s.roundLimit()
+		if h.relapsed { // A member that keeps restarting may never run for so long.
+			patience = min(patience, relapseWait+2*c.holder.RoundTrip())
+		}
+		return c.exclusive < h.countsFrom && c.holder.Confirmed(h.countsFrom) && s.heardRecently(m) && !h.startHeard.Within(patience, s.now)
 	}
 	if c.holder != nil && c.holder.Granting(s.now) && s.storeCanCommit() && slices.ContainsFunc(s.store.voters(), stuck) {
 		s.config.Log.Warn("too few of the store's members remember this server's renewals; registering anew", "groups_lost", len(c.primaries))

@@ -26,6 +26,8 @@ const (
 	nearRoundTrip = 2 * heartbeatInterval
 	// maxDistance bounds the distance, so that the longest round trip is about that of the longest lease.
 	maxDistance = 2750 * time.Millisecond
+	// echoLife is how long a repeated echo counts. A member that does hear repeats one for reachTimeout, when its path grows longer.
+	echoLife = 2 * reachTimeout
 )
 
 // roundTrip estimates the round trip to one member. It falls at once and rises slowly, so that a stall or some late
@@ -33,10 +35,18 @@ const (
 type roundTrip struct {
 	length  time.Duration
 	sampled clock.Instant
+
+	echoed, advanced clock.Instant // The latest echo, and when it first came.
 }
 
-func (r *roundTrip) add(now clock.Instant, sample time.Duration) {
-	r.length, r.sampled = min(sample, r.length+min(now.Sub(r.sampled), heartbeatInterval)/2), now
+// add takes in a heartbeat's echo. A member that hears nothing repeats one echo, whose growing age tells nothing of its path.
+func (r *roundTrip) add(now, echoed clock.Instant) {
+	if echoed != r.echoed {
+		r.echoed, r.advanced = echoed, now
+	}
+	if r.advanced.Within(echoLife, now) {
+		r.length, r.sampled = min(now.Sub(echoed), r.length+min(now.Sub(r.sampled), heartbeatInterval)/2), now
+	}
 }
 
 // echoed returns when this member sent what a heartbeat echoes, or zero if it echoes nothing of this start.

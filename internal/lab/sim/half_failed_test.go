@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In these scenarios a process works now and then, which does more harm than if it were dead.
@@ -87,7 +86,6 @@ func TestClientDialsItsPrimaryThoughAnotherServerKeepsFailingAndReturning(t *tes
 
 // Only a member can say that a tenant is unknown. See journal/bug-flapping-server-stops-dials.md.
 func TestClientDialsAMemberThoughAServerKeepsFailingAndReturning(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newScenario(t, func(s *Setup) { s.Seed, s.Servers = s.Seed+seed, 3 })
@@ -113,9 +111,6 @@ func TestClientDialsAMemberThoughAServerKeepsFailingAndReturning(t *testing.T) {
 
 // See journal/bug-short-lease-hides-a-lossy-primary.md.
 func TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	s := newScenario(t, withLease(30*ms))
 	client := s.NewClient()
 	for tenant := range s.setup.Tenants {
@@ -130,10 +125,66 @@ func TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer(t *te
 	s.get(client, 1)
 }
 
-// A change to a core can send a seed another way. See journal/bug-seeds-that-miss.md.
+// A change to a core can send a seed another way, so each cause has a scenario too. See journal/bug-seeds-that-miss.md.
 func TestSeedsThatMissedTheTenSecondsAreServedInTime(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
 	for _, seed := range []uint64{32373979279698, 32373979284935} {
 		mustPass(t, Run(seed, Size{}, nil))
+	}
+}
+
+// The primary holds a lease only while the restarting member runs, and that member does not count toward an exclusive round.
+// See journal/bug-restarting-member-hid-a-forgotten-primary.md.
+func TestPrimaryThatNeedsAMemberWhichKeepsRestartingIsReplaced(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withLease(0), func(s *Setup) { s.Seed += seed })
+			primary, followers := s.Primary(1), s.followers()
+			s.Cut([]*Machine{primary}, followers[:1])
+			var flap func()
+			flap = func() {
+				followers[1].Kill()
+				s.After(50*ms, followers[1].Start)
+				s.After(800*ms, flap)
+			}
+			flap()
+			s.Run(100 * ms)
+			s.served()
+		})
+	}
+}
+
+// The deaf member's heartbeats repeat one echo. See journal/bug-deaf-member-passed-for-a-far-one.md.
+func TestDeafMemberDoesNotSlowARestart(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(s *Setup) { s.Seed, s.Members = s.Seed+seed, 6 })
+			deaf, dead, restarted, away := s.Members[:1], s.Members[1], s.Members[2], s.Members[3]
+			dead.PowerOff()
+			restarted.Kill()
+			heal := s.disturb(away, Noise{Loss: 1})
+			restarted.Start()
+			s.Run(300 * ms)
+			s.Disturb(s.machines, deaf, Noise{Loss: 1})
+			s.Run(6 * time.Second)
+			heal()
+			began := s.now
+			s.served()
+			s.expect(s.now-began < 4*time.Second, "the restart took %v", s.now-began)
+		})
+	}
+}
+
+// A moment with a lease serves nobody. See journal/bug-short-lease-hides-a-lossy-primary.md.
+func TestPrimaryThatHoldsAShortLeaseOnlyForMomentsIsReplaced(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withLease(30*ms), func(s *Setup) { s.Seed += seed })
+			s.Disturb(s.machines, s.machines, Noise{Loss: tolerableLoss, Late: 1, Delay: tolerableDelay})
+			s.Run(2 * time.Second)
+			bad := s.Primary(1)
+			s.disturb(bad, Noise{Loss: 0.35})
+			s.expect(s.Await(4*time.Second, func() bool { return s.Primary(1) != bad }), "it still leads the group")
+			s.served()
+		})
 	}
 }
