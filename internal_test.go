@@ -4,6 +4,8 @@ package tso
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -291,5 +293,35 @@ func TestClientThatKnowsOnlyOfAnUnknownTenantKeepsItsClusterWhenItStartsOver(t *
 	handler{c}.StartOver([]ids.Address{"127.0.0.1:1"})
 	if cluster := c.Cluster(); cluster != 7 {
 		t.Errorf("the client's cluster is %d", cluster)
+	}
+}
+
+// The real store revokes a member's key when it retires the member. What that member has named is still true.
+func TestUnservedClientKeepsTheMilestoneOfAMemberThatIsThenRevoked(t *testing.T) {
+	credentials := assert.Must(trust.FromConfig(&tls.Config{RootCAs: x509.NewCertPool(), GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(tls.Certificate), nil }}))
+	c, _ := dialSilentStore(t, WithCluster(7), WithStreamsOnly(), func(s *settings) {
+		s.credentials = func() (*trust.Credentials, error) { return credentials, nil }
+	})
+	accepts := func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.core.Accepts(client.Origin{})
+	}
+	h, store, member := handler{c}, c.config.Store, trust.Identity{Role: trust.Store, Key: 1}
+	now := h.beginEvent()
+	c.core.Poll(now, 1)
+	list := wire.Reply{ID: c.core.Sends[0].Requests[0].ID, Cluster: 7, Membership: 1, Verdict: wire.Redirected}
+	list.Route, list.Milestone = wire.Route{Seen: ids.Position{Revision: 60}, Members: store}, ids.MilestoneOf(1, ids.Position{Revision: 50})
+	c.source.Member = &member
+	h.receive(now, store[0], &list, true)
+	h.endEvent(now)
+	if accepts() {
+		t.Fatal("the member has named no milestone")
+	}
+
+	credentials.Revoked.Add(time.Now(), []ids.RevokedKey{{Key: member.Key, Until: time.Now().Add(time.Hour).UnixMilli()}})
+	h.StartOver(store)
+	if accepts() {
+		t.Error("the client has forgotten the milestone")
 	}
 }

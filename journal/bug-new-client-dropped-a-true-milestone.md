@@ -10,4 +10,4 @@ Date: 2027-01-06. Found by an independent tester.
   second store would revoke an honest member. But the real store does so whenever a member is retired.
 - **Fix.** The attempt is undone. No revocation makes a client drop a milestone.
 - **Cost.** The other bug is open again.
-- **Test.** The case above, with real processes.
+- **Test.** `TestUnservedClientKeepsTheMilestoneOfAMemberThatIsThenRevoked`.

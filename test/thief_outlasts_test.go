@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -52,7 +53,7 @@ func (o falseOracle) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) erro
 		}
 		request := convert.RequestFromProto(p)
 		reply := o.answer(request)
-		reply.ID, reply.Cluster = request.ID, request.Cluster
+		reply.ID, reply.Cluster = request.ID, cmp.Or(reply.Cluster, request.Cluster)
 		stream.Send(convert.ReplyToProto(reply))
 	}
 }
