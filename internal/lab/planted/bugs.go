@@ -31,7 +31,7 @@ var bugs = []bug{
 	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
 		"latest := min(most, least+catalog.ClockSkew)", "least, most = medianBounds(m.memberClocks(), len(m.members)); latest := max(least, most)"),
 	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/time.go",
-		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, 1)").
+		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, min(servers, 1))").
 		and("core/store/time.go", "return clamp(m.serverClocks.least), clamp(m.serverClocks.most)", "return clamp(m.serverClocks.least), clamp(m.serverClocks.least)"),
 	plant("a tenant may take any share of its group's values", "core/allocator/share.go",
 		"if (taken+count)*contended > min(share, shareOfRoom) {", "if false {"),
