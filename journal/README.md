@@ -380,6 +380,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Clients on many islands starved, because claims were not fair](bug-unfair-claims.md) (**open** for very many or far ones)
 - [A caller with short deadlines was never served by a slow primary](bug-impatient-caller.md)
 - [An agent never had a slow primary replaced](bug-impatient-agent.md) (**open** for callers that seldom ask)
+- [A client with many tenants was late if few of many servers got its datagrams](bug-relay-waited-for-tokens.md)
 - [A client asked only every other member](bug-client-skipped-members.md)
 - [A member that had followed a second store refused the same append for ever](bug-endless-appends.md)
 - [A member that kept restarting stopped a client's dials](bug-returning-member-stopped-dials.md)

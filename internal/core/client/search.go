@@ -119,7 +119,8 @@ func (c *Core) noteRelay(g *datagram, t *tenant, streamed bool) {
 	if slices.Contains(t.members, d) && (!streamed || c.config.StreamsOnly) || d.named == byNobody {
 		return
 	}
-	found := d != relay && (g.searches || streamed && c.streams.keeps(d.address) && (relay == nil || relay.failing(c.now)))
+	// A relay that serves is kept, or the tenants that wait for it would lose their places in its queue.
+	found := d != relay && (g.searches && !c.relayIsServing() || streamed && c.streams.keeps(d.address) && (relay == nil || relay.failing(c.now)))
 	if found || d == relay {
 		s.relay, s.relayed = d, c.now
 	}
@@ -149,6 +150,12 @@ func (c *Core) noteOnlyServerInReach(d *destination, t *tenant) {
 	if relay := c.relay(); relay == nil || relay == d || relay.failing(c.now) {
 		c.search.relay, c.search.relayed = d, c.now
 	}
+}
+
+// relayIsServing reports whether there is a relay, and it has lately given values and missed nothing.
+func (c *Core) relayIsServing() bool {
+	relay := c.relay()
+	return relay != nil && relay.serving(c.now) && !relay.suspect()
 }
 
 // relay returns the relay, unless it has not been needed for some time and can be reached without a stream.
