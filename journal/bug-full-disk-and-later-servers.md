@@ -9,20 +9,23 @@ Date: 2027-01-06. Found by an independent tester.
   anew.
 - **Fix.** The member does what its own restart would do: it withdraws from Raft, and becomes
   [provisional](bug-starts-on-full-disks.md) (`isLeftBehind` in `core/store/provisional.go`). It does so only if a save
-  has been stuck for 2 s, a server that it lacks is renewing, and a majority of the *other* members can commit, so that
+  has been stuck for 4 s, a server that it lacks is renewing, and a majority of the *other* members can commit, so that
   nothing needs it meanwhile. A member that has already left Raft, to save the log of a later era, becomes provisional
   without withdrawing.
 - **Why it is safe.** It takes the same steps as a member that has started, and has forgotten less. So
   `spec/provisional.pml` covers it.
 - **Cost.** The member grants nothing until it has caught up. If another dies in just that moment, the servers that it
-  did know lose its grants too. A disk that suddenly takes over 2 s makes its member join again if a server registers
+  did know lose its grants too. A disk that suddenly takes over 4 s makes its member join again if a server registers
   just then, which costs a copy of the log. Nothing changes while the disks save.
 - **Attacked.** Another tester gave one disk syncs of 3 s, and cut the servers off from another member. The slow member
   withdrew whenever a server registered, so its grants never counted, and the server registered anew, without end. The
-  2 s now grow by twice the time of the last save. `TestMemberWithASlowDiskStaysProvenWhenServersRegister` shows it. With a
+  wait, then 2 s, now grows by twice the time of the last save. `TestMemberWithASlowDiskStaysProvenWhenServersRegister` shows it. With a
   full disk and the same cut, one new server made the member withdraw, and all the others lost its grants. It now stays
   while one of those other members hears fewer servers than it does:
   `TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt`.
+  The tester also killed a member just after one with syncs of 2.2 s had withdrawn, and service stopped for over 50 s.
+  Hence the 4 s: `TestMemberWhoseDiskHasJustTurnedSlowStaysProven`. Why that outage lasted was not traced, and a disk that
+  suddenly takes over 4 s can presumably still cause it. Left to try: keep the grants' nonce across this withdrawal.
 - **Test.** `TestMemberWithAFullDiskGrantsToServersThatRegisterLater`,
   `TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew` and
   `TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt`, in `internal/lab/sim`.

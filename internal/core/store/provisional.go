@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -57,6 +58,9 @@ func (m *Member) mayBecomeProvisional() bool {
 	return starting && m.cluster != 0 && !m.blank() && !m.stale() && (m.start.installing && m.saveIsStuck() || m.restartIsPutOff())
 }
 
+// fullAfter is how long a save must be stuck before the disk is taken for full, and not for slow.
+const fullAfter = 4 * time.Second
+
 // isLeftBehind reports whether this member's disk keeps it from granting to a server, and the others can spare it while it withdraws.
 // They must be a majority that commits, since it will need them to commit its new nonce and to answer its read. Each must also hear as
 // many servers as it does, since one that they miss needs its grants. A disk that is only slow will catch up, so the wait grows
@@ -65,7 +69,7 @@ func (m *Member) isLeftBehind() bool {
 	commits := func(p *peer) bool {
 		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.serversHeard()
 	}
-	return m.start.proven && even(m.latest.Members) && m.saveIsStuck() && !m.log.savingSince.Within(absentWait+2*m.log.saveTime, m.now) &&
+	return m.start.proven && even(m.latest.Members) && m.saveIsStuck() && !m.log.savingSince.Within(fullAfter+2*m.log.saveTime, m.now) &&
 		m.hearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
 }
 

@@ -281,6 +281,15 @@ func TestMemberWithASlowDiskStaysProvenWhenServersRegister(t *testing.T) {
 	}
 }
 
+// If it withdrew, the death of another member just then would leave no round to count it in again.
+func TestMemberWhoseDiskHasJustTurnedSlowStaysProven(t *testing.T) {
+	s := newStory(t)
+	s.b.SlowDisk(3 * time.Second)
+	s.Servers[0].Kill()
+	s.Servers[0].Start()
+	s.expect(!s.Await(recoveryLimit, func() bool { return !s.b.member().Serving() }), "the member has withdrawn")
+}
+
 // The members could spare the full one, but the servers cannot, since they do not reach another.
 func TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt(t *testing.T) {
 	s := newStory(t)
