@@ -82,3 +82,19 @@ each, at 20,000 a second on a shared host. The servers were 98 to 100% busy. The
 | `zone` | 2.5, 3.5, 2.9 | 4.0, 4.6, 2.2 |
 | `store`, TLS | 8.1, 5.0, 5.1 | 5.8, 5.9, 5.0 |
 | `zone`, TLS | 6.6, 4.7, 4.3 | 9.6, 9.2, 4.5 |
+
+## Measured again
+
+On 2027-01-06 the script ran at 20,000 requests a second, with servers 99 to 100% busy. Commit 44bc41a ran in turn with
+036c161, and then with 852e36f, three times each. The figures are the longest wait while service was owed, in seconds. A
+dagger (†) marks a run in which the host withheld a tenth of the CPU.
+
+| | 44bc41a | 036c161 | 852e36f |
+|---|---|---|---|
+| store | 4.4, 3.0, 2.8, 5.6†, 3.1, 3.4 | 3.4, 3.5, 3.0 | 3.9, 3.9, 3.0 |
+| store, TLS | 5.9, 4.9, 3.6, 7.4†, 5.2, 5.4 | 5.5, 5.4, 5.0 | 5.8, 5.7, 4.9 |
+| zone | 5.5, 3.3, 2.2, 4.0†, 2.4, 1.5 | 2.1, 2.1, 2.0 | 2.5, 2.9, 3.1 |
+| zone, TLS | 5.8, 5.1, 3.8, **10.7**†, 4.3, 3.5 | 5.7, 4.8, 3.0 | **11.7**, 4.2, 4.3 |
+
+The run of 11.7 s was not traced. Under TLS the later builds accept more connections after the fault: about 5,000
+against 3,000 for the store, and 7,300 against 6,000 for a zone. The fixes between them let clients dial more.

@@ -93,6 +93,7 @@ A hunt of 252,000 seeds found these. None was the judge's error. Without its men
 | 70,000 fresh seeds | 2145e36 | 1 | 3 |
 | 18,000 fresh seeds | af05d83 | 0 | not counted |
 | 50,000 fresh seeds | 3de66b1 | 0, and a member that stopped | 3 |
+| 105,999 fresh seeds, on 2027-01-06 | each build from 3146817 to 3539c88 in turn | 17, and [a second store](bug-empty-disk-completed-a-second-store.md) from two old disks of three | not counted |
 
 Each of those eight failures had a cause of its own, and one came in every 65,000 runs. So more are to be expected, and the
 aim of a million clean runs is not met.
