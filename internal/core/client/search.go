@@ -153,9 +153,10 @@ func (c *Core) noteOnlyServerInReach(d *destination, t *tenant) {
 }
 
 // relayIsServing reports whether there is a relay, and it has lately given values and missed nothing.
+// In an overload it deserves no favour, since what it forwards adds to the load.
 func (c *Core) relayIsServing() bool {
 	relay := c.relay()
-	return relay != nil && relay.serving(c.now) && !relay.suspect()
+	return relay != nil && relay.serving(c.now) && !relay.suspect() && !c.overloaded()
 }
 
 // relay returns the relay, unless it has not been needed for some time and can be reached without a stream.
