@@ -457,3 +457,30 @@ known causes.** Six were starved, and were made once more: five then held, and n
 The README then named only a blackout as the cause of a strict or odd store's wait. `strict-restart` and
 `advance-interrupted` have none: one member is killed and started while a minority is down. In seven runs that held,
 callers with a timeout of 3 s waited 9.1 to 9.8 s.
+
+An independent check began all of it again at commit e0c1519, with the same judge and seed, and was stopped for lack of
+time after 213 of its 311 runs, so it has no summary. Those runs had 19,058,056 answers. **It is no pass: 80 runs were
+invalid, and were not made again,** because simulations and builds took much of the CPU. Their waits are not judged,
+though their wrong answers count. Of the others, 128 held and 5 broke a promise. The only wrong answers are in the
+table.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 3, 4, 5+tls, 6+tls, all starved | 2, 9, 10; and 1 in all but the last | As above. |
+| `old-majority-clocks` | 3, 5+tls | 2, 10 | As above. |
+| `strict-restart` | 3 | 4a to 4e: to 15.3 s | As above. |
+| `bare-restart` | 5+tls | 4d: 11.9 s | One call spent four timeouts at members, two of them off, while the store restarted. Probably the known issue; the run was nearly starved. |
+| `successors` | 4 | 4c: to 12.5 s | **Not a known issue, and not traced.** Three calls for the busy tenant timed out at every member in turn. Failovers were slow and the store's leader changed three times, so lack of CPU is likely, but the run counts. |
+
+The invalid runs: `advance-interrupted` 5+lease, 3+tls+lease, 6+tls; `brief-stall` 5+lease, 4+tls+lease;
+`client-stranded` 5+tls; `clients-cut` 3, 5+tls, 6+tls, 5+lease, 3+tls+lease; `clock-all-back` 3+tls+lease;
+`clock-doubt` 3, 5+tls, 4+tls+lease; `clock-one-wrong` 3, 5+tls, 5+lease, 3+tls+lease, 4+tls+lease; `clock-stale` 3,
+5+tls, 5+lease, 6+lease, 3+tls+lease; `clock-stale-frozen` 5+tls, 4, 5+lease, 3+tls+lease; `crowd-no-udp` 3+tls+lease,
+4+tls+lease; `disk-full` 6+lease, 3+tls+lease, 5+lease; `disk-hung` 4+tls+lease; `disk-slow` 3+tls+lease;
+`freeze-primary` 5+tls; `hidden-most` 5+tls, 5+lease, 3+tls+lease; `hidden-zone` 5+tls, 3+tls+lease; `jitter`
+4+tls+lease; `member-dead-replaced` 5+tls; `members-replaced` 6+tls, 3+tls+lease; `mixture` 5+tls, 3+tls+lease, 6+tls;
+`mixture-machines` 3, 5+tls, 3+tls+lease; `mixture-wild` 3, 5+tls, 5+lease, 3+tls+lease, 4+tls+lease;
+`old-majority-clocks` 4+tls+lease, 6+lease; `old-majority-revoked` 6+tls, 3+tls+lease, 4+tls+lease; `old-membership` 3,
+4, 5+tls, 6+tls; `power-cuts` 4, 5+tls; `revoke` 5+tls, 3+tls+lease, 4+tls+lease; `revoke-member` 6+tls; `slow-primary`
+3+tls+lease; `strict-old-majority` 3+tls+lease, 6+tls; `strict-restart` 5+tls, 4+tls+lease; `successors` 5+tls,
+3+tls+lease; `successors-staggered` 5+tls.
