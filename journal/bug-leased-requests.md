@@ -27,6 +27,22 @@ path can answer about 90,000. That adds up to 1.5 ms to a request among 60 busy 
 members for 3 s, without TLS and under the shortest leases: 39,600 and 39,900 renewals a second, a third of a core for
 each member, and no lapse.
 
+Commit 63b5795, which also had a fourth member, then ran in turn with e69f4ed at that rate. A dagger (†) marks a run in
+which the host withheld a quarter of the CPU. No answer was wrong, no call went unanswered, and no failover was
+needless. [performance.md](../docs/performance.md#what-safety-cost) has the method, and the series of a later build.
+
+| | e69f4ed, three members | 63b5795, four members |
+|---|---|---|
+| median wait, ms | 0.65, 0.64, 3.1† | 1.6, 1.5, 1.5 |
+| p99, ms | 3.5, 3.2, 25† | 4.7, 4.2, 4.7 |
+| under TLS: median wait, ms | 0.81, 0.65, 2.8† | 1.6, 1.6, 2.3 |
+| under TLS: p99, ms | 4.3, 3.2, 1,772† | 4.3, 4.3, 12 |
+| CPU a request in servers, µs | 39, 37, 36† | 82, 83, 81 |
+| in the store | 5.5, 5.4, 5.6† | 31, 32, 31 |
+| in clients, with the load generator | 94, 94, 96† | 93, 94, 92 |
+| 120 primaries killed: longest wait in the median of 5 trials, ms | 39, 42, 102† | 49, 59, 50 |
+| in the worst trial | 72, 47, 180† | 54, 113, 58 |
+
 ## Tests that had to change
 
 - Tests that a lease ends before its successor serves used to ask the old primary, which now never answers. They ask it
