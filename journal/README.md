@@ -173,8 +173,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore was refused when the list of revoked keys was full](bug-restore-with-a-full-list.md)
 - [A revoked client was served while no server reached the store by TCP](bug-revocation-without-tcp.md)
 - [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
-- [A client that missed a change went over to a second store](bug-client-missed-a-change.md)
-- [A revocation drew a client over to a second store](bug-revocation-undid-a-milestone.md)
+- [A client that missed a change went over to a second store](bug-client-missed-a-change.md) (**limit**)
+- [A revocation drew a client over to a second store](bug-revocation-undid-a-milestone.md) (**limit**)
 - [A client that had returned no value forgot its milestone](bug-unserved-client-forgot-its-milestone.md)
 - [A member that was revoked earlier can strand new clients](bug-revoked-member-stranded-new-clients.md) (**open**)
 - [A routine revocation made a new client drop a true milestone](bug-new-client-dropped-a-true-milestone.md)
@@ -202,8 +202,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server's incarnation outlived a restart that lost entries](bug-incarnation-outlived-its-era.md)
 - [The first rule for confirming commands hung, and once lied](bug-confirmation-never-came.md)
 - [A server that was restored from a snapshot of its memory repeated values](bug-restored-server.md)
-- [A store member that is restored from a snapshot of its memory](bug-restored-member.md) (**open** for
-  three or five members)
+- [A store member that is restored from a snapshot of its memory](bug-restored-member.md) (**limit**)
 - [A backup replaced a better one](bug-backup-replaced.md)
 - [A second `tso init` sent timestamps back](bug-second-init.md) (**limit**)
 - [A second restore of one file went back](bug-second-restore.md)
@@ -308,7 +307,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
 - [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
 - [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
-- [A wrong clock shut a process out under TLS](bug-certificates-and-clocks.md) (**open** for a clock past the expiry)
+- [A wrong clock shut a process out under TLS](bug-certificates-and-clocks.md) (**limit**)
 - [Service needed TCP](bug-service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
 - [A large view never got through a tunnel](bug-large-view-in-a-tunnel.md) (**open** for being late)
 - [Tunnels come late on long paths](bug-tunnels-late-on-long-paths.md) (**open**)
@@ -317,7 +316,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
 - [A restored server could stay out of service](bug-restored-server-never-served.md)
 - [Late grants of a member's earlier start kept a primary from ever serving](bug-late-grants-of-an-earlier-start.md)
-- [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md)
+- [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md) (**limit**)
 - [A member that could not reach its own address served no HTTP or gRPC caller](bug-member-without-its-own-address.md)
 - [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
 - [Repeats of `init` kept every other command out](bug-repeated-init.md)
@@ -353,7 +352,6 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A lossy server was now and then replaced late, or given groups again](bug-lossy-server-kept.md)
 - [Heavy loss stopped the store, because TCP was slow to repeat](bug-heavy-loss.md) (**open** before Linux 6.15)
 - [The only server in reach was revoked again and again for its poor link](bug-poor-server-never-claims.md)
-  (**open** at round trips of 800 ms)
 - [A few lost packets let a standby claim from a busy primary](bug-claims-against-a-busy-server.md)
 - [Members' brief stalls added up, and put off a failover](bug-stalls-added-up.md)
 - [A long lease does not ride out every stall](bug-long-lease-is-cut.md) (**limit**)

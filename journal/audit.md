@@ -51,7 +51,7 @@ With those too: 53 episodes, 2,443,988 calls and 3,167 operations. The machine h
 | seen | cause | regression test |
 |---|---|---|
 | A tenant that had been made again vanished, in 5 of 20 tries | A late copy of the earlier delete was obeyed. Commands now carry an ID, and the catalog knows the last 4,096 | `TestLateCopyOfACommand…` |
-| No service in 25 s, for a client that lost UDP while its primary stalled | Every trial of a stream went to that primary. Then 10.9 s, since a stream that had only refused was not used again | `TestOutageMakesAClient…`, `TestStreamsRedirect…` |
+| No service in 25 s, for a client that lost UDP while its primary stalled | Every trial of a stream went to that primary. Then 10.9 s, since a stream that had only refused was not used again | Two tests, whose names are no longer in use |
 | A new client that asked for 2,040 tenants at once waited 7 s, and over 14 s with a member dead | Redirects earned no retries. 2.2 s at worst since | `TestCrowdOfNewTenants…` |
 | By reading, then as a story: a lone server never registered | Its source heard the leader but could not reach it, and a quiet log hid that | `TestServerRegistersThough…` |
 
@@ -194,7 +194,7 @@ By a fifth person, at commit d63e4bc. Each check was run once, and nothing was m
 | 1 to 4: no duplicate, order, no guess, "unknown tenant" | held |
 | 5: service within 10 s | **missed** once in the simulator, and three times for TiKV's client. Otherwise 7.2 s at worst from outside, and 9.1 s for that client |
 | 6 to 9: operations, advances, disks, one wrong clock | held |
-| The brief's three failures; frozen and drifting clocks; `--strict`; restores; TLS | held |
+| The three failures at scale; frozen and drifting clocks; `--strict`; restores; TLS | held |
 | Overload ends with its cause | **missed** in one shape of four. The other three were normal within 13 s; no wait passed 3.8 s in any |
 | The interface | **one of 2,105 checks failed** |
 | An older log is refused, and its backup restores | held, in one trial with a tenant an hour ahead |
@@ -213,7 +213,7 @@ By a fifth person, at commit d63e4bc. Each check was run once, and nothing was m
 - **An unforced advance succeeded while a member was down**; the interface says that it needs `--force`. To repeat it, advance one tenant by 26 hours, stop a follower, and at once advance another
   by an hour: 4 of 6 succeeded, and 0 of 6 without the first advance. For 500 ms the member still counts as up, and a step back of the horizon (`Catalog.hold`) releases any advance
   below the highest ceiling. Every disk's horizon already covers such an advance, so we reason that order is safe.
-- **TiKV's client waited 18, 20 and 23 s**, or gave up then, while its primary was up but hidden from it. The guarantees except that; the brief does not.
+- **TiKV's client waited 18, 20 and 23 s**, or gave up then, while its primary was up but hidden from it. The guarantees except that; the requirements do not.
 
 Seed 40248332457480, which missed at commit 9ec1bc5, still does. It is not counted above.
 

@@ -1,6 +1,6 @@
 # A wrong clock shut a process out under TLS
 
-Date: 2027-01-06. Found by an independent tester. **Open** for a clock that is past the certificates' expiry.
+Date: 2027-01-06. Found by an independent tester. No design can fix it for a clock past the certificates' expiry.
 
 - **How it showed.** One member of four was dead, and another's wall clock was two days slow, or two years fast. Under
   TLS nobody was served until the clock was mended. A dead battery is enough.

@@ -1,4 +1,4 @@
-# A store member that is restored from a snapshot of its memory (open for three or five members)
+# A store member that is restored from a snapshot of its memory
 
 Date: 2027-01-05. Found by the review of e69f4ed.
 

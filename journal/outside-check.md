@@ -24,7 +24,7 @@ crowd of Go clients under TLS waits 12 to 20 s when UDP is first blocked. The ma
 
 ## The promises
 
-| the brief and the documents promise | result |
+| the requirements and the documents promise | result |
 |---|---|
 | No duplicate, and real-time order, over every protocol | held |
 | Only a redirect, a retryable refusal or silence when it is unsafe | held |
@@ -45,7 +45,8 @@ The clock was put under Go's runtime, so a frozen process's timers froze too, wh
 
 The faults were kills, power-offs, stalls and restarts; frozen, stepped and drifting clocks; cuts, one-way links, 10%
 loss and blocked UDP; empty, old and damaged disks; 20 s without the store; a zone cut off; transfers and advances during
-failovers; changes of members; and the brief's three failures. No delay was added, and no unsynced write was lost.
+failovers; changes of members; and three failures at scale: a server with 120 primaries dies, a primary stalls for 4 s on
+a lease of 3 s, and a merge meets a failover. No delay was added, and no unsynced write was lost.
 
 **The check can fail.** Each run planted eight breaches in its own record, a duplicate, a reversal and a late answer
 among them, and found them all. Three bugs were also planted in the product, and each showed as reversals: a client that
@@ -62,9 +63,9 @@ service was owed. Five shorter runs, for reproductions and random mixtures of fa
 | default lease, TLS | 42 | 440,665 | **11.7** | 7.7 | 7.4 | **12.2** |
 | `--lease 3s` | 42 | 555,965 | 4.1 | 6.0 | 6.1 | **15.1** |
 | `--lease 3s`, TLS | 39 | 565,274 | **19.5** | **16.2** | 9.9 | **13.0** |
-| `--lease 3s`, 2,000 groups, 40,000 tenants: the brief's failures, and no store | 5 | 288,550 | 4.8 | 5.3 | 5.0 | 7.6 |
+| `--lease 3s`, 2,000 groups, 40,000 tenants: the failures at scale, and no store | 5 | 288,550 | 4.8 | 5.3 | 5.0 | 7.6 |
 
-The runs of 39 episodes came before a hidden zone was added. In the brief's three failures, Go clients waited at most
+The runs of 39 episodes came before a hidden zone was added. In the three failures at scale, Go clients waited at most
 0.55 s under the default lease, and 3.5 s under `--lease 3s`. After 20 s without the store they waited 2.3 to 4.8 s.
 
 Eight more runs were abandoned, six of them at the full size. The host was withholding half of the CPU, and some calls

@@ -39,7 +39,7 @@ Any change to a core or a fault reshuffles the seeds, so they are given for the 
 | 2039467 | Two disks from before the cluster formed restarted as a *new* cluster | Without a cluster ID, wait for every member | `TestDisksFromBefore…` |
 | read, then told as a story | One clock a day behind in a bare majority; the next restart took its correction for a day gone by, and put every group a day ahead | Time that the clocks have shown before counts for a minute at most | `TestOneWrongClock…` |
 | 162, 5849 | Late heartbeats of a dead leader put off elections and restarts | Hellos echo a clock reading; Raft hears only members whose Hellos are fresh | `TestLateMessagesDoNot…` |
-| 1369, 1031 | The same, from a member's earlier life, or long ago in this one | Raft messages carry that mark too | `TestLateMessagesOfItsEarlierLife…` |
+| 1369, 1031 | The same, from a member's earlier life, or long ago in this one | Raft messages carry that mark too | `TestLateMessagesOfItsEarlierIncarnation…` |
 | read after 162 | Late renewals kept a dead server's lease | Only a new round counts | `TestLateMessagesDoNot…` |
 | 192 | Late relayed replies kept a standby from claiming | Only replies to this spell's relays count | `TestLateForwardedRefusals…` |
 | 422, 457 | Each attempt at a restart waited out a whole lease | Count from the members' last promises | `TestRestartCountsItsWait…` |
@@ -68,8 +68,8 @@ promise. Every story named in this table was seen to fail with its fix undone, a
 | 10211986* | A leader with a hung disk kept naming an heir that could not stand: **the store stayed down for good** | It falls silent, as on a bad link. One rule now does for both | `TestLeaderWhoseDiskHangsGives…` |
 | a new fault | A firewall between the leader and one member passed Hellos but no entries, and that member's catalog froze for good | A link counts only if a probe on its connection arrives too | `TestFirewall…` |
 | 9021272 | A member that heard its leader but could not reach it swallowed a standby's claims for good | It does not call itself led | `TestMemberThatCannotReach…` |
-| 7001565, 10004866* | A group went to a lossy server after a restart, or its primary's connections stuck. It took 2 s to suspect such a server, and then 3.3 s to wait out a lease that it could not use | A server that hears that it is being revoked gives its lease back. It is suspected after 1 s | `TestServerThatLearns…`, `TestHeirThatCannot…` |
-| 9008109, 10401566* | Members went on promising while a restart was waited for, so the two waits added up and left no room for a failover | No promise that would outlast that wait | `TestLatePromises…`, `TestStallAndRestart…` |
+| 7001565, 10004866* | A group went to a lossy server after a restart, or its primary's connections stuck. It took 2 s to suspect such a server, and then 3.3 s to wait out a lease that it could not use | A server that hears that it is being revoked gives its lease back. It is suspected after 1 s | `TestServerThatLearns…`, `TestSuccessorThatCannotGetALease…` |
+| 9008109, 10401566* | Members went on promising while a restart was waited for, so the two waits added up and left no room for a failover | No promise that would outlast that wait | `TestLateGrantsOfADeadMember…`, `TestStallAndRestart…` |
 | 10101692*, 10303426* | A member with a slow disk or a lossy link brought its later era to a store that worked again, and restarted it a second time | It withdraws, and is admitted; but only for a leader that has finished restarting (10616649*, which has no story) | `TestMemberWithASlowDisk…` |
 | 10108254* | A server was revoked as it registered, for having been behind while the store was down | It answers only for the time since | `TestServerIsNotBlamed…` |
 | 10408667* | A group passed to and fro between two crashing servers, because its sound member had once lost a claim | Prefer the heir nearest to being steady | `TestGroupDoesNotPass…` |

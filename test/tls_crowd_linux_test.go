@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
-// The brief's 60 servers and 8,000 clients share 16 cores, and the store is dead for 20 s.
+// The peak's 60 servers and 8,000 clients share 16 cores, and the store is dead for 20 s.
 func TestCrowdUnderTLSIsServedSoonAfterAnOutageOfTheStore(t *testing.T) {
 	knownbug.OnlyOnRequest(t) // It takes minutes, and the whole machine.
 	if os.Geteuid() != 0 || runtime.NumCPU() < 16 {

@@ -99,7 +99,7 @@ func (o *BenchOptions) AddLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&w.Hold, "hold", usual.Hold, "time from a transaction's start to its commit")
 	flags.DurationVar(&w.Patience, "patience", usual.Patience, "how long a caller waits before it gives up")
 	// --batch-above keeps the generator's own backlog out of the figures: at the peak, recovery from an outage took 4.1
-	// to 5.8 s with it, and over 10 s without. It is off because the brief's load is unbatched. Turn it on when an
+	// to 5.8 s with it, and over 10 s without. It is off because the target load is unbatched. Turn it on when an
 	// outage leaves thousands of calls waiting in one client. See journal/backlog.md.
 	flags.IntVar(&w.BatchAbove, "batch-above", 0, "let a client's new transactions for a tenant share calls while this many calls are in flight (default: never)")
 	flags.Uint64Var(&w.Seed, "seed", 0, "repeat the traffic of an earlier run (default: a fresh seed)")
