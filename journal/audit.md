@@ -51,7 +51,7 @@ With those too: 53 episodes, 2,443,988 calls and 3,167 operations. The machine h
 | seen | cause | regression test |
 |---|---|---|
 | A tenant that had been made again vanished, in 5 of 20 tries | A late copy of the earlier delete was obeyed. Commands now carry an ID, and the catalog knows the last 4,096 | `TestLateCopyOfACommand…` |
-| No service in 25 s, for a client that lost UDP while its primary stalled | Every trial of a stream went to that primary. Then 10.9 s, since a stream that had only refused was not used again | Two tests, whose names are no longer in use |
+| No service in 25 s, for a client that lost UDP while its primary stalled | Every trial of a stream went to that primary. Then 10.9 s, since a stream that had only refused was not used again | Two tests of the old client, since deleted |
 | A new client that asked for 2,040 tenants at once waited 7 s, and over 14 s with a member dead | Redirects earned no retries. 2.2 s at worst since | `TestCrowdOfNewTenants…` |
 | By reading, then as a story: a lone server never registered | Its source heard the leader but could not reach it, and a quiet log hid that | `TestServerRegistersThough…` |
 
@@ -164,7 +164,7 @@ only four suites were run again with that.
 By a fourth person. Reading found no way back within one build. **Across an upgrade there was one:** the earlier build's log
 carries an advance after one `Held`, which the new build replayed as a mere announcement. With real processes, a store stopped
 and started on the new build sent a tenant back an hour, and with a member missing it waited in doubt. `Held` now says which it
-means (`TestAdvanceInAnOlderReleasesLog…`); those two, a rolling upgrade, an advance in the midst of one, and an old backup then held.
+means (its test was deleted in d63e4bc); those two, a rolling upgrade, an advance in the midst of one, and an old backup then held.
 Heirs were also chosen by new rules under the same version, so members of two builds could disagree on one (reasoned).
 [A new version](horizon.md#new-rules-are-a-new-version) has since replaced that fix and its test.
 
