@@ -265,8 +265,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)
 - [A member with a full disk granted to no server that registered later](bug-full-disk-and-later-servers.md) (**open** in part)
+- [A death just as a member withdraws for its disk stops all service](bug-death-during-a-withdrawal.md) (**open**)
 - [With half of the disks full, restarting the other members stopped backups](bug-no-backup-from-provisional-members.md)
 - [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)
+- [A second disk that hangs during a restart stops all service](bug-second-disk-hangs-in-a-restart.md) (**open**)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
 - [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md)
 - [So did a removal that could not be saved, if another member was dead](bug-stuck-removal-and-a-dead-member.md) (**open** in part)
@@ -278,12 +280,12 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Overruling an empty member could lock it out for ten minutes](bug-overruled-member-locked-out.md)
 - [A tenant over its limit starved its neighbours at an agent](bug-limited-tenant-filled-a-stream.md)
 - [A tenant can pass its limit after its primary restarts](bug-limit-after-a-restart.md) (**limit**)
-- [A tenant within its limit on requests was late after an outage](bug-request-limit-after-an-outage.md)
+- [A tenant within its limit on requests was late after an outage](bug-request-limit-after-an-outage.md) (**open** in part)
 - [A limited tenant paid for its cancelled calls](bug-cancelled-calls-were-charged.md)
 - [A tenant stayed forbidden after the certificate was renewed to cover it](bug-renewed-certificate-still-forbidden.md)
 - [A forwarder dropped values that a limited tenant had paid for](bug-forwarder-dropped-charged-values.md)
 - [Abandoned attempts took a limited tenant's whole allowance](bug-abandoned-attempts-took-a-limit.md)
-- [A limited tenant paid for values that arrived just after its caller had left](bug-values-after-the-caller-left.md)
+- [A limited tenant paid for values that arrived just after its caller had left](bug-values-after-the-caller-left.md) (**open** in part)
 - [The HAProxy example never answered a stream](bug-haproxy-streams.md)
 - [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)

@@ -20,7 +20,7 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** A new field in heartbeats, and one more sync before such a restart. The estimate errs high: it is a quarter
   more than the missed entries and up to two snapshots. With less room than that the restart is put off, so tenants are
   served, but nothing can fail over until a disk is mended. If a second disk hangs between its test and the end of
-  the restart, service still stops, as it would after a blackout.
+  the restart, [service still stops](bug-second-disk-hangs-in-a-restart.md), as it would after a blackout.
 - **Test.** `TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService`,
   `TestStartingAMemberThatIsFarBehindStopsNoServiceWhateverRoomItHas`, `TestRepeatedTestsDoNotFillADisk`,
   `TestSecondRestartWaitsForANewTestOfTheDisks`, `TestPaddingKeepsRoomForLaterSaves`. Real processes were run on a

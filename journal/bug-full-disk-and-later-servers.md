@@ -24,12 +24,14 @@ Date: 2027-01-06. Found by an independent tester.
   while one of those other members hears fewer servers than it does:
   `TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt`.
   The tester also killed a member just after one with syncs of 2.2 s had withdrawn, and service stopped for over 50 s.
-  Hence the 4 s: `TestMemberWhoseDiskHasJustTurnedSlowStaysProven`. Why that outage lasted was not traced, and a disk that
-  suddenly takes over 4 s can presumably still cause it. Left to try: keep the grants' nonce across this withdrawal.
+  Hence the 4 s: `TestMemberWhoseDiskHasJustTurnedSlowStaysProven`. A disk that is full, or suddenly takes over 4 s,
+  [still causes it](bug-death-during-a-withdrawal.md).
 - **Test.** `TestMemberWithAFullDiskGrantsToServersThatRegisterLater`,
   `TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew` and
   `TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt`, in `internal/lab/sim`.
-- **Still open.** The member stays behind if the others lose their majority before it has caught up, while a server is cut off
-  from one of them, or if the store is
-  odd: `TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater` is expected to fail. Left to try: a proven
+- **Still open.** The member stays behind if the others lose their majority before it has caught up, while a server is
+  cut off from one of them, or if the store is odd.
+  `TestMemberWithAFullDiskGrantsToLaterServersThoughAnotherDiesWithinSeconds`,
+  `TestMemberWithAFullDiskGrantsToLaterServersThatAreCutOffFromAnother` and
+  `TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater` are expected to fail. Left to try: a proven
   member could apply committed entries in memory, ahead of its disk.

@@ -38,9 +38,15 @@ Date: 2027-01-06. Found by an independent tester.
   restored. Every process and disk is as it would be if only B and C had started, and the primary had served nobody.
   If it serves now, it repeats its values. Nor can a successor be named, since no majority can save that.
   `TestStartingTwoMembersAtOnceWhileDisksAreFullStopsNoService` is expected to fail.
-- **Still open.** A member that starts still counts as dead if its disk is empty, if the store is odd, or if a
-  revocation of keys or a change of members is stuck; and for one server, if that server's revocation is stuck in the
-  member's own log. `TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService` is expected to fail. Left to try:
-  the answer to a read could tell a stuck revocation of keys, which leases do not depend on, from a stuck change of
-  members. A *proven* member whose disk is full has [its own entry](bug-full-disk-and-later-servers.md).
-  So do [backups](bug-no-backup-from-provisional-members.md).
+- **Still open.** A member that starts still counts as dead if its disk is both empty and full, if the store is odd, or
+  if a revocation of keys or a change of members is stuck; and for one server, if that server's revocation is stuck in
+  the member's own log. And once both members with good disks are provisional, no member calls a tenant unknown: the two
+  proven ones lack the end of the latest log. These tests are expected to fail:
+  `TestStartingTwoMembersInTurnStopsNoServiceThoughAFullDiskIsEmpty`,
+  `TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService`,
+  `TestStartingTwoMembersInTurnBehindAStuckRemovalStopsNoService`,
+  `TestStartingTheMembersWithGoodDisksInTurnStopsNoServerThatHasStalled` and
+  `TestTenantIsCalledUnknownThoughBothMembersWithGoodDisksAreProvisional`. Left to try: the answer to a read could tell
+  a stuck revocation of keys, which leases do not depend on, from a stuck change of members. A *proven* member whose
+  disk is full has [its own entry](bug-full-disk-and-later-servers.md). So do
+  [backups](bug-no-backup-from-provisional-members.md).

@@ -17,3 +17,8 @@ Date: 2027-01-06. Found by an independent tester.
   deadline gains nothing, and nor does one whose attempts are hardly longer than a pause and a round trip.
 - **Tests.** `TestLimitedTenantDoesNotPayForValuesThatArriveAfterItsCallerHasLeft`,
   `TestThrottledCallThatHasTimeLeftAsksAgain`.
+- **Still open.** The client cannot foresee the end of a Go call that has no deadline. If its caller cancels it after 1
+  s and calls again, as above, a debt of 5 s can cost a wait of over 10 s.
+  `TestLimitedTenantDoesNotPayForValuesThatArriveAfterACallWithNoDeadlineIsCancelled` is expected to fail. Left to try:
+  learn such callers' patience, as members and agents do. But one cancelled call would then end the tenant's other calls
+  early, and a Go call may fail in that way only once its context has ended.

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The primary has charged the first request, and waits for the store to confirm it. So the repeat is over the limit.
@@ -107,46 +108,61 @@ func TestCallsThatAreLeftShareTheValuesOfTheirRequest(t *testing.T) {
 	}
 }
 
-// One caller asks for six seconds' worth at a time, in attempts of a second, and the primary is 110 ms away. Each case
-// is a different length of debt, so that some end just as an attempt does.
+// attempt is how long the caller of askBeyondLimit waits each time.
+const attempt = time.Second
+
 func TestLimitedTenantDoesNotPayForValuesThatArriveAfterItsCallerHasLeft(t *testing.T) {
-	const attempt, oneWay = time.Second, 110 * ms
 	for name, call := range map[string]Call{"with a deadline": {Patience: attempt}, "relayed": {Patience: 5 * time.Second, Relayed: true}} {
-		for debt := 5 * time.Second; debt < 7*time.Second; debt += 10 * ms {
-			s := begin(t)
-			paid, due := s.at, map[clock.Instant][]func(){}
-			primary := func(_ ids.Address, r wire.Request) {
-				reply := func() { s.refuse(r, wire.OverLimit) }
-				if arrival := s.at.Add(oneWay); arrival >= paid {
-					paid, reply = arrival.Add(debt), func() { s.issue(r, 100) }
-				}
-				due[s.at.Add(2*oneWay)] = append(due[s.at.Add(2*oneWay)], reply)
+		askBeyondLimit(t, name, call)
+	}
+}
+
+// The caller cancels each attempt itself, so the client cannot tell that it is about to leave.
+func TestLimitedTenantDoesNotPayForValuesThatArriveAfterACallWithNoDeadlineIsCancelled(t *testing.T) {
+	if knownbug.Expect(t, `has cost a wait of`) {
+		return
+	}
+	askBeyondLimit(t, "with no deadline", Call{})
+}
+
+// askBeyondLimit has one caller ask for six seconds' worth at a time, in attempts of a second, and the primary is 110 ms away.
+// Each case is a different length of debt, so that some end just as an attempt does.
+func askBeyondLimit(t *testing.T, name string, call Call) {
+	const oneWay = 110 * ms
+	for debt := 5 * time.Second; debt < 7*time.Second; debt += 10 * ms {
+		s := begin(t)
+		paid, due := s.at, map[clock.Instant][]func(){}
+		primary := func(_ ids.Address, r wire.Request) {
+			reply := func() { s.refuse(r, wire.OverLimit) }
+			if arrival := s.at.Add(oneWay); arrival >= paid {
+				paid, reply = arrival.Add(debt), func() { s.issue(r, 100) }
 			}
-			for served, since := 0, s.at; served < 4; {
-				call := call
-				call.Tenant, call.Count = 1, 6000
-				s.start(&call)
-				for leaves := s.at.Add(attempt); call.tenant != nil && s.at < leaves; s.pass(ms) {
-					for _, send := range s.take() {
-						for _, r := range send.Requests {
-							if send.To == "primary" {
-								primary(send.To, r)
-							}
+			due[s.at.Add(2*oneWay)] = append(due[s.at.Add(2*oneWay)], reply)
+		}
+		for served, since := 0, s.at; served < 4; {
+			call := call
+			call.Tenant, call.Count = 1, 6000
+			s.start(&call)
+			for leaves := s.at.Add(attempt); call.tenant != nil && s.at < leaves; s.pass(ms) {
+				for _, send := range s.take() {
+					for _, r := range send.Requests {
+						if send.To == "primary" {
+							primary(send.To, r)
 						}
 					}
-					for _, reply := range due[s.at] {
-						reply()
-					}
-					delete(due, s.at)
 				}
-				if call.tenant != nil {
-					s.cancel(&call)
-				} else if call.Err == nil {
-					served, since = served+1, s.at
+				for _, reply := range due[s.at] {
+					reply()
 				}
-				if waited := s.at.Sub(since); waited > 10*time.Second {
-					t.Fatalf("%s: a debt of %v has cost a wait of %v", name, debt, waited)
-				}
+				delete(due, s.at)
+			}
+			if call.tenant != nil {
+				s.cancel(&call)
+			} else if call.Err == nil {
+				served, since = served+1, s.at
+			}
+			if waited := s.at.Sub(since); waited > 10*time.Second {
+				t.Fatalf("%s: a debt of %v has cost a wait of %v", name, debt, waited)
 			}
 		}
 	}

@@ -63,6 +63,29 @@ func TestRequestsThatAnOutageHeldUpAreServedWhenItEnds(t *testing.T) {
 	}
 }
 
+// The callers are cut off for 25 s, while the server keeps its lease. They make ten calls a second throughout, and repeat
+// a refused one after a second.
+func TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds(t *testing.T) {
+	if knownbug.Expect(t, `calls still wait 10 s after`) {
+		return
+	}
+	const perSecond, cutSeconds = 10, 25
+	s := begin(t)
+	s.limit(1, catalog.Rates{Requests: 2 * perSecond})
+	s.run(backlogLife, nil)
+	s.servedOf(1, 1, 1)
+	s.run(cutSeconds*time.Second, nil)
+	waiting := cutSeconds * perSecond
+	for range 10 {
+		waiting -= s.servedOf(waiting, 1, 1)
+		s.run(time.Second, nil)
+		waiting += perSecond
+	}
+	if waiting -= s.servedOf(waiting, 1, 1); waiting > 0 {
+		t.Errorf("%d calls still wait 10 s after the partition has ended, at half of the tenant's limit", waiting)
+	}
+}
+
 func TestRequestLargerThanTheLimitIsServedAndThenPaidFor(t *testing.T) {
 	s := begin(t)
 	s.limit(1, catalog.Rates{Values: 100})

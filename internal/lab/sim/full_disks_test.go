@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The member cannot join, and no disk could save a restart. Left dead, it would have done no harm.
@@ -127,6 +128,23 @@ func TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService(t *testing.T) {
 	s.Run(100 * ms)
 	started.HangDisk()
 	s.Run(recoveryLimit)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The second disk has passed its test, and hangs once the restart has stopped the grants. No majority can then save the restart.
+func TestRestartStopsNoServiceThoughASecondDiskHangsInTheMiddleOfIt(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	second := s.followers()[2]
+	s.b.HangDisk()
+	s.Run(5 * time.Second)
+	s.c.Kill()
+	s.c.Start()
+	s.Await(recoveryLimit, func() bool { return !s.a.member().Serving() })
+	second.HangDisk()
+	s.Run(time.Second)
 	s.expectServed(s.Clients[0], 2)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
@@ -210,6 +211,64 @@ func TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService(t *testing.T)
 	s.expectServed(s.Clients[0], 2)
 }
 
+// The same goes for a change of members.
+func TestStartingTwoMembersInTurnBehindAStuckRemovalStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	removed := s.followers()[2]
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.submitAt(s.a, removeMember(removed))
+	s.until("the change is stuck", func() bool { return !s.a.drive.view().Membership.Has(removed.Address) })
+	s.get(s.Clients[0], 2)
+	s.startInTurn(s.b, s.c)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// A member whose disk is empty does not become provisional, and this one cannot save a log either.
+func TestStartingTwoMembersInTurnStopsNoServiceThoughAFullDiskIsEmpty(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.b.SwapDisk(nil)
+	s.startInTurn(s.b)
+	s.get(s.Clients[0], 2)
+	s.startInTurn(s.c)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The primary's revocation is saved on the two good disks alone. Once they have started, neither member grants to it.
+func TestStartingTheMembersWithGoodDisksInTurnStopsNoServerThatHasStalled(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	good := []*Machine{s.followers()[2], s.a}
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.stallUntilRevocationIsSaved(s.Primary(2), good[0])
+	s.Run(time.Second)
+	s.get(s.Clients[0], 2)
+	s.startInTurn(good...)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The provisional members call no tenant unknown, and the proven ones lack the end of the latest log.
+func TestTenantIsCalledUnknownThoughBothMembersWithGoodDisksAreProvisional(t *testing.T) {
+	if knownbug.Expect(t, `was not called unknown within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	good := []*Machine{s.followers()[2], s.a}
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.Run(5 * time.Second)
+	s.expect(s.ask(s.Clients[0], 777).Outcome == history.Unknown, "there was no answer even before the starts")
+	s.startInTurn(good...)
+	s.expect(s.ask(s.Clients[0], 777).Outcome == history.Unknown, "the tenant was not called unknown within 10 s")
+}
+
 // The first member's own test is long over when the second is first heard, and the second has yet to see the need for one.
 func TestMemberWhoseNetworkComesUpLateSetsOffNoRestartThatCannotBeSaved(t *testing.T) {
 	s := newStory(t)
@@ -299,6 +358,56 @@ func TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt(t *testing.T
 	s.Run(3 * time.Second)
 	s.startInTurn(where(s.Servers, func(m *Machine) bool { return m != s.Primary(2) })[0])
 	s.Run(10 * time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// A member that has withdrawn grants nothing, and it becomes provisional only while a majority of the others grants. Even
+// once a slow disk has let it join again, its grants count only after a round that did without them.
+func TestDeathOfAMemberJustAsAnotherWithdrawsForItsDiskStopsNoService(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*Machine){"full": (*Machine).HangDisk, "slow": func(m *Machine) { m.SlowDisk(10 * time.Second) }} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Expect(t, `was not served within 10 s`) {
+				return
+			}
+			s := newStory(t)
+			fail(s.b)
+			started := where(s.Servers, func(m *Machine) bool { return m != s.Primary(2) })[0]
+			started.Kill()
+			started.Start()
+			s.Await(recoveryLimit, func() bool { return !s.b.member().Serving() })
+			s.c.Kill()
+			s.Run(time.Second)
+			s.expectServed(s.Clients[0], 2)
+		})
+	}
+}
+
+// The member dies before the disk is taken for full. The two others are then no majority, so the full member never catches up.
+func TestMemberWithAFullDiskGrantsToLaterServersThoughAnotherDiesWithinSeconds(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	s.b.HangDisk()
+	each(s.Servers, (*Machine).Kill)
+	each(s.Servers, (*Machine).Start)
+	s.Run(2 * time.Second)
+	s.get(s.Clients[0], 2)
+	s.c.Kill()
+	s.Run(time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The servers need the full member, so it does not withdraw, and never learns of them.
+func TestMemberWithAFullDiskGrantsToLaterServersThatAreCutOffFromAnother(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	s.b.HangDisk()
+	s.Cut(s.Servers, []*Machine{s.c})
+	s.startInTurn(s.Servers...)
 	s.expectServed(s.Clients[0], 2)
 }
 
