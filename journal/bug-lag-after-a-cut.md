@@ -26,6 +26,56 @@ Date: 2027-01-05. Found by the outside check.
 - **Open: syncs of over 2 s.** On 2027-01-06 an independent tester saw a lag of 9 s, with one member dead and one whose
   syncs took 2.5 s. Commands were still confirmed. We tried putting every ceiling at the horizon, 5 s ahead and not 3 s.
   In the simulator that held for 22 s and not 2 s, and the lag then grew as before. It would also lengthen every
-  failover's jump, so it was dropped. The tester saw repeated elections, so a leader that outlasts such syncs is left to
-  try. No rule helps once a save takes longer than the horizon allows.
+  failover's jump, so it was dropped.
   `TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds` is expected to fail.
+
+## A leader that outlasts slow syncs
+
+A second attempt, on 2027-01-06, found four causes, and changed a rule for each.
+
+| cause | change |
+|---|---|
+| A leader whose sync took 1.5 s gave way, though no majority was quick. | It stays while every majority needs 750 ms and its own sync is under 4 s. |
+| Members with quick disks began the next term before a slow voter had saved its vote, in every term. | An election waits for the disks that it needs, for up to 3.2 s. |
+| A raise waits for up to two syncs, so its ceilings were stale when saved. | While saves are slow, the leader puts ceilings 5 s ahead. |
+| The first slow save lacks most servers' raises, and the second can end after their wait. | Requests wait 5 s, and not 3 s, if the store has just resumed committing. |
+
+The table counts the simulated runs, of 20, in which a timestamp lagged by a second. Each run has four members and a
+minute of slow disks. A sync takes between half and one and a half times the mean.
+
+| slow disks | mean sync | before | after |
+|---|---|---|---|
+| all | 2.5 s | 20 | 0 |
+| the leader's and another | 2.5 s | 20 | 0 |
+| one, and another member is dead | 2.5 s | 20 | 0 |
+| all | 3 s | 20 | 19 |
+| all, and the leader dies | 1 s | 19 | 3 |
+| all, and the leader dies | 2.5 s | 20 | 20 |
+| one, and the leader dies | 0.7 s | 12 | 3 |
+| one, and the leader dies | 1 s | 20 | 6 |
+
+So the attempt moves the limit, from syncs of 2 s to syncs of 4 s, and only while the leader lives. It has two costs:
+
+- **A longer jump.** A ceiling that was meant for a slow save is saved at once if the disks recover. A failover just
+  then left its group 4.7 s ahead, where the guarantees said 3 s.
+- **Longer waits.** Callers wait up to 5 s for each late ceiling, and one waited 6.9 s. With syncs of 0.7 s, the death
+  of a primary as the leader's disk hangs took up to 9.6 s, and not 7.6 s.
+
+The change is not in this build.
+
+## No design keeps real time on every slow disk
+
+Let every sync take S. Suppose that a tenant is given the value v at time T. The disks then hold only the writes that
+began by T − S. Compare two blackouts of every process that leave the disks just so:
+
+1. One comes at T − S, and the writes under way reach the disks. The clocks are right. The tenant must be served within
+   10 s, and at most 7.5 s ahead. So it gets a value of at most T − S + 17.5 s.
+2. The other comes at T, and the clocks are set back by S. The processes start with the same disks and clocks as in the
+   first, so they give the same value. An even store keeps order whatever the clocks read, so that is above v.
+
+So v lags by more than S − 17.5 s, however long its caller waited. With syncs of 18.5 s, every design is a second late.
+A raise in this design reaches 5 s ahead at most, so with syncs of 6 s it is late whatever its leaders and timeouts do.
+
+The argument does not cover syncs between those and the ones that work. A design could gain some of that range with a
+further horizon, at the price of a longer jump or wait at each restart and failover. It could also let each member save
+ceilings with no leader, so that an election delays none. Either is a new protocol, and would move the limit again.
