@@ -14,6 +14,7 @@ Date: 2027-01-05
   [A third check](#a-third-check-before-and-after-the-fixes) ran at commit bbf4a7d, and now lives in
   [test/outside](../test/outside). [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810, and
   [all of it](#the-third-check-repeated) at commit c967ba4, and [twice more](#the-third-check-around-the-testers-finds).
+  [The latest run](#the-third-check-with-a-fifth-seed) was at commit 31927c0.
 
 ---
 
@@ -485,3 +486,47 @@ The invalid runs: `advance-interrupted` 5+lease, 3+tls+lease, 6+tls; `brief-stal
 4, 5+tls, 6+tls; `power-cuts` 4, 5+tls; `revoke` 5+tls, 3+tls+lease, 4+tls+lease; `revoke-member` 6+tls; `slow-primary`
 3+tls+lease; `strict-old-majority` 3+tls+lease, 6+tls; `strict-restart` 5+tls, 4+tls+lease; `successors` 5+tls,
 3+tls+lease; `successors-staggered` 5+tls.
+
+## The third check, with a fifth seed
+
+Date: 2027-01-06
+
+An independent check ran all of it at commit 31927c0, with the same judge and `-seed 5`. Its summary was "311 runs, 0 of
+them invalid; 25340385 answers and 41546 confirmed commands, in 18m26s". Every promise was exercised. **Fifteen runs
+broke a promise, all by known issues.** `freeze-members` 3+tls+lease and `mixture-wild` 5+tls were starved, and held
+when the harness made them once more.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 1, 2, 9, 10; in 5+lease also 18, and 4d: 12.0 s | Several old disks start a second store. The late caller spent its timeouts at a silent server and three silent members. |
+| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10 | `--trust-clocks`, one old disk and wrong clocks. |
+| `strict-restart` | 3+tls+lease, 5+lease, 6+lease | 4a to 4e: to 15.5 s | A strict store waits for every member. |
+| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.6 s | An odd store waits if its clocks disagree. |
+| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | An odd store suspends a tenant whose advance was under way. |
+| `clock-one-wrong` | 5+tls, 5+lease, 6+lease | 4d, and so 16: to 12.5 s | A caller's own timeouts, with streams from before a blackout. |
+
+It also traced the two misses at commit e0c1519, and repeated their episodes at commit 31927c0, two at a time on eight
+cores of a busy machine. Neither miss recurred in a valid run, but **the first is a bug that was not known.**
+
+**In `successors`, hidden standbys take the group from its one healthy server.** Eight servers reach only the store, and
+each is paused when it becomes the group's primary. In the late run the ninth served the busy tenant five times, each
+for under a second, with gaps of 2 to 4 s. A caller with a timeout of 1 s asks one member at a time, and not every
+member was served in each of those spells. So three calls missed two or three in a row.
+
+`tso events` shows why the spells end. In each of ten repeats, hidden servers claimed the group from the healthy one
+four to seven times, by both ordinary and [urgent claims](bug-primaries-fail-in-turn.md). Only members can reach those
+servers, so the requests behind the claims must be ones that members forward. The rest is read from the code: a member
+that is late also asks the standbys, which cannot reach the primary, and claim though that member can. The store
+protects a claim's winner only for one round of renewals. Lack of CPU lengthens each cycle, but does not cause it.
+
+In shape 4, with seeds 4 to 29, all 26 runs held. Their longest waits were 4.1 to 9.7 s. Seeds 10, 11 and 12 were
+starved at first, and so invalid; in seed 10 a call then waited 11.5 s.
+
+**In `bare-restart`, a caller spent four timeouts of 3 s.** The first was at a live member, which kept the call while
+the store restarted. The second was at the member that had just started, and the last two at members that were off.
+Service returned 4 s after that member's start, and the member answered others a second before the call left it. The
+logs do not show why it did not answer this one, but the load itself was then up to 1 s late. So this is the known issue
+of a caller's own timeouts, probably made worse by lack of CPU.
+
+In 5+tls, with seeds 4 to 13, all ten runs held. In six of them such a caller waited 9.4 to 9.6 s, which leaves no room
+for a fourth timeout. Seeds 4 and 5 were starved at first, with the load 4 to 5 s late and waits of up to 18.2 s.
