@@ -276,6 +276,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)
 - [One member's death broke a TiKV client that was starting](bug-tikv-constructor-and-one-member.md) (**limit**)
 - [Repeating a revocation, as its error advised, revoked the new key](bug-repeated-revocation-by-name.md)
+- [A client that met a revoked member was told that its own certificate was revoked](bug-false-revoked-certificate.md)
 - [A process that listened on a host name never joined](bug-listen-on-a-name.md)
 - [Overruling an empty member could lock it out for ten minutes](bug-overruled-member-locked-out.md)
 - [A tenant over its limit starved its neighbours at an agent](bug-limited-tenant-filled-a-stream.md)

@@ -37,6 +37,9 @@ const ProcessHint = "tso-process"
 // ErrRevoked is the reason for refusing a certificate that an operator has revoked.
 var ErrRevoked = errors.New("the certificate has been revoked")
 
+// errDialedRevoked says that the revoked certificate is that of the process which answered, and not the caller's own.
+var errDialedRevoked = fmt.Errorf("its answer is not trusted, since %w", ErrRevoked)
+
 // Credentials are a party's own certificate, and the certificate authorities that it trusts. Wherever a *Credentials
 // is expected, nil means a cluster without TLS.
 type Credentials struct {
@@ -249,7 +252,7 @@ func (c *Credentials) Accepted(state tls.ConnectionState) (Identity, error) {
 func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
 	id, err := verify(state.PeerCertificates, c.reload().config.RootCAs, x509.ExtKeyUsageServerAuth)
 	if err == nil && c.Revoked.Covers(id) {
-		return Identity{}, fmt.Errorf("%v: %w", id, ErrRevoked)
+		return Identity{}, fmt.Errorf("%v: %w", id, errDialedRevoked)
 	}
 	return id, err
 }

@@ -27,6 +27,9 @@ var rejections = []struct{ sign, explanation string }{
 // Whoever can answer at the address can forge a rejection, since it comes before either side has proved who it is.
 // So a rejection may end a wait, but must never keep a client from trying again.
 func Rejection(failure error) error {
+	if strings.Contains(failure.Error(), errDialedRevoked.Error()) { // The client has refused the other side, and not the reverse.
+		return nil
+	}
 	for _, r := range rejections {
 		if strings.Contains(failure.Error(), r.sign) {
 			return fmt.Errorf("%w: %s", ErrRejected, r.explanation)

@@ -72,6 +72,21 @@ func TestAProcessDialsNoRevokedKeyNorOneOfARevokedAuthority(t *testing.T) {
 	}
 }
 
+func TestClientThatDialsARevokedMemberIsNotToldThatItIsRevoked(t *testing.T) {
+	ours := assert.Must(OpenAuthority(t.TempDir()))
+	member, client := issue(ours, Identity{Role: Store, Name: memberAt}), issue(ours, Identity{Role: Client, Name: "app"})
+	revokeAt(client, assert.Must(member.Self()).Key)
+	_, err := meet(t, client.Dialing(memberAt, Store), member)
+	if err == nil {
+		t.Fatal("the revoked member was accepted")
+	}
+	for _, failure := range []error{err, errors.New(err.Error())} { // gRPC passes on only the text.
+		if rejection := Rejection(failure); rejection != nil {
+			t.Errorf("%q is explained as %q", failure, rejection)
+		}
+	}
+}
+
 func TestACallerCountsTowardExpiryOnlyWhileItConnects(t *testing.T) {
 	var c callers
 	now := time.Now()
