@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,24 +66,38 @@ func TestLargeMessageCrossesALongTunnel(t *testing.T) {
 }
 
 func TestStrangersCannotEvictATunnelFromAKnownIP(t *testing.T) {
+	if evicted := expectTunnelBesideStrangers(t, net.IPv4(127, 0, 0, 1)); evicted > 0 {
+		t.Error("the tunnel had to compete with the strangers for its place")
+	}
+}
+
+func TestStrangersCannotKeepOutATunnelFromAnUnknownIP(t *testing.T) {
+	expectTunnelBesideStrangers(t, net.IPv4(127, 0, 1, 252))
+}
+
+// expectTunnelBesideStrangers demands a handshake through a tunnel from an IP, at a member that knows only 127.0.0.1.
+// It returns how many strangers have lost their places.
+func expectTunnelBesideStrangers(t *testing.T, from net.IP) int32 {
 	t.Parallel()
+	var evicted atomic.Int32
 	authority, _, member := acquainted(t)
 	for i := range strangersMemory / connectionBytes { // Each holds a health check.
-		member.pools.strangers.Take(share.Party(strconv.Itoa(i)), func(bool) {}).Grow(connectionBytes)
+		member.pools.strangers.Take(share.Party(strconv.Itoa(i)), func(bool) { evicted.Add(1) }).Grow(connectionBytes)
 	}
 	address := portWithoutTCP(t, 0, func(conn *tunnel.Conn) { member.accept(conn) })
 	config := credentialsOf(authority, trust.Server, "127.0.0.1:1").Dialing(member.Address(), trust.Store)
-	fallback, fromKnownIP := tunnel.NewFallback(t.Context(), nil), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
+	fallback, dialer := tunnel.NewFallback(t.Context(), nil), net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if conn, err := fallback.Connect(ctx, fromKnownIP, address); err == nil {
+		if conn, err := fallback.Connect(ctx, dialer, address); err == nil {
 			err = tls.Client(conn, config).HandshakeContext(ctx)
 			conn.Close()
 			if err == nil {
-				return
+				return evicted.Load()
 			}
 		}
 	}
 	t.Fatal("no handshake got through a tunnel")
+	return 0
 }
