@@ -57,22 +57,11 @@ func TestTiKVsClientRidesOutFailovers(t *testing.T) {
 	})
 }
 
-// The primary keeps its lease throughout, so no failover helps the clients.
+// The primary keeps its lease throughout, so no failover helps the clients. That takes a long lease: under the default,
+// the store rightly replaces a primary whose machine stalls for 30 ms.
 func TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromIt(t *testing.T) {
-	r := startLoaded(t, cluster.Config{Network: true})
-	primary := r.primary(1)
-	time.Sleep(11 * time.Second) // The slower case: the store no longer counts the lookups that the clients made as they started.
-
-	r.step("the primary was hidden", func() { r.Network().Cut([]string{cluster.Clients}, []string{primary.Address}) })
-
-	began := time.Now()
-	ctx, newcomer := r.within(promise), r.dial(1)
-	for r.ask(ctx, newcomer, 0, 1) != nil {
-		if ctx.Err() != nil {
-			t.Fatalf("a client that never reached the primary was not served within %v", promise)
-		}
-	}
-	t.Logf("a client that never reached the primary was served in %v", time.Since(began).Round(time.Millisecond))
+	r := startLoaded(t, cluster.Config{Network: true, Lease: 3 * time.Second})
+	primary := r.hidePrimary()
 
 	// A client that went back to the primary would wait for its 3 s timeout, and fail that call.
 	failures := r.failures.Load()
@@ -81,8 +70,31 @@ func TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromIt(t *testing.T) {
 		t.Errorf("%d calls failed after every client had found another server", failed)
 	}
 	if now := r.primary(1); now != primary {
-		t.Errorf("the group passed to %v, so this test proves nothing", now)
+		t.Errorf("the group passed to %v, so this test proves nothing:\n%s", now, r.run("events"))
 	}
+}
+
+func TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromItUnderTheDefaultLease(t *testing.T) {
+	startLoaded(t, cluster.Config{Network: true}).hidePrimary()
+}
+
+// hidePrimary hides the first tenant's primary from the clients, and returns it. It demands that they and a new client are
+// served as promised.
+func (r *rig) hidePrimary() *cluster.Process {
+	r.t.Helper()
+	time.Sleep(11 * time.Second) // The slower case: the store no longer counts the lookups that the clients made as they started.
+	primary := r.primary(1)
+	r.step("the primary was hidden", func() { r.Network().Cut([]string{cluster.Clients}, []string{primary.Address}) })
+
+	began := time.Now()
+	ctx, newcomer := r.within(promise), r.dial(1)
+	for r.ask(ctx, newcomer, 0, 1) != nil {
+		if ctx.Err() != nil {
+			r.t.Fatalf("a client that never reached the primary was not served within %v", promise)
+		}
+	}
+	r.t.Logf("a client that never reached the primary was served in %v", time.Since(began).Round(time.Millisecond))
+	return primary
 }
 
 // The client's timeouts make it reach another member 6 or 9 s after the cut, depending on when it last polled its own.

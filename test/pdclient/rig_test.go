@@ -33,6 +33,8 @@ const (
 	clientsPerTenant = 2
 	callersPerClient = 3 // So that the client has something to batch.
 	callPause        = 5 * time.Millisecond
+
+	logLinesShown = 25
 )
 
 var (
@@ -82,7 +84,14 @@ func startIdle(t *testing.T, config cluster.Config) *rig {
 	config.Binary = binary
 	r.Cluster, err = cluster.Start(r.within(patience), config)
 	r.must(err)
-	t.Cleanup(func() { r.Close() })
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, p := range r.Processes() {
+				t.Logf("the log of %v ends:\n%s", p, p.LogTail(logLinesShown))
+			}
+		}
+		r.Close()
+	})
 	r.must(r.InitAhead(r.within(patience), groups, tenants))
 	r.run("group pin 1 2 3")
 	return r

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/base/tunnel"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 // portWithoutTCP returns the address of a port that accepts only tunnels, and whose datagrams take a round trip to leave.
@@ -22,7 +23,7 @@ func portWithoutTCP(t *testing.T, roundTrip time.Duration, accept func(*tunnel.C
 	// No other test uses this IP, so the TCP port is free too.
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 1, 251)})
 	if err != nil {
-		t.Skip("this system has one loopback address:", err)
+		lacking.Skip(t, "this system has one loopback address: %v", err)
 	}
 	t.Cleanup(func() { socket.Close() })
 	l := tunnel.NewListener(socket.LocalAddr(), func(datagram []byte, to netip.AddrPort) {
