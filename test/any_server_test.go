@@ -253,10 +253,11 @@ func (r *rig) startHAProxy(haproxy string, env ...string) (address string) {
 
 	var log strings.Builder
 	cmd := exec.CommandContext(r.t.Context(), haproxy, "-db", "-f", "../examples/haproxy/haproxy.cfg")
-	cmd.Stderr, cmd.ExtraFiles, cmd.Env = &log, []*os.File{socket}, append(env, "LISTEN=fd@3")
+	cmd.Stderr, cmd.ExtraFiles, cmd.Env = &log, []*os.File{socket}, []string{"LISTEN=fd@3"}
 	for i, server := range r.Servers() {
 		cmd.Env = append(cmd.Env, fmt.Sprintf("SERVER%d=%s", i+1, server.Address))
 	}
+	cmd.Env = append(cmd.Env, env...)
 	r.must(cmd.Start())
 	r.t.Cleanup(func() {
 		cmd.Wait()

@@ -83,6 +83,24 @@ func TestPythonClientKeepsThePromisesThroughFaults(t *testing.T) {
 	}
 }
 
+func TestPythonClientTakesMoreAddressesThanOneQuestionHolds(t *testing.T) {
+	python, err := exec.LookPath("python3")
+	if err != nil {
+		lacking.Skip(t, "python3 is not installed, so examples/python goes untested")
+	}
+	r := start(t, shape{idle: true})
+	var addresses []string // Sixty ways to write one server's address.
+	for zeros := range 60 {
+		addresses = append(addresses, strings.Replace(r.Servers()[0].Address, ":", ":"+strings.Repeat("0", zeros), 1))
+	}
+	client := r.startExample(python, "../examples/python/tso_client.py", strings.Join(addresses, ","))
+	defer client.Wait()
+	defer client.Process.Kill()
+	sent := bench.Now()
+	fmt.Fprintln(client.in, 1)
+	r.record(history.Call{Client: exampleClient, Tenant: 1, Sent: sent, First: client.number(), Count: 1})
+}
+
 func TestCppClientKeepsThePromisesThroughAnAgent(t *testing.T) {
 	longTest(t)
 	compiler, err := exec.LookPath("g++")

@@ -1,15 +1,19 @@
 package api_test
 
 import (
+	"bufio"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/api/pd"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/convert"
@@ -139,4 +143,23 @@ func TestRedirectsVaryAndLeaveOutASilentServer(t *testing.T) {
 	if len(named) < 2 || named["silent:1"] {
 		t.Errorf("the redirects named %v; want several servers, and not the silent one", named)
 	}
+}
+
+// A stall of this machine can make a half-close look late. The refusal may be repeated, so the caller has several tries.
+func TestHTTPCallerThatHalfClosesIsServed(t *testing.T) {
+	oracle := apitest.NewOracle()
+	address := serve(t, oracle)
+	for range 20 {
+		conn := assert.Must(net.Dial("tcp", address)).(*net.TCPConn)
+		defer conn.Close()
+		io.WriteString(conn, "POST /v1/tenants/42/timestamps HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		conn.CloseWrite()
+		asked := <-oracle
+		time.Sleep(200 * time.Millisecond)
+		asked.Answer(issued)
+		if assert.Must(http.ReadResponse(bufio.NewReader(conn), nil)).StatusCode == http.StatusOK {
+			return
+		}
+	}
+	t.Error("the caller was never served")
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"os"
@@ -75,8 +76,11 @@ func (r revocation) run(ctx context.Context, store admin.Client, what string, ad
 	case r.dryRun:
 		return planned(strings.Join(lines, "; "), "[]")
 	case r.register == "":
+		// The file may also hold intermediate authorities, and appending those would revoke every holder.
+		only := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: chosen[0].X509.Raw})
 		fmt.Fprintf(advice, "No list of issued certificates could be read (see --dir), so any other key of %v STILL WORKS.\n"+
-			"Append %s to %s in each member's and server's --tls directory, so that the revocation outlives restarts and lost disks.\n", chosen[0].Identity, what, trust.RevokedFile)
+			"Append this certificate, and no other, to %s in each member's and server's --tls directory, so that the revocation outlives restarts and lost disks:\n%s",
+			chosen[0].Identity, trust.RevokedFile, only)
 	default:
 		fmt.Fprintf(advice, "Copy %s to each member's and server's --tls directory, so that the revocation outlives restarts and lost disks.\n", filepath.Join(string(r.register), trust.RevokedFile))
 	}
