@@ -411,12 +411,17 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Another cluster's refusal stopped an HTTP caller for good](bug-final-refusal-from-another-cluster.md) (**open** in part)
 - [The example in C++ could not read a long error](bug-long-error-in-chunks.md)
 - [`tso status` cut a bracket off an IPv6 standby](bug-ipv6-standbys.md)
+- [The advice after a revocation revoked an intermediate authority](bug-advice-revoked-an-intermediate.md)
+- [An HTTP caller that half-closed its connection was not served](bug-half-closed-http-caller.md)
+- [The HAProxy example kept its servers' old addresses](bug-haproxy-kept-old-addresses.md)
+- [The Python example failed with over 32 addresses](bug-python-example-many-addresses.md)
 
 ### Tests
 
 - [Tests that invented a failure, or hid one](bug-tests-that-hid-or-invented-failures.md)
 - [A test's free port was still in use](bug-probed-port-in-use.md)
 - [The lab's cuts missed a member's forwarder, and never halved the store](bug-cuts-missed-the-forwarder.md)
+- [A test assumed that its machine never stalls](bug-test-assumed-no-stall.md)
 - [Scenarios that still fail under some seeds](scenarios-that-fail-by-chance.md) (**open**)
 
 ## Words that have changed
