@@ -415,6 +415,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An HTTP caller that half-closed its connection was not served](bug-half-closed-http-caller.md)
 - [The HAProxy example kept its servers' old addresses](bug-haproxy-kept-old-addresses.md)
 - [The Python example failed with over 32 addresses](bug-python-example-many-addresses.md)
+- [A limited tenant paid twice where UDP was blocked on the way back](bug-limited-tenant-paid-twice.md)
 
 ### Tests
 

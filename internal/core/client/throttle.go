@@ -99,3 +99,18 @@ func (c *Core) awaitsAnswer(t *tenant) bool {
 	}
 	return false
 }
+
+// mustNotPayTwice reports whether a datagram's requests should go only on their kept stream. Where UDP is blocked only on
+// the way back, a primary charges for both copies, and a tenant near its limit spends all it has on the ones that are lost.
+// After a timeout they go both ways again, since the stream may be dead.
+func (c *Core) mustNotPayTwice(g *datagram) (throttled bool) {
+	for i := range g.entries {
+		if t := g.entries[i].tenant; t != nil {
+			if t.timeouts > 0 {
+				return false
+			}
+			throttled = throttled || t.patience.refused.Within(pathLife, c.now)
+		}
+	}
+	return throttled
+}

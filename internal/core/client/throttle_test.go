@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +43,55 @@ func TestThrottledTenantDelaysNoOther(t *testing.T) {
 	call := s.neighbour(2)
 	s.issue(s.sentTo("primary"), 77)
 	s.expect(call, 77)
+}
+
+// The primary allows 500 values a second and the tenant needs 300, but its datagrams are charged too, and get no reply.
+func TestLimitedTenantIsServedThoughUDPIsBlockedOnlyOnTheWayBack(t *testing.T) {
+	s := begin(t)
+	usedUntil := s.at
+	primary := func(r wire.Request) *wire.Reply {
+		if usedUntil >= s.at.Add(time.Second) {
+			return &wire.Reply{ID: r.ID, Verdict: wire.Refused, Reason: wire.OverLimit}
+		}
+		usedUntil = max(usedUntil, s.at).Add(time.Duration(r.Count) * time.Second / 500)
+		return &wire.Reply{ID: r.ID, Verdict: wire.Issued, First: 200}
+	}
+	var calls []*Call // Those that wait, the oldest first.
+	for i := range 120_000 {
+		if i%100 == 0 {
+			calls = append(calls, s.start(&Call{Tenant: 1, Count: 30}))
+		}
+		s.pass(ms)
+		for _, send := range s.take() {
+			for _, r := range send.Requests {
+				if send.To == "primary" && send.Datagram {
+					primary(r)
+				}
+				if send.To == "primary" && send.Stream {
+					s.core.Receive(s.at, primary(r), true)
+					s.flush()
+				}
+			}
+		}
+		calls = slices.DeleteFunc(calls, func(c *Call) bool { return c.First != 0 })
+		if len(calls) > 0 && s.at.Sub(calls[0].began) > 10*time.Second {
+			t.Fatalf("after %v, a call has waited for 10 s", time.Duration(i)*ms)
+		}
+	}
+}
+
+func TestThrottledTenantReturnsToDatagramsIfItsStreamIsDead(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	s.core.Receive(s.at, &wire.Reply{ID: s.sentTo("primary").ID, Verdict: wire.Refused, Reason: wire.OverLimit}, true)
+	s.flush()
+	for range 1000 {
+		s.pass(ms)
+		for _, send := range s.take() {
+			if send.To == "primary" && send.Datagram {
+				s.issue(send.Requests[0], 200)
+			}
+		}
+	}
+	s.expect(call, 200)
 }
