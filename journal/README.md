@@ -416,6 +416,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The HAProxy example kept its servers' old addresses](bug-haproxy-kept-old-addresses.md)
 - [The Python example failed with over 32 addresses](bug-python-example-many-addresses.md)
 - [A limited tenant paid twice where UDP was blocked on the way back](bug-limited-tenant-paid-twice.md)
+- [A primary whose grants all came too late was never replaced, if all servers were far](bug-far-primary-with-late-grants.md)
+- [A member with an old command line could not rejoin a store of two](bug-old-peers-in-a-store-of-two.md) (**limit**)
 
 ### Tests
 

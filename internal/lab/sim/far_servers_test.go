@@ -75,3 +75,19 @@ func TestFarPrimaryThatStopsHearingTheStoreIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The primary hears every member, but a queue grows until each grant comes too late to be of use.
+func TestFarPrimaryWhoseGrantsComeTooLateIsReplaced(t *testing.T) {
+	for _, roundTrip := range []time.Duration{160 * ms, 600 * ms} {
+		for _, queue := range []time.Duration{2500 * ms, 3000 * ms, 3400 * ms} {
+			t.Run(fmt.Sprint(roundTrip, "+", queue), func(t *testing.T) {
+				s := farServers(t, roundTrip)
+				primary := s.Primary(2)
+				for step := range queue / (100 * ms) {
+					s.After(5*time.Second+step*150*ms, func() { s.Disturb(s.Members, []*Machine{primary}, Noise{Lag: 100 * ms}) })
+				}
+				s.servedThroughout(s.NewClient(), 40*time.Second)
+			})
+		}
+	}
+}
