@@ -265,6 +265,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)
 - [A member with a full disk granted to no server that registered later](bug-full-disk-and-later-servers.md) (**open** in part)
+- [A moment's room on a full disk kept its member behind for hours](bug-moment-of-room-on-a-full-disk.md)
+- [A member that had withdrawn suspected no server](bug-provisional-member-suspected-nobody.md)
+- [A member withdrew for its disk though one server needed it](bug-withdrawal-miscounted-servers.md)
+- [TiKV's clients stopped while full disks left no leader](bug-tikv-without-a-leader.md)
+- [No tenant is called unknown while full disks leave no leader](bug-unknown-tenant-without-a-leader.md) (**open**)
 - [A death just as a member withdraws for its disk stops all service](bug-death-during-a-withdrawal.md) (**open**)
 - [With half of the disks full, restarting the other members stopped backups](bug-no-backup-from-provisional-members.md)
 - [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)

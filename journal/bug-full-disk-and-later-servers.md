@@ -25,7 +25,10 @@ Date: 2027-01-06. Found by an independent tester.
   `TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt`.
   The tester also killed a member just after one with syncs of 2.2 s had withdrawn, and service stopped for over 50 s.
   Hence the 4 s: `TestMemberWhoseDiskHasJustTurnedSlowStaysProven`. A disk that is full, or suddenly takes over 4 s,
-  [still causes it](bug-death-during-a-withdrawal.md).
+  [still causes it](bug-death-during-a-withdrawal.md). A third tester found that the
+  [wait had no bound](bug-moment-of-room-on-a-full-disk.md), that the
+  [servers were miscounted](bug-withdrawal-miscounted-servers.md), and that the member then
+  [suspected nobody](bug-provisional-member-suspected-nobody.md).
 - **Test.** `TestMemberWithAFullDiskGrantsToServersThatRegisterLater`,
   `TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew` and
   `TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt`, in `internal/lab/sim`.

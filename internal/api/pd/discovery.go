@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/tso/proto/pd/pdpb"
 )
 
-// discovery implements the calls that a PD client sends to PD's leader. Any ready store member can route, so each
+// discovery implements the calls that a PD client sends to PD's leader. Any member that grants can route, so each
 // member names itself as the leader. A member that is cut off refuses, and the client then tries the next member.
 type discovery struct {
 	pdpb.UnimplementedPDServer

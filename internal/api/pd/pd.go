@@ -55,7 +55,7 @@ type Membership struct {
 
 // Member is the part of a store member that the PD services use.
 type Member interface {
-	// Membership fails while the member is not ready.
+	// Membership fails while the member is not ready, unless full disks keep every member from that.
 	Membership() (Membership, error)
 	// Hears reports whether the timestamp server has recently renewed its lease with this member.
 	Hears(server ids.Address) bool

@@ -64,13 +64,45 @@ const fullAfter = 4 * time.Second
 // isLeftBehind reports whether this member's disk keeps it from granting to a server, and the others can spare it while it withdraws.
 // They must be a majority that commits, since it will need them to commit its new nonce and to answer its read. Each must also hear as
 // many servers as it does, since one that they miss needs its grants. A disk that is only slow will catch up, so the wait grows
-// with the time of the last save.
+// with the time of the last save. It grows only so far, since that save may have waited hours for room.
 func (m *Member) isLeftBehind() bool {
 	commits := func(p *peer) bool {
-		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.serversHeard()
+		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.serversToCover()
 	}
-	return m.start.proven && even(m.latest.Members) && m.saveIsStuck() && !m.log.savingSince.Within(fullAfter+2*m.log.saveTime, m.now) &&
+	return m.start.proven && even(m.latest.Members) && m.saveIsStuck() && !m.log.savingSince.Within(fullAfter+2*min(m.log.saveTime, fullAfter), m.now) &&
 		m.hearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
+}
+
+// serversToCover returns how many servers another member must hear, to show that it hears all to which this one grants. The other
+// counts those that have registered since this member's disk filled, so this member must count them too.
+func (m *Member) serversToCover() int {
+	heard, grants := map[ids.Address]bool{}, false
+	for _, c := range m.contacts.all {
+		s := m.catalog.Incarnation(c.address, c.incarnation)
+		known := s != nil && s.State == catalog.Live && c.round != 0 && (c.heard.Within(absentWait, m.now) || m.renewsOnTime(c, s, m.now))
+		if known || m.renewsUnknownTo(m.catalog, c) {
+			heard[c.address], grants = true, grants || known
+		}
+	}
+	if !grants {
+		return 0
+	}
+	return len(heard)
+}
+
+// secondedSuspects returns the servers that a serving member suspects, and that this provisional one does not find ready either.
+// Its catalog is too old for a judgement of its own, but a revocation may need its word. No lease depends on a suspicion.
+func (m *Member) secondedSuspects() (suspects []ids.Incarnation) {
+	for _, p := range m.members {
+		if p != m.self && m.heardLately(p) && !p.heartbeat.Provisional {
+			suspects = append(suspects, p.heartbeat.Suspects...)
+		}
+	}
+	slices.Sort(suspects)
+	return slices.DeleteFunc(slices.Compact(suspects), func(incarnation ids.Incarnation) bool {
+		c := m.contacts.byIncarnation[incarnation]
+		return c != nil && c.ready && m.renewsOnTime(c, m.servedCatalog().Incarnation(c.address, incarnation), m.now)
+	})
 }
 
 func (m *Member) tickProvisional() {
@@ -151,9 +183,11 @@ func (m *Member) lacksRenewingServer() bool {
 
 // hearsServerMissingFrom reports whether a server renews that has registered since a catalog's last change.
 func (m *Member) hearsServerMissingFrom(known *catalog.Catalog) bool {
-	return slices.ContainsFunc(m.contacts.all, func(c *contact) bool {
-		return c.round != 0 && c.heard.Within(absentWait, m.now) && known.Changed.Before(c.view) && known.Incarnation(c.address, c.incarnation) == nil
-	})
+	return slices.ContainsFunc(m.contacts.all, func(c *contact) bool { return m.renewsUnknownTo(known, c) })
+}
+
+func (m *Member) renewsUnknownTo(known *catalog.Catalog, c *contact) bool {
+	return c.round != 0 && c.heard.Within(absentWait, m.now) && known.Changed.Before(c.view) && known.Incarnation(c.address, c.incarnation) == nil
 }
 
 // askForLog asks one of the members that match, each in turn.

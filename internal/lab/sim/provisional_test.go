@@ -269,6 +269,18 @@ func TestTenantIsCalledUnknownThoughBothMembersWithGoodDisksAreProvisional(t *te
 	s.expect(s.ask(s.Clients[0], 777).Outcome == history.Unknown, "the tenant was not called unknown within 10 s")
 }
 
+// A member confirms its catalog only while it knows a leader, and none can be elected.
+func TestTenantIsCalledUnknownThoughFullDisksLeaveNoLeader(t *testing.T) {
+	if knownbug.Expect(t, `was not called unknown within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	each([]*Machine{s.a, s.b}, (*Machine).HangDisk)
+	s.Run(20 * time.Second)
+	s.get(s.Clients[0], 2)
+	s.expect(s.ask(s.Clients[0], 777).Outcome == history.Unknown, "the tenant was not called unknown within 10 s")
+}
+
 // The first member's own test is long over when the second is first heard, and the second has yet to see the need for one.
 func TestMemberWhoseNetworkComesUpLateSetsOffNoRestartThatCannotBeSaved(t *testing.T) {
 	s := newStory(t)
@@ -473,4 +485,71 @@ func TestProvisionalMemberGivesNoBackupThatLacksACommand(t *testing.T) {
 			s.expect(backup == nil, "it gave a backup that lacks a confirmed command")
 		})
 	}
+}
+
+// A save that waited a minute for room ends at last, and the disk is full again. That minute does not show a slow disk.
+func TestMemberWhoseFullDiskHadRoomForAMomentGrantsToLaterServers(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.Run(time.Minute)
+	s.b.RepairDisk()
+	s.b.HangDisk()
+	s.startInTurn(s.Servers...)
+	s.c.Kill()
+	s.Run(time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The member that hears no server suspects none, so the revocation needs the word of the one that is provisional.
+func TestDeadPrimaryIsReplacedThoughOneMemberIsProvisionalAndAnotherHearsNoServer(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.startInTurn(s.Servers...)
+	s.expect(!s.b.member().Serving(), "the member has not withdrawn")
+	s.Cut(s.Servers, []*Machine{s.c})
+	s.Run(5 * time.Second)
+	s.get(s.Clients[0], 2)
+	s.Primary(2).Kill()
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The member that one server does not reach hears the new server, and so as many as the full member knows.
+func TestMemberWithAFullDiskStaysProvenWhileOneServerCannotSpareIt(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.Cut(s.Servers[:1], []*Machine{s.c})
+	s.Run(6 * time.Second)
+	s.startInTurn(s.Servers[1])
+	s.Run(5 * time.Second)
+	each(s.Servers[1:], (*Machine).Kill)
+	s.expectServed(s.Clients[0], 2)
+	s.expect(s.b.member().Serving(), "the member has withdrawn")
+}
+
+// The full member grants to no server that runs, so none can lose by its withdrawal.
+func TestMemberWithAFullDiskThatKnowsNoServerCatchesUpThoughOneIsCutOffFromAnother(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.Cut(s.Servers[:1], []*Machine{s.c})
+	s.startInTurn(s.Servers...)
+	s.c.Kill()
+	s.Run(time.Second)
+	s.expect(s.grantsTo(s.b, *s.Catalog().Servers[s.Servers[1].Address]), "the member has not caught up")
+}
+
+// TiKV's client must find a member that answers its lookups, and must leave one that is cut off.
+func TestMembersGiveRoutesWhileFullDisksLeaveNoLeader(t *testing.T) {
+	s := newStory(t)
+	each([]*Machine{s.a, s.b}, (*Machine).HangDisk)
+	s.Run(20 * time.Second)
+	s.expect(s.c.member().Ready() != nil, "the store has a leader")
+	for range 2 {
+		for _, m := range s.Members {
+			s.expect(m.member().Routing() == nil, "%v gives no routes: %v", m, m.member().Routing())
+		}
+		s.startInTurn(s.a)
+	}
+	s.cutOff(s.c)
+	s.Run(time.Second)
+	s.expect(s.c.member().Routing() != nil, "a member that is cut off keeps its clients")
 }
