@@ -367,6 +367,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A Go client on a very lossy link missed the 10 s](bug-very-lossy-client.md) (**open** in part)
 - [A busy client starved on UDP that was limited to a trickle](bug-policed-datagrams.md)
 - [A standby that nobody heard took groups from a working primary](bug-claim-by-a-mute-standby.md)
+- [Hidden forwarders claimed a very busy tenant's group from the one healthy primary](bug-claims-by-hidden-forwarders.md) (**open** in part)
 - [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
 - [A server that had stalled for 18 ms inherited no group, two leases later](bug-slow-recovery-from-a-stall.md)
 - [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)

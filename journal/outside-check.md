@@ -515,9 +515,9 @@ member was served in each of those spells. So three calls missed two or three in
 
 `tso events` shows why the spells end. In each of ten repeats, hidden servers claimed the group from the healthy one
 four to seven times, by both ordinary and [urgent claims](bug-primaries-fail-in-turn.md). Only members can reach those
-servers, so the requests behind the claims must be ones that members forward. The rest is read from the code: a member
-that is late also asks the standbys, which cannot reach the primary, and claim though that member can. The store
-protects a claim's winner only for one round of renewals. Lack of CPU lengthens each cycle, but does not cause it.
+servers, so the requests behind the claims must be ones that members forward. Members asked those servers as the busy
+tenant's forwarders, and [no longer do](bug-claims-by-hidden-forwarders.md). Lack of CPU lengthened each cycle, but did
+not cause it.
 
 In shape 4, with seeds 4 to 29, all 26 runs held. Their longest waits were 4.1 to 9.7 s. Seeds 10, 11 and 12 were
 starved at first, and so invalid; in seed 10 a call then waited 11.5 s.

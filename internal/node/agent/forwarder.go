@@ -18,6 +18,9 @@ import (
 
 // Forwarder lets a store member act as an agent, for a caller that may have no time left to find a server. It uses only
 // streams, so it has no socket until it is needed, and its first call does not wait to find out whether UDP works.
+//
+// It asks a very busy tenant's primary directly. Members are too few to burden that, and they reach every server, even
+// one that clients and the primary do not. Asked to forward, such a server would claim the group from a healthy primary.
 type Forwarder struct {
 	Member      ids.Address
 	Members     func() []ids.Address // Optional. The whole store, in case the member cannot reach its own address.
@@ -83,7 +86,8 @@ func (f *Forwarder) getOrDial(ctx context.Context, cluster ids.ClusterID) (clien
 	if store == nil {
 		store = []string{string(f.Member)}
 	}
-	f.client, err = Dial(dial.WithConnect(dial.WithSource(ctx, f.Source), f.Connect), store, f.Credentials, tso.WithStreamsOnly(), tso.WithCluster(uint64(cluster)))
+	ctx = dial.Direct(dial.WithConnect(dial.WithSource(ctx, f.Source), f.Connect))
+	f.client, err = Dial(ctx, store, f.Credentials, tso.WithStreamsOnly(), tso.WithCluster(uint64(cluster)))
 	return f.client, err
 }
 

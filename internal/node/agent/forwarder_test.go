@@ -45,3 +45,34 @@ func TestAMemberForwardsNothingFromAnotherClusterAndRecovers(t *testing.T) {
 		}
 	}
 }
+
+// answering is a process of cluster 7 that gives every request the same reply.
+type answering wire.Reply
+
+func (answering) Ready() error { return nil }
+
+func (a answering) Ask(req wire.Request, reply func(wire.Reply)) {
+	a.ID, a.Cluster = req.ID, 7
+	reply(wire.Reply(a))
+}
+
+// The server that a primary names might not reach that primary, and would then claim its group.
+func TestAMemberAsksAVeryBusyTenantsPrimaryItself(t *testing.T) {
+	const fromPrimary, fromForwarder = 100, 200
+	serve := func(reply answering) ids.Address {
+		address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: reply})
+		return ids.Address(address)
+	}
+	forwarder := serve(answering{Verdict: wire.Issued, First: fromForwarder})
+	primary := serve(answering{Verdict: wire.Issued, First: fromPrimary, Forwarder: forwarder})
+	route := wire.Route{Group: 1, Seen: ids.Position{Revision: 1}, Members: []ids.Address{primary}}
+	f := Forwarder{Member: serve(answering{Verdict: wire.Redirected, Route: route})}
+	defer f.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for call := range 5 {
+		if first, err := f.Forward(ctx, 7, 1, 1); first != fromPrimary || err != nil {
+			t.Fatalf("call %d returned %d, %v; want the primary's %d", call, first, err, fromPrimary)
+		}
+	}
+}
