@@ -227,6 +227,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**open** in part)
 - [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
 - [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
+- [A restore let the balancer undo a split](bug-restore-forgot-a-split.md)
+- [One member whose clock raced set timestamps ahead](bug-racing-clock-set-the-time.md)
 
 ### Security
 
@@ -424,6 +426,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A limited tenant paid twice where UDP was blocked on the way back](bug-limited-tenant-paid-twice.md)
 - [A primary whose grants all came too late was never replaced, if all servers were far](bug-far-primary-with-late-grants.md)
 - [A member with an old command line could not rejoin a store of two](bug-old-peers-in-a-store-of-two.md) (**limit**)
+- [One member's address in another cluster made every server unready](bug-one-foreign-member-failed-readiness.md)
 
 ### Tests
 

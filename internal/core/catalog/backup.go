@@ -86,6 +86,8 @@ type SavedGroup struct {
 	// Members are indexes into Backup.Servers, with the primary first. They are saved only if the balancer leaves the
 	// group where an operator has put it.
 	Members []uint16 `cbor:"4,keyasint,omitempty"`
+	// SplitFrom keeps the balancer from merging a group that was split off.
+	SplitFrom ids.GroupID `cbor:"5,keyasint,omitempty"`
 }
 
 // SavedServer is a server as a backup holds it.
@@ -115,7 +117,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		b.Servers = append(b.Servers, SavedServer{Address: s.Address, Drained: s.Draining})
 	}
 	for _, g := range c.GroupsWhere(nil) {
-		saved := SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned}
+		saved := SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned, SplitFrom: g.SplitFrom}
 		if g.Pinned || c.BalancerPaused {
 			for _, member := range g.Members {
 				saved.Members = append(saved.Members, index[member])

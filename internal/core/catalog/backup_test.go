@@ -203,6 +203,19 @@ func TestARestoreKeepsDrainsAndThePlacesOfPinnedGroups(t *testing.T) {
 	}
 }
 
+// The balancer merges no such group.
+func TestARestoreRemembersThatAGroupWasSplitOff(t *testing.T) {
+	old := formed(t, zoned(1, 1, 1)...)
+	old.do(Operation{Kind: Init, Initial: Initial{Groups: 1, Tenants: 2}})
+	old.do(split(1, 2))
+
+	s := formed(t, zoned(1, 1, 1)...)
+	s.do(Operation{Kind: Restore, Backup: old.backup()})
+	if g := s.GroupOf(2); g.SplitFrom != 1 {
+		t.Errorf("the group is %+v", g)
+	}
+}
+
 func TestARestoreThatDrainsEveryServerStillGivesEachGroupAPrimary(t *testing.T) {
 	old := formed(t, zoned(1, 1, 1)...)
 	old.do(Operation{Kind: Init, Initial: Initial{Groups: 6, Tenants: 6}})

@@ -57,6 +57,24 @@ func TestMemberWhoseClockHasJustFrozenSetsNoTimestampBehind(t *testing.T) {
 	}
 }
 
+func TestMemberWhoseClockRacesSetsNoTimestampAhead(t *testing.T) {
+	defer func(three []ids.Address) { members = three }(members)
+	members = []ids.Address{"a", "b", "c", "d"}
+	for _, racing := range members {
+		s := beginLater(t)
+		s.ask(wire.Request{Tenant: 1})
+		for range 2 {
+			s.pass(time.Millisecond)
+			for _, member := range members {
+				s.grantAt(map[bool]time.Duration{true: 2 * time.Second}[member == racing], member)
+			}
+		}
+		if lead := s.expect(wire.Issued).First.Time().Sub(later.Time()); lead >= time.Second {
+			t.Errorf("with %s racing, the timestamp is %v ahead", racing, lead)
+		}
+	}
+}
+
 func TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind(t *testing.T) {
 	s := beginLater(t)
 	s.askAt(0)
