@@ -427,6 +427,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A primary whose grants all came too late was never replaced, if all servers were far](bug-far-primary-with-late-grants.md)
 - [A member with an old command line could not rejoin a store of two](bug-old-peers-in-a-store-of-two.md) (**limit**)
 - [One member's address in another cluster made every server unready](bug-one-foreign-member-failed-readiness.md)
+- [A new TiKV client is late if one member's link loses half of its packets](bug-pd-constructor-on-a-lossy-link.md) (**open**)
 
 ### Tests
 

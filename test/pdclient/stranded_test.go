@@ -72,16 +72,20 @@ func TestClientOutlivesItsMemberInTheMiddleOfItsConstructor(t *testing.T) {
 // docs/api.md: allow the constructor two tries, and make another client until one gives a timestamp.
 func TestClientThatIsMadeByTheBookIsServedThoughItsMemberDiesMeanwhile(t *testing.T) {
 	r := startIdle(t, cluster.Config{Lease: 3 * time.Second})
-	kill := r.killOwnMember()
+	r.makeClientByTheBook(r.killOwnMember())
+}
+
+// makeClientByTheBook makes clients as docs/api.md says, and demands that one is served as promised.
+func (r *rig) makeClientByTheBook(options ...opt.ClientOption) {
 	for began := time.Now(); ; {
-		ctx, cancel := context.WithCancel(t.Context())
-		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(2), kill)
+		ctx, cancel := context.WithCancel(r.t.Context())
+		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, append(options, opt.WithMaxErrorRetry(2))...)
 		if err == nil {
 			_, _, err = client.GetTS(ctx)
 		}
 		cancel()
 		if time.Since(began) > promise {
-			t.Fatalf("no client was served within %v: %v", promise, err)
+			r.t.Fatalf("no client was served within %v: %v", promise, err)
 		}
 		if err == nil {
 			return
@@ -126,4 +130,16 @@ func TestClientOutlivesEveryMemberThatItKnew(t *testing.T) {
 	held.Store(false)
 	r.primary(1).Kill()
 	r.owes(client, "its members were replaced and its primary died")
+}
+
+// The constructor keeps to the first member that answers, and TCP repeats its lost packets ever more slowly.
+func TestClientThatIsMadeByTheBookIsServedThoughOneMemberLosesHalfOfItsPackets(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It fails only at times.
+	r := startIdle(t, cluster.Config{Network: true, Lease: 3 * time.Second})
+	member, clients := []string{slices.Min(r.Store())}, []string{cluster.Clients}
+	r.Network().Impair(member, clients, cluster.Condition{Loss: 0.5})
+	r.Network().Impair(clients, member, cluster.Condition{Loss: 0.5})
+	for range 200 {
+		r.makeClientByTheBook()
+	}
 }
