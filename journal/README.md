@@ -272,6 +272,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member withdrew for its disk though one server needed it](bug-withdrawal-miscounted-servers.md)
 - [TiKV's clients stopped while full disks left no leader](bug-tikv-without-a-leader.md)
 - [No tenant is called unknown while full disks leave no leader](bug-unknown-tenant-without-a-leader.md) (**open**)
+- [A little room on a provisional member's disk stops all service](bug-provisional-member-falls-back.md) (**open**)
 - [A death just as a member withdraws for its disk stops all service](bug-death-during-a-withdrawal.md) (**open**)
 - [With half of the disks full, restarting the other members stopped backups](bug-no-backup-from-provisional-members.md)
 - [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)

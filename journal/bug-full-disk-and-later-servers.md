@@ -29,6 +29,9 @@ Date: 2027-01-06. Found by an independent tester.
   [wait had no bound](bug-moment-of-room-on-a-full-disk.md), that the
   [servers were miscounted](bug-withdrawal-miscounted-servers.md), and that the member then
   [suspected nobody](bug-provisional-member-suspected-nobody.md).
+- **Why the rule stays.** Without it, 45 of the 48 cases of one full disk and one later death in the second test below stop
+  service, with no partition and no bad timing. The one outage that it is known still to add needs a death in the moment of
+  the withdrawal.
 - **Test.** `TestMemberWithAFullDiskGrantsToServersThatRegisterLater`,
   `TestOneFullDiskAndOneDeathStopNoServiceAfterServersRegisterAnew` and
   `TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt`, in `internal/lab/sim`.

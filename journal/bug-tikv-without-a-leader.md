@@ -3,7 +3,8 @@
 Date: 2027-01-06. Found by an independent tester.
 
 - **How it showed.** Two disks of four filled, one of them the leader's. About 11 s later every running TiKV client
-  stopped, and no new one could start. All other callers were served.
+  stopped, and no new one could start. All other callers were served. The leader's disk and one dead member did
+  the same.
 - **Cause.** A member answered PD's lookups only while it knew a leader, so that a client would leave a member that is cut
   off. Here no leader could be elected, so every member refused.
 - **Fix.** A member that grants leases also answers if a majority grants, some disk is in doubt, and no member in reach can

@@ -500,6 +500,26 @@ func TestMemberWhoseFullDiskHadRoomForAMomentGrantsToLaterServers(t *testing.T) 
 	s.expectServed(s.Clients[0], 2)
 }
 
+// The save that ends at last is of the log as it was when the member withdrew. The member is then proven, with an older catalog.
+func TestMomentOfRoomOnAProvisionalMembersDiskStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	s.b.HangDisk()
+	s.startInTurn(s.Servers...)
+	s.b.RepairDisk() // The save from before the withdrawal ends, and that of the log is next.
+	s.b.HangDisk()
+	s.startInTurn(s.Servers...)
+	s.c.Kill()
+	s.Run(time.Second)
+	s.get(s.Clients[0], 2)
+	s.b.RepairDisk()
+	s.b.HangDisk()
+	s.Run(time.Second)
+	s.expectServed(s.Clients[0], 2)
+}
+
 // The member that hears no server suspects none, so the revocation needs the word of the one that is provisional.
 func TestDeadPrimaryIsReplacedThoughOneMemberIsProvisionalAndAnotherHearsNoServer(t *testing.T) {
 	s := newStory(t)
