@@ -348,6 +348,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bug-short-of-room.md)
 - [Large deltas caused one failover after another on a lossy path](bug-large-deltas.md)
 - [On slow disks, hasty elections kept a failover from ending](bug-hasty-elections.md) (**open**)
+- [One slow disk kept the store from electing a leader](bug-slow-voter.md) (**open**)
+- [A member that kept stalling kept a restart from beginning](bug-stalls-put-off-a-restart.md)
 - [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
 - [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md)
 - [A claim waited for a primary that completed no round](bug-claim-waits-for-a-leaseless-primary.md)
