@@ -73,6 +73,23 @@ func (s *fixture) answer(at *Verifier, envelope []byte) ([]byte, error) {
 	return session.Seal(nil, reply), nil
 }
 
+// UDP was blocked for a time, in which ticket after ticket was of no use.
+func TestTicketThatHasWorkedIsSoonDoubtedThoughEarlierOnesWereUseless(t *testing.T) {
+	s := newFixture()
+	client := s.newClient()
+	for range 8 {
+		client.put(assert.Must(newHeld(s.issue(), time.Now())))
+	}
+	client.Latest().got = time.Now().Add(-5 * time.Second)
+	if client.Doubt() {
+		t.Error("the client asks for yet another ticket, though no datagram has been answered")
+	}
+	_, _, err := client.Open(assert.Must(s.answer(s.member, client.Seal(nil, request, true))))
+	if err != nil || !client.Doubt() {
+		t.Errorf("the client keeps a ticket that a restart of the store may have voided: %v", err)
+	}
+}
+
 func TestOneTicketIsGoodAtEveryProcessAndCarriesItsLimits(t *testing.T) {
 	s := newFixture()
 	for verifier, isStore := range map[*Verifier]bool{s.member: true, s.server: false} {

@@ -19,6 +19,7 @@ type search struct {
 
 	relay   *destination
 	relayed clock.Instant // When the relay was last needed.
+	found   clock.Instant // When a relay was last found.
 }
 
 // stranded reports whether a tenant needs the search. A member that answers and has a lease is given time, since it forwards by itself.
@@ -119,14 +120,17 @@ func (c *Core) noteRelay(g *datagram, t *tenant, streamed bool) {
 	if slices.Contains(t.members, d) && (!streamed || c.config.StreamsOnly) || d.named == byNobody {
 		return
 	}
-	// A relay that serves is kept, or the tenants that wait for it would lose their places in its queue.
-	found := d != relay && (g.searches && !c.relayIsServing() || streamed && c.streams.keeps(d.address) && (relay == nil || relay.failing(c.now)))
+	// A relay that serves is kept for a time, or the tenants that wait for it would lose their places in its queue. If some
+	// still search after that, it cannot serve them all.
+	kept := c.relayIsServing() && s.found.Within(probeRound, c.now)
+	found := d != relay && (g.searches && !kept || streamed && c.streams.keeps(d.address) && (relay == nil || relay.failing(c.now)))
 	if found || d == relay {
 		s.relay, s.relayed = d, c.now
 	}
 	if !found {
 		return
 	}
+	s.found = c.now
 	c.timers.set(&s.timer, c.now.Add(maxBackoff)) // The other tenants try the relay before the next step.
 	for _, t := range c.waiting {
 		if c.udpBlocked() {

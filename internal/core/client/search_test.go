@@ -172,3 +172,31 @@ func TestTenantIsServedThroughAServerThatAnsweredLately(t *testing.T) {
 	})
 	s.expect(call, 200)
 }
+
+// The first relay keeps serving two tenants, and parks the others' requests for good. Later a better one comes within reach.
+func TestRelayThatServesOnlySomeTenantsIsReplaced(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.know(1000, "poor")
+	s.know(1001, "good")
+	var calls []*Call
+	for tenant := range ids.TenantID(200) {
+		s.know(1+tenant, "a", "b", "c")
+		calls = append(calls, s.call(1+tenant))
+	}
+	for step := range 140 {
+		s.call(1000)
+		s.live(100*ms, func(to ids.Address, r wire.Request) {
+			switch {
+			case to == "poor" && r.Tenant == 1000:
+				s.issue(r, 200)
+			case to == "poor" && r.Tenant == 1, to == "good" && step >= 60:
+				s.forward(r, 200)
+			case to == "poor":
+				s.park(r, wire.Forwarding)
+			}
+		})
+	}
+	for _, call := range calls {
+		s.expect(call, 200)
+	}
+}
