@@ -11,3 +11,5 @@ Date: 2027-01-06. Found by an independent tester.
   just as the store restarts and TCP is blocked.
 - **Cost.** A client whose store answers only now and then can fetch a ticket every 4 s.
 - **Test.** `TestTicketThatHasWorkedIsSoonDoubtedThoughEarlierOnesWereUseless`.
+- **Open.** The fix helps only a client that asks a member between the faults. With 2 s between them, the tester's case
+  still had a wait of 25 s. `TestTicketIsSoonDoubtedThoughNoneHasWorkedSinceUDPWasBlocked` is expected to fail.

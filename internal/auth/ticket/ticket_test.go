@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 const clientKey, serverKey, memberKey ids.KeyID = 1, 2, 3
@@ -87,6 +88,22 @@ func TestTicketThatHasWorkedIsSoonDoubtedThoughEarlierOnesWereUseless(t *testing
 	_, _, err := client.Open(assert.Must(s.answer(s.member, client.Seal(nil, request, true))))
 	if err != nil || !client.Doubt() {
 		t.Errorf("the client keeps a ticket that a restart of the store may have voided: %v", err)
+	}
+}
+
+// The client had no call to make between the end of the block and a restart of the store, and its TCP is now blocked.
+func TestTicketIsSoonDoubtedThoughNoneHasWorkedSinceUDPWasBlocked(t *testing.T) {
+	if knownbug.Expect(t, "keeps its ticket") {
+		return
+	}
+	s := newFixture()
+	client := s.newClient()
+	for range 5 {
+		client.put(assert.Must(newHeld(s.issue(), time.Now())))
+	}
+	client.Latest().got = time.Now().Add(-10 * time.Second)
+	if !client.Doubt() {
+		t.Error("after 10 s the client keeps its ticket")
 	}
 }
 
