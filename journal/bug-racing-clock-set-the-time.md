@@ -11,3 +11,6 @@ Date: 2027-01-06. Found by an independent tester.
   again. In a store of three a round needs only two grants, and the later time is still taken, as nothing tells a racing
   clock from a frozen one.
 - **Test.** `TestMemberWhoseClockRacesSetsNoTimestampAhead`.
+- **Open.** An independent tester saw a lead of 1.1 to 1.4 s in a store of three.
+  `TestMemberOfThreeWhoseClockRacesSetsNoTimestampAhead` is expected to fail. Counting the third member's earlier reading
+  would set timestamps behind when a server and a member share a paused host. Waiting for its grant has not been tried.

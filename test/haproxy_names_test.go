@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
+// The servers share one name, and the first of them is dead.
 func TestHAProxyFollowsServersToNewAddresses(t *testing.T) {
 	longTest(t)
 	haproxy, err := exec.LookPath("haproxy")
@@ -26,10 +27,11 @@ func TestHAProxyFollowsServersToNewAddresses(t *testing.T) {
 	env := []string{"NAMESERVER=" + names.address}
 	for i, server := range r.Servers() {
 		_, port, _ := strings.Cut(server.Address, ":")
-		env = append(env, fmt.Sprintf("SERVER%d=server-%[1]d.invalid:%s", i+1, port))
+		env = append(env, fmt.Sprintf("SERVER%d=servers.invalid:%s", i+1, port))
 	}
+	r.Servers()[0].Kill()
 	balancer := r.startHAProxy(haproxy, env...)
-	eventually(t, "HAProxy has been given the old addresses", func() bool { return names.answers.Load() >= int32(len(r.Servers())) })
+	eventually(t, "HAProxy has been given the old addresses", func() bool { return names.answers.Load() > 0 })
 
 	names.lastByte.Store(1)
 	ctx := deadline(t, promise)

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // later is a time far above the fixture's floors.
@@ -60,6 +61,18 @@ func TestMemberWhoseClockHasJustFrozenSetsNoTimestampBehind(t *testing.T) {
 func TestMemberWhoseClockRacesSetsNoTimestampAhead(t *testing.T) {
 	defer func(three []ids.Address) { members = three }(members)
 	members = []ids.Address{"a", "b", "c", "d"}
+	expectRacingMemberOutvoted(t)
+}
+
+// A round needs only two grants. They look the same if the other member and this server share a host that was paused.
+func TestMemberOfThreeWhoseClockRacesSetsNoTimestampAhead(t *testing.T) {
+	if knownbug.Expect(t, "racing, the timestamp is 2s ahead") {
+		return
+	}
+	expectRacingMemberOutvoted(t)
+}
+
+func expectRacingMemberOutvoted(t *testing.T) {
 	for _, racing := range members {
 		s := beginLater(t)
 		s.ask(wire.Request{Tenant: 1})
