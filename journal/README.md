@@ -404,6 +404,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)
 - [A busy client's window stayed shut while rounds were slow](bug-window-shut-by-slow-rounds.md)
 - [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md)
+- [A client was late if a second process answered at its primary's address](bug-second-process-at-a-primarys-address.md)
 - [Thousands of tenants were late at one far server](bug-many-tenants-at-a-far-server.md) (**open** in part)
 - [Thousands of tenants are late when all servers grow far at once](bug-many-tenants-at-far-servers.md) (**open**)
 - [Short queues stayed full after an overload](bug-short-queues.md) (**open**)

@@ -55,10 +55,19 @@ func (c *Core) bypassIfSilent(primary *destination) {
 // noteNeededCopy takes in that a copy has served a tenant, or named another primary for it. That alone says nothing against
 // a primary that answers: the copy may only have had a token sooner than the tenant's own retry.
 func (c *Core) noteNeededCopy(primary *destination, replaced bool) {
-	if c.missed(primary, primaryTries) || replaced && primary.suspect() {
+	if !replaced && primary.leaseless && primary.belied == 0 {
+		primary.belied = c.now
+	}
+	if c.missed(primary, primaryTries) || replaced && primary.suspect() || primary.servesOnlyOthers() {
 		c.bypass(primary)
 		c.trials.giveBack()
 	}
+}
+
+// servesOnlyOthers reports whether a primary still says that it has no lease, long after a copy has got values from it. This
+// client's packets then most likely reach a second process at its address. When an outage ends, the two overlap only briefly.
+func (d *destination) servesOnlyOthers() bool {
+	return d.leaseless && d.belied != 0 && d.answered.Sub(d.belied) >= maxTimeout
 }
 
 // missed reports whether a server has left so many datagrams unanswered, and no queue explains that.
