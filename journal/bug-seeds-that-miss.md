@@ -14,3 +14,9 @@ fix, its cost and a scenario that fails without the fix.
 | 887352383449334 | [A client dialled members too seldom](bug-flapping-server-stops-dials.md) |
 
 `TestSeedsThatMissedTheTenSecondsAreServedInTime` replays two of them.
+
+## One more, not traced
+
+Seed 447854594110807 missed the 10 s at 31927c0, as one of 33,675 fresh seeds. After many blackouts, a bare majority with
+slow disks restarted, and one client with hundreds of waiting tenants reached only one standby. It was served from about
+5 s on, but too slowly. Later changes have reshuffled that run, which now waits 8.8 s, so it shows nothing about a fix.

@@ -26,7 +26,9 @@ Date: 2027-01-06. Found by an independent tester.
   become provisional if that log may hold a stuck change of members, or if its own disk has entered a later era. It
   stops before its heartbeats show it in one.
 - **Cost.** A new field in heartbeats. A member that is behind fetches a copy of the log, at most every 2 s once it
-  is provisional. Nothing changes while the disks save.
+  is provisional. A follower that restarts beside healthy disks can be provisional too, for the moment until it is
+  proven, since members that it has only just heard count as unable to save. The argument for order does not depend on
+  any disk being full. An independent tester noticed that from the log, which then blamed full disks, and no longer does.
 - **Test.** `TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService`, the tests in `provisional_test.go` in
   `internal/lab/sim`, and on real processes `TestMembersStartInTurnThoughHalfOfTheDisksAreFull`.
 - **Attacked.** At first those 0.5 s counted from the member's start. An independent tester brought its network up

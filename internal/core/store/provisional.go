@@ -220,7 +220,7 @@ func (m *Member) becomeProvisional(image raftlog.Image) {
 		return
 	}
 	if p.catalog == nil {
-		m.config.Log.Warn("full disks keep this member from being proven; granting leases meanwhile", "revision", c.Applied.Revision)
+		m.config.Log.Info("this member is not proven yet; granting leases meanwhile. If that lasts, check the store's disks", "revision", c.Applied.Revision)
 	}
 	p.catalog = c
 	live, revoked := c.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }), m.revokedInOwnLog()
