@@ -270,6 +270,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A moment's room on a full disk kept its member behind for hours](bug-moment-of-room-on-a-full-disk.md)
 - [A member that had withdrawn suspected no server](bug-provisional-member-suspected-nobody.md)
 - [A member withdrew for its disk though one server needed it](bug-withdrawal-miscounted-servers.md)
+- [A member with a full disk suspected no server that registered later](bug-full-member-suspected-no-later-server.md)
+- [A provisional member's grants never count for a later server that is cut off](bug-provisional-grants-never-count.md) (**open**)
 - [TiKV's clients stopped while full disks left no leader](bug-tikv-without-a-leader.md)
 - [No tenant is called unknown while full disks leave no leader](bug-unknown-tenant-without-a-leader.md) (**open**)
 - [A little room on a provisional member's disk stops all service](bug-provisional-member-falls-back.md) (**open**)
@@ -295,6 +297,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A forwarder dropped values that a limited tenant had paid for](bug-forwarder-dropped-charged-values.md)
 - [Abandoned attempts took a limited tenant's whole allowance](bug-abandoned-attempts-took-a-limit.md)
 - [A limited tenant paid for values that arrived just after its caller had left](bug-values-after-the-caller-left.md) (**open** in part)
+- [A limited tenant pays for HTTP requests that were abandoned during a pause](bug-requests-abandoned-in-a-pause.md) (**open**)
+- [A limited tenant's large call waits until its lost copy is paid for](bug-large-call-paid-twice.md) (**open**)
+- [Among strangers, a new IP's second tunnel evicts its first](bug-second-tunnel-evicts-the-first.md) (**open**)
 - [The HAProxy example never answered a stream](bug-haproxy-streams.md)
 - [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)

@@ -10,6 +10,6 @@ Date: 2027-01-06. Found by an independent tester.
 - **Fix.** For 5 s after a tenant was throttled, its requests go only on the stream. After a timeout they go both ways
   again.
 - **Cost.** Such a tenant still pays twice until it is throttled, and so pauses now and then. If its stream dies
-  silently, it loses one timeout.
+  silently, it loses one timeout. For a large call the pause [can exceed 10 s](bug-large-call-paid-twice.md).
 - **Test.** `TestLimitedTenantIsServedThoughUDPIsBlockedOnlyOnTheWayBack`,
   `TestThrottledTenantReturnsToDatagramsIfItsStreamIsDead`.

@@ -14,5 +14,6 @@ Date: 2027-01-06. Found by an independent tester.
   The cost is that strangers' tunnels can hold 19 MB, where the pool counts 17.
 - **Not covered.** A flood that turns the whole pool over several times during one handshake still delays those tunnels. The
   [threat model](../docs/threat-model.md#what-an-attacker-can-do) protects them only against a stranger with one address.
+  An IP with two tunnels at once is [kept out with no flood](bug-second-tunnel-evicts-the-first.md).
 - **Tests.** `TestStrangersCannotEvictATunnelFromAKnownIP` and `TestStrangersCannotKeepOutATunnelFromAnUnknownIP`, in
   `./internal/net/transport`.

@@ -12,6 +12,7 @@ Date: 2027-01-06. Found by an independent tester.
   counts until it has been silent for 2 s, so one late renewal changes nothing. If it grants to no server that runs,
   none can need it, and it withdraws as before.
 - **Cost.** In this case the member now stays behind, as the README says it does. A server's death can put a withdrawal
-  off by 2 s.
+  off by 2 s. A member that stayed behind [suspected no later server](bug-full-member-suspected-no-later-server.md).
+  A withdrawal [gains nothing](bug-provisional-grants-never-count.md) for a server that is already cut off.
 - **Test.** `TestMemberWithAFullDiskStaysProvenWhileOneServerCannotSpareIt` and
   `TestMemberWithAFullDiskThatKnowsNoServerCatchesUpThoughOneIsCutOffFromAnother`, in `internal/lab/sim`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func TestThrottledTenantAsksOnlyItsPrimaryAndOnlyAfterAPause(t *testing.T) {
@@ -94,4 +95,38 @@ func TestThrottledTenantReturnsToDatagramsIfItsStreamIsDead(t *testing.T) {
 		}
 	}
 	s.expect(call, 200)
+}
+
+// The tenant has not been throttled, so its request goes both ways. The datagram is served whole, and its reply is lost.
+func TestLargeCallOfALimitedTenantIsInTimeThoughUDPIsBlockedOnlyOnTheWayBack(t *testing.T) {
+	if knownbug.Expect(t, `a call for 15000 values has waited for 10 s`) {
+		return
+	}
+	s := begin(t)
+	usedUntil := s.at
+	primary := func(r wire.Request) *wire.Reply { // It allows 500 values a second.
+		if usedUntil >= s.at.Add(time.Second) {
+			return &wire.Reply{ID: r.ID, Verdict: wire.Refused, Reason: wire.OverLimit}
+		}
+		usedUntil = max(usedUntil, s.at).Add(time.Duration(r.Count) * time.Second / 500)
+		return &wire.Reply{ID: r.ID, Verdict: wire.Issued, First: 200}
+	}
+	for _, call := range []*Call{{Tenant: 1, Count: 1}, {Tenant: 1, Count: 15_000}} { // The first finds that a stream is needed.
+		for s.start(call); call.First == 0; s.pass(ms) {
+			for _, send := range s.take() {
+				for _, r := range send.Requests {
+					if send.To == "primary" && send.Datagram {
+						primary(r)
+					}
+					if send.To == "primary" && send.Stream {
+						s.core.Receive(s.at, primary(r), true)
+						s.flush()
+					}
+				}
+			}
+			if s.at.Sub(call.began) > 10*time.Second {
+				t.Fatalf("a call for %d values has waited for 10 s", call.Count)
+			}
+		}
+	}
 }

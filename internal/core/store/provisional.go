@@ -90,11 +90,11 @@ func (m *Member) serversToCover() int {
 	return len(heard)
 }
 
-// secondedSuspects returns the servers that a serving member suspects, and that this provisional one does not find ready either.
+// secondedSuspects returns the servers that another member which matches suspects, and that this one does not find ready either.
 // Its catalog is too old for a judgement of its own, but a revocation may need its word. No lease depends on a suspicion.
-func (m *Member) secondedSuspects() (suspects []ids.Incarnation) {
+func (m *Member) secondedSuspects(match func(*peer) bool) (suspects []ids.Incarnation) {
 	for _, p := range m.members {
-		if p != m.self && m.heardLately(p) && !p.heartbeat.Provisional {
+		if p != m.self && m.heardLately(p) && match(p) {
 			suspects = append(suspects, p.heartbeat.Suspects...)
 		}
 	}
@@ -102,6 +102,18 @@ func (m *Member) secondedSuspects() (suspects []ids.Incarnation) {
 	return slices.DeleteFunc(slices.Compact(suspects), func(incarnation ids.Incarnation) bool {
 		c := m.contacts.byIncarnation[incarnation]
 		return c != nil && c.ready && m.renewsOnTime(c, m.servedCatalog().Incarnation(c.address, incarnation), m.now)
+	})
+}
+
+// unknownSuspects returns the suspects that a serving member seconds because they registered after its save got stuck. It heeds
+// only members that can save, or two with full disks would keep each other's suspicion alive.
+func (m *Member) unknownSuspects() []ids.Incarnation {
+	if !m.saveIsStuck() {
+		return nil
+	}
+	saves := func(p *peer) bool { return !p.heartbeat.Provisional && !p.heartbeat.DiskInDoubt }
+	return slices.DeleteFunc(m.secondedSuspects(saves), func(incarnation ids.Incarnation) bool {
+		return len(m.catalog.ServersWhere(func(s *catalog.Server) bool { return s.Incarnation == incarnation })) > 0
 	})
 }
 

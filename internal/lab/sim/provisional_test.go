@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -572,4 +573,42 @@ func TestMembersGiveRoutesWhileFullDisksLeaveNoLeader(t *testing.T) {
 	s.cutOff(s.c)
 	s.Run(time.Second)
 	s.expect(s.c.member().Routing() != nil, "a member that is cut off keeps its clients")
+}
+
+// One server needs the full member, which so stays proven, and never learns of the primary. The member that is cut off from the
+// last server hears none, and suspects none. So the revocation needs the full member's word.
+func TestDeadPrimaryIsReplacedThoughAFullMemberDoesNotKnowItAndAnotherHearsNoServer(t *testing.T) {
+	s := newStory(t)
+	primary := s.Primary(2)
+	others := slices.DeleteFunc(slices.Clone(s.Servers), func(m *Machine) bool { return m == primary })
+	s.b.HangDisk()
+	s.Cut(others[:1], []*Machine{s.c})
+	s.Run(6 * time.Second)
+	s.startInTurn(primary)
+	s.Run(5 * time.Second)
+	s.do(handover(s.group(2).ID, primary))
+	s.until("the restarted server is primary", func() bool { return s.Primary(2) == primary })
+	each(others[1:], (*Machine).Kill)
+	s.Run(3 * time.Second)
+	s.get(s.Clients[0], 2)
+	s.expect(s.b.member().Serving(), "the member has withdrawn")
+	s.expect(s.Primary(2) == primary, "the restarted server has lost the group")
+	primary.Kill()
+	s.expectServed(s.Clients[0], 2)
+}
+
+// A server counts a provisional member's grants only after a round that did without them, and these servers never have one.
+func TestProvisionalMembersGrantsCountForLaterServersThatAreCutOffFromAnother(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	s.b.HangDisk()
+	s.startInTurn(s.Servers...)
+	s.expect(!s.b.member().Serving(), "the member has not withdrawn")
+	s.Cut(s.Servers, []*Machine{s.c})
+	s.Run(3 * time.Second)
+	s.get(s.Clients[0], 2)
+	s.startInTurn(s.Servers...)
+	s.expectServed(s.Clients[0], 2)
 }

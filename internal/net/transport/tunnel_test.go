@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/base/tunnel"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
@@ -101,4 +102,30 @@ func expectTunnelBesideStrangers(t *testing.T, from net.IP) int32 {
 	}
 	t.Fatal("no handshake got through a tunnel")
 	return 0
+}
+
+// A process opens a second tunnel by itself if the first takes 200 ms, as it does on a long path.
+func TestSecondTunnelFromAnUnknownIPDoesNotEvictTheFirstAmongStrangers(t *testing.T) {
+	if knownbug.Expect(t, `the first tunnel lost its place`) {
+		return
+	}
+	_, _, member := acquainted(t)
+	accepted := make(chan *tunnel.Conn, 1024)
+	address := portWithoutTCP(t, 0, func(conn *tunnel.Conn) { accepted <- conn })
+	fallback, dialer := tunnel.NewFallback(t.Context(), nil), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, 252)}}
+	for ; len(accepted) < 2; time.Sleep(100 * time.Millisecond) {
+		if conn, err := fallback.Connect(t.Context(), dialer, address); err == nil {
+			defer conn.Close()
+		}
+	}
+	for i := range strangersMemory / connectionBytes { // Each holds a health check.
+		member.pools.strangers.Take(share.Party(strconv.Itoa(i)), func(bool) {}).Grow(connectionBytes)
+	}
+	first := member.addStranger(<-accepted, "newcomer")
+	defer first.Close()
+	second := member.addStranger(<-accepted, "newcomer")
+	defer second.Close()
+	if first.open.Err() != nil {
+		t.Error("the first tunnel lost its place, and the idle health checks kept theirs")
+	}
 }
