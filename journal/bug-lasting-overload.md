@@ -98,3 +98,13 @@ dagger (†) marks a run in which the host withheld a tenth of the CPU.
 
 The run of 11.7 s was not traced. Under TLS the later builds accept more connections after the fault: about 5,000
 against 3,000 for the store, and 7,300 against 6,000 for a zone. The fixes between them let clients dial more.
+
+After the last fixes to the client, commit 1995cc3 ran in turn with 31927c0, three times each, at the same rate. Four
+runs shared the machine, on separate cores.
+
+| | 31927c0 | 1995cc3 |
+|---|---|---|
+| store | 4.7, 4.8, 3.3 | 3.6, 3.2, 3.5 |
+| store, TLS | 6.4, 5.9, 5.7 | 6.1, 5.2, 6.3 |
+| zone | 2.7, 3.0, 2.5 | 5.3, 2.3, 1.9 |
+| zone, TLS | 9.8, 5.8, 5.9 | 8.5, 5.3, 3.5 |
