@@ -23,7 +23,7 @@ func TestHAProxyFollowsServersToNewAddresses(t *testing.T) {
 		lacking.Skip(t, "haproxy is not installed, so examples/haproxy goes untested")
 	}
 	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
-	names := r.startNameServer(2) // No server listens at 127.0.0.2.
+	names := r.startNameServer(2)                                            // No server listens at 127.0.0.2.
 	env := []string{"NAMESERVER=" + names.address, "RES_OPTIONS=attempts:0"} // As it starts, HAProxy must not wait for the system's name server.
 	for i, server := range r.Servers() {
 		_, port, _ := strings.Cut(server.Address, ":")

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In these scenarios a process works now and then, which does more harm than if it were dead.
@@ -130,6 +131,12 @@ func TestSeedsThatMissedTheTenSecondsAreServedInTime(t *testing.T) {
 	for _, seed := range []uint64{32373979279698, 32373979284935} {
 		mustPass(t, Run(seed, Size{}, nil))
 	}
+}
+
+// A client has a backlog of the largest calls, and its tenant is moved again and again. See journal/bug-seeds-that-miss.md.
+func TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
+	mustPass(t, Run(700196683168623, Size{}, nil))
 }
 
 // The primary holds a lease only while the restarting member runs, and that member does not count toward an exclusive round.
