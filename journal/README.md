@@ -360,7 +360,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A claim waited for a primary that completed no round](bug-claim-waits-for-a-leaseless-primary.md)
 - [A lease too short for the network hid a lossy primary](bug-short-lease-hides-a-lossy-primary.md)
 - [One server that kept failing and returning stopped a client from dialling another](bug-flapping-server-stops-dials.md)
-- [Six seeds missed the 10 s, for five causes](bug-seeds-that-miss.md)
+- [Six seeds missed the 10 s, for five causes](bug-seeds-that-miss.md) (**open**)
 - [A member that kept restarting hid a primary that could confirm nothing](bug-restarting-member-hid-a-forgotten-primary.md)
 - [A deaf member passed for a far one, and slowed a restart](bug-deaf-member-passed-for-a-far-one.md)
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)

@@ -15,8 +15,14 @@ fix, its cost and a scenario that fails without the fix.
 
 `TestSeedsThatMissedTheTenSecondsAreServedInTime` replays two of them.
 
-## One more, not traced
+## The last hunt
 
-Seed 447854594110807 missed the 10 s at 31927c0, as one of 33,675 fresh seeds. After many blackouts, a bare majority with
-slow disks restarted, and one client with hundreds of waiting tenants reached only one standby. It was served from about
-5 s on, but too slowly. Later changes have reshuffled that run, which now waits 8.8 s, so it shows nothing about a fix.
+Fresh seeds ran on three builds: 33,675 on 31927c0, 9,311 on f1de3b7, and 34,040 on 2ed633e. None gave a wrong answer or
+lost a command, and two missed the 10 s. Two small changes to the cores have followed. Neither miss was traced to a rule.
+
+- **447854594110807, at 31927c0.** After many blackouts, a bare majority with slow disks restarted, and one client with
+  hundreds of waiting tenants could reach only a standby. It was served from about 5 s on, but too slowly. Later changes
+  have reshuffled that run, which waited 8.8 s at f1de3b7, so it shows nothing about a fix.
+- **700196683168623, which still fails.** The store restarted in 4 s. A client then had a backlog with calls for 65,536
+  values, while operators moved and split its tenant several times a second. It got a few answers between the moves, and
+  one call was late. `TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving` replays it on request.

@@ -11,3 +11,7 @@ Date: 2027-01-06. Found by CI.
 - **Fix.** The test has a lease of 3 s, like its neighbours, and the same steps and limits. A second test demands the 10
   s under the default lease. A failed test of TiKV's client now prints the end of each process's log.
 - **Test.** That one, and `TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromItUnderTheDefaultLease`.
+- **Checked.** An independent check reproduced the failure by stalls, and planted three bugs. The new tests catch the two
+  that concern the client. The third, needless failovers under short leases, is now caught only by the simulator. The
+  tests in `test`, `test/pdclient`, `test/pods`, `test/packets` and `test/browser` then ran once while their servers were
+  stalled for 70 ms now and then. That showed no other test that assumes too much in CI.
