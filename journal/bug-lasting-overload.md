@@ -108,3 +108,7 @@ runs shared the machine, on separate cores.
 | store, TLS | 6.4, 5.9, 5.7 | 6.1, 5.2, 6.3 |
 | zone | 2.7, 3.0, 2.5 | 5.3, 2.3, 1.9 |
 | zone, TLS | 9.8, 5.8, 5.9 | 8.5, 5.3, 3.5 |
+
+The script of `TestCrowdUnderTLSIsServedSoonAfterAnOutageOfTheStore`, with 60 servers and 8,000 clients, then ran three
+times on each build, with the servers 97 to 98% busy. The longest owed waits were 15.2, 14.4 and 16.9 s at 31927c0, and
+11.1, 11.1 and 9.3 s at f85170c. So that bug is still open. No answer was wrong.

@@ -14,4 +14,5 @@ Date: 2027-01-06. Found by CI.
 - **Checked.** An independent check reproduced the failure by stalls, and planted three bugs. The new tests catch the two
   that concern the client. The third, needless failovers under short leases, is now caught only by the simulator. The
   tests in `test`, `test/pdclient`, `test/pods`, `test/packets` and `test/browser` then ran once while their servers were
-  stalled for 70 ms now and then. That showed no other test that assumes too much in CI.
+  stalled for 70 ms now and then. Two failed. In a merge's test, the end of a stall seems to have woken a server that
+  the test had paused. The test of a flood lost its default lease, but in CI it has a lease of 1 s.
