@@ -42,7 +42,7 @@ Date: 2027-01-06. Found by `experiments/strain`.
 - **What is left.** Two handshakes for each client are needed, and can take over 10 s. A process that is seconds behind
   still dials a second member while the first one's answer waits to be read. And some clients open streams to
   servers during the outage, about one in forty each second; we did not find out why.
-  `TestCrowdUnderTLSIsServedSoonAfterAnOutageOfTheStore` needs 16 idle cores, and has not been run, before or since.
+  `TestCrowdUnderTLSIsServedSoonAfterAnOutageOfTheStore` needs 16 idle cores. Its script [was run later](bug-lasting-overload.md#measured-again), and was late.
 - **Tests.** In `./test`, `TestClientsSeldomDialAStoreThatIsDown` and
   `TestClientWithVouchersNeedsNoHandshakeAfterARestartOfTheStore`. In `./internal/base/dial`,
   `TestCrowdWhoseTurnsDoNotComeHasFewHandshakesUnderWay` and `TestSecondHandshakeDoesNotStandBehindACrowdsFirstOnes`.
