@@ -14,7 +14,8 @@ Date: 2027-01-05
   [A third check](#a-third-check-before-and-after-the-fixes) ran at commit bbf4a7d, and now lives in
   [test/outside](../test/outside). [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810, and
   [all of it](#the-third-check-repeated) at commit c967ba4, and [twice more](#the-third-check-around-the-testers-finds).
-  [The latest run](#the-third-check-with-a-fifth-seed) was at commit 31927c0.
+  It ran with [a fifth seed](#the-third-check-with-a-fifth-seed) at commit 31927c0.
+  [The latest run](#the-third-check-with-a-sixth-seed) was at commit d5fd3f4.
 
 ---
 
@@ -530,3 +531,26 @@ of a caller's own timeouts, probably made worse by lack of CPU.
 
 In 5+tls, with seeds 4 to 13, all ten runs held. In six of them such a caller waited 9.4 to 9.6 s, which leaves no room
 for a fourth timeout. Seeds 4 and 5 were starved at first, with the load 4 to 5 s late and waits of up to 18.2 s.
+
+## The third check, with a sixth seed
+
+Date: 2027-01-06
+
+An independent check ran all of it at commit d5fd3f4, with the same judge and `-seed 6`. Its summary was "312 runs, 0 of
+them invalid; 25704459 answers and 36829 confirmed commands, in 20m55s". Every promise was exercised. **Fourteen runs
+broke a promise, all by known issues.**
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 3, 4+tls+lease, 5+tls, 6+lease | 1, 2, 9, 10; in 5+tls and 6+lease also 18 | Several old disks start a second store. |
+| `old-majority-clocks` | 3, 5+tls | 2, 10: back by 6.3 s | `--trust-clocks`, one old disk and wrong clocks. |
+| `strict-restart` | 3, 4, 5+tls | 4a to 4e: to 16.6 s | A strict store waits for every member. |
+| `clock-doubt` | 3, 5+tls | 4a to 4e: to 14.5 s | An odd store waits if its clocks disagree. |
+| `advance-interrupted` | 3+tls+lease | 4a to 4d: to 16.5 s | An odd store suspends a tenant whose advance was under way. |
+| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.6 s | A caller's own timeouts, with streams from before a blackout. |
+
+Fifteen runs were starved at first, with the load 1.0 to 2.1 s late, and the harness made them once more. None had given
+a wrong answer. `clock-doubt` 5+tls had waited 15.9 s, and then broke as the table says. The others had waited 7.6 s at
+most, and then held: `clock-stale-frozen` 5+tls; `cut-store` 4, 5+tls; `freeze-members` 5+tls; `kill-store` 5+tls;
+`mixture-machines` 5+lease, 3+tls+lease, 6+tls; `mute-zone` 4+tls+lease; `off-store` 3+tls+lease; `pause-store` 5+tls;
+`power-cuts` 5+tls, 4+tls+lease; `slow-both` 4+tls+lease.
