@@ -228,7 +228,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
 - [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
 - [A restore let the balancer undo a split](bug-restore-forgot-a-split.md)
-- [One member whose clock raced set timestamps ahead](bug-racing-clock-set-the-time.md) (**open** in a store of three)
+- [One member whose clock raced set timestamps ahead](bug-racing-clock-set-the-time.md) (**open** in part)
 
 ### Security
 

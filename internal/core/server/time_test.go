@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // later is a time far above the fixture's floors.
@@ -66,9 +65,6 @@ func TestMemberWhoseClockRacesSetsNoTimestampAhead(t *testing.T) {
 
 // A round needs only two grants. They look the same if the other member and this server share a host that was paused.
 func TestMemberOfThreeWhoseClockRacesSetsNoTimestampAhead(t *testing.T) {
-	if knownbug.Expect(t, "racing, the timestamp is 2s ahead") {
-		return
-	}
 	expectRacingMemberOutvoted(t)
 }
 

@@ -194,6 +194,10 @@ var testedBugs = []bug{
 		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
 	plant("values that were taken by a frozen clock are not taken again", "core/server/ask.go",
 		" && !s.outdated(&p.taken)", "").caughtBy("internal/core/server", "TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind"),
+	plant("values leave while two members of three disagree on the time", "core/server/ask.go",
+		"&& s.current.dispute.open:", "&& false:").caughtBy("internal/core/server", "TestServerThatWasPausedWithAMemberOfThreeIssuesNoTimestampBehind"),
+	plant("a dispute over the time waits for a dead member for ever", "core/server/dispute.go",
+		"d.open = d.began.Within(disputeLimit, s.now)", "d.open = true").caughtBy("internal/core/server", "TestDisputeThatNobodySettlesHoldsAnswersOnlyOnce"),
 	plant("busy servers renew as fast as the store answers", "core/server/renew.go",
 		"return s.store.pacer.Due()", "return 0").caughtBy(simulator, "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
 

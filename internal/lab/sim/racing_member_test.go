@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// expectNoLeadWhileRacing makes a member's clocks run 40 times too fast, and demands prompt timestamps near real time.
+func (s scenario) expectNoLeadWhileRacing(racing *Machine) {
+	s.Run(2 * maxLead)
+	racing.SetWall(time.Hour) // As if it had raced too.
+	racing.changeClock(40, 0)
+	for range 300 {
+		s.Run(s.about(30 * ms))
+		began := s.now
+		lead := s.get(s.Clients[0], 2).Time().Sub(origin) - s.now
+		s.expect(lead < time.Second, "a timestamp is %v ahead of real time", lead)
+		s.expect(lead > -time.Second && s.now-began < 2*time.Second, "a timestamp took %v, and is %v behind", s.now-began, -lead)
+	}
+}
+
+func TestRacingMemberOfThreeSetsNoTimestampAhead(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		t.Run(fmt.Sprint("third member dead: ", dead), func(t *testing.T) {
+			s := newScenario(t, trusting(3), withLease(adaptive))
+			followers := s.followers()
+			if dead {
+				followers[1].Kill()
+			}
+			s.expectNoLeadWhileRacing(followers[0])
+		})
+	}
+}
+
+// So few rounds fit in a dispute that all may miss the moments at which the two members agree.
+func TestRacingMemberOfThreeSetsNoTimestampAheadAtAFarServerThoughAnotherIsDead(t *testing.T) {
+	if knownbug.Expect(t, `ahead of real time`) {
+		return
+	}
+	s := newScenario(t, trusting(3), withLease(3*time.Second)) // Its routine rounds are rare.
+	followers := s.followers()
+	followers[1].Kill()
+	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 25 * ms})
+	s.expectNoLeadWhileRacing(followers[0])
+}
