@@ -554,3 +554,26 @@ a wrong answer. `clock-doubt` 5+tls had waited 15.9 s, and then broke as the tab
 most, and then held: `clock-stale-frozen` 5+tls; `cut-store` 4, 5+tls; `freeze-members` 5+tls; `kill-store` 5+tls;
 `mixture-machines` 5+lease, 3+tls+lease, 6+tls; `mute-zone` 4+tls+lease; `off-store` 3+tls+lease; `pause-store` 5+tls;
 `power-cuts` 5+tls, 4+tls+lease; `slow-both` 4+tls+lease.
+
+## The third check, with a seventh seed
+
+Date: 2027-01-07
+
+An independent check ran all of it at commit 979942b, with the same judge and `-seed 7`. Its summary was "311 runs, 0 of
+them invalid; 25110294 answers and 48062 confirmed commands, in 16m53s". Every promise was exercised, and no run was
+starved or made again. **Thirteen runs broke a promise, all by known issues.**
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 3+tls+lease, 4, 5+lease, 6+lease | 1, 2, 9, 10; in all but the first also 18; in 6+lease also 4d: 12.0 s | Several old disks start a second store. The late caller spent its timeouts at a server during a failover, and at three former members that were cut off. |
+| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10: back by 6.3 s | `--trust-clocks`, one old disk and wrong clocks. |
+| `strict-restart` | 3+tls+lease, 5+lease, 6+tls | 4a to 4e: to 14.7 s | A strict store waits for every member. |
+| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.5 s | An odd store waits if its clocks disagree. |
+| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | An odd store suspends a tenant whose advance was under way. No other tenant was late. |
+| `clock-one-wrong` | 5+lease | 4d, and so 16: 12.6 s | A caller's own timeouts, with streams from before a blackout. |
+
+In `old-membership`, the second store served only HTTP and gRPC callers without an agent, on the machine that was cut
+off with it. Without those answers, the four records have no duplicate and no step back.
+
+In eight runs that held, the longest wait was 9.0 to 9.8 s. In seven it was a caller's with a timeout of 3 s. In
+`member-dead-replaced` 6+tls it was that of TiKV's client, 9.2 s.
