@@ -429,6 +429,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The example in C++ could not read a long error](bug-long-error-in-chunks.md)
 - [`tso status` cut a bracket off an IPv6 standby](bug-ipv6-standbys.md)
 - [The advice after a revocation revoked an intermediate authority](bug-advice-revoked-an-intermediate.md)
+- [`tso cert` commands that ran at once spoiled each other's files](bug-cert-commands-at-once.md)
+- [A restore advised a value that no restore takes](bug-restore-advised-too-high-a-value.md)
 - [An HTTP caller that half-closed its connection was not served](bug-half-closed-http-caller.md)
 - [The HAProxy example kept its servers' old addresses](bug-haproxy-kept-old-addresses.md)
 - [The Python example failed with over 32 addresses](bug-python-example-many-addresses.md)

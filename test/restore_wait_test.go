@@ -1,11 +1,13 @@
 package test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -57,4 +59,22 @@ func TestRestoreSaysWhyItWaitsAndDoesNotAdviseAnInit(t *testing.T) {
 	if err == nil || strings.Contains(err.Error(), "tso init") || !strings.Contains(err.Error(), "A restore takes 15 s") {
 		t.Errorf("a restore that was cut short said: %v", err)
 	}
+}
+
+func TestRestoreAdvisesNoValueThatALaterRestoreWouldRefuse(t *testing.T) {
+	t.Parallel()
+	const pastHalfway = uint64(stamp.Max) / 4 * 3
+	file := filepath.Join(t.TempDir(), "tso.backup")
+	old := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	next := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	old.run("init --groups 1 --tenants 1")
+	old.run("tenant advance 1 --to %d --force", pastHalfway)
+	old.run("backup %s", file)
+	killAll(old.Processes())
+
+	said := next.run(restoreCommand+" --dry-run", file, fmt.Sprint(pastHalfway))
+	if strings.Contains(said, "give --advanced-to") || !strings.Contains(said, "keep this file") {
+		t.Errorf("a restore that goes past the limit of an advance said: %s", said)
+	}
+	rejects(t, next.Cluster, fmt.Sprintf(restoreCommand, file, fmt.Sprint(uint64(stamp.Max)+1)), "a lower value could send timestamps back")
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -133,6 +134,13 @@ func (o certOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if err := os.MkdirAll(filepath.Clean(o.dir), 0o700); err != nil {
+		return err
+	}
+	return changeRegister(cmd.Context(), o.dir, func() error { return o.issue(cmd, identities) })
+}
+
+func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) error {
 	authority, err := trust.OpenAuthority(o.dir)
 	if err != nil {
 		return err

@@ -90,7 +90,7 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 			return result{}, err
 		}
 		after := b.AdvancedToAfter(advancedTo, stamp.At(status.Store.Time))
-		report["advanced_to"], advance = strconv.FormatUint(uint64(after), 10), fmt.Sprintf(advancedByRestore, after)
+		report["advanced_to"], advance = strconv.FormatUint(uint64(after), 10), adviceAfterAdvance(after)
 	}
 	if r.dryRun {
 		report["dry_run"] = true
@@ -104,6 +104,14 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 	return result{fmt.Sprintf(restored, contents(b)+advance), report}, client.Restore(ctx, backup.Encode(b), advancedTo, r.clocksAhead)
 }
 
+// adviceAfterAdvance says what a restore that amounts to an advance means for any later restore of another backup.
+func adviceAfterAdvance(after stamp.Timestamp) string {
+	if after > stamp.Max {
+		return fmt.Sprintf(advancedPastTheLimit, after, stamp.Max)
+	}
+	return fmt.Sprintf(advancedByRestore, after)
+}
+
 // stated returns the value of --advanced-to. It fails unless the operator gave both that flag and
 // --old-cluster-stopped.
 func (r restoration) stated(b *catalog.Backup) (stamp.Timestamp, error) {
@@ -113,9 +121,13 @@ func (r restoration) stated(b *catalog.Backup) (stamp.Timestamp, error) {
 	case r.advancedTo == "none":
 		return 0, nil
 	}
-	to, err := strconv.ParseUint(r.advancedTo, 10, 63)
+	to, err := strconv.ParseUint(r.advancedTo, 10, 64)
 	if err != nil {
 		return 0, fmt.Errorf(`--advanced-to is %q; it takes a timestamp in decimal, or "none"`, r.advancedTo)
+	}
+	if stamp.Timestamp(to) > stamp.Max {
+		return 0, fmt.Errorf("--advanced-to is %d, and the limit is %d\nif a restore printed it, a lower value could send timestamps back: "+
+			"repeat that restore with its own file and flags, or restore a backup of the cluster that it made", to, stamp.Max)
 	}
 	return stamp.Timestamp(to), nil
 }
@@ -135,6 +147,10 @@ A restore is safe only if all of this is so, and it will not guess:
 
 const advancedByRestore = `
 this restore advances every tenant: if you ever restore another backup of the old cluster, give --advanced-to %d`
+
+const advancedPastTheLimit = `
+this restore amounts to an advance to %d, and --advanced-to takes at most %d:
+after it, no other backup of the old cluster can be restored safely, so keep this file`
 
 const restored = `restored %s
 next:

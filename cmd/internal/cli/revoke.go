@@ -106,7 +106,7 @@ func (r revocation) revoke(ctx context.Context, store admin.Client, c trust.Cert
 	if err != nil || r.dryRun || r.register == "" {
 		return err
 	}
-	if err := r.register.AddRevoked(c); err != nil {
+	if err := changeRegister(ctx, string(r.register), func() error { return r.register.AddRevoked(c) }); err != nil {
 		return fmt.Errorf("the cluster refuses it now, but recording that failed: %w\nmend that, and repeat the command", err)
 	}
 	return nil

@@ -1,0 +1,14 @@
+# A restore advised a value that no restore takes
+
+Date: 2027-01-07. Found by an independent tester.
+
+- **How it showed.** A restore prints the `--advanced-to` for a later restore of another backup. After advances of many
+  centuries that value was above 2⁶³ − 1. The later restore then said that it was no timestamp, which invites a lower
+  one. That could send a tenant back.
+- **Cause.** The value is the sum of the backup's furthest advance and the one that is stated, and nothing compared it
+  with the limit.
+- **Fix.** The first restore says that no other backup of the old cluster can follow it, and that its file must be kept.
+  The later one says why it refuses, and what to restore instead. The limit stays, since it keeps timestamps from
+  overflowing.
+- **Cost.** None.
+- **Test.** `TestRestoreAdvisesNoValueThatALaterRestoreWouldRefuse`.
