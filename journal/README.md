@@ -273,6 +273,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member with a full disk suspected no server that registered later](bug-full-member-suspected-no-later-server.md)
 - [A provisional member's grants never count for a later server that is cut off](bug-provisional-grants-never-count.md) (**open**)
 - [TiKV's clients stopped while full disks left no leader](bug-tikv-without-a-leader.md)
+- [TiKV's clients kept to a member whose full disk had left its routes behind](bug-tikv-kept-to-a-full-member.md)
+- [A transfer that is under way when the store stops saving leaves its tenants unserved](bug-transfer-sealed-when-saves-stop.md) (**open**)
+- [An odd store's restart waits for a member that has started on a full disk](bug-odd-restart-awaits-a-full-member.md) (**open**)
 - [No tenant is called unknown while full disks leave no leader](bug-unknown-tenant-without-a-leader.md) (**open**)
 - [A little room on a provisional member's disk stops all service](bug-provisional-member-falls-back.md) (**open**)
 - [A death just as a member withdraws for its disk stops all service](bug-death-during-a-withdrawal.md) (**open**)

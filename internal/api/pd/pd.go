@@ -50,7 +50,7 @@ type Membership struct {
 	Cluster ids.ClusterID
 	Self    ids.Address
 	Peers   []ids.Address
-	Ailing  bool // The member is unhealthy, and a majority is not.
+	Ailing  bool // The member is unhealthy, and another can do better.
 }
 
 // Member is the part of a store member that the PD services use.

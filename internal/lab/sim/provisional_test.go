@@ -612,3 +612,44 @@ func TestProvisionalMembersGrantsCountForLaterServersThatAreCutOffFromAnother(t 
 	s.startInTurn(s.Servers...)
 	s.expectServed(s.Clients[0], 2)
 }
+
+// TiKV's client keeps to the first member that gives routes and is not ailing. Here no healthy majority is left.
+func TestMemberWhoseFullDiskLacksATenantSendsTiKVsClientToAnother(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.do(creation(200))
+	s.c.Kill()
+	s.Run(5 * time.Second)
+	s.get(s.NewClient(), 200)
+	keeps := func(m *Machine) bool { return m.member().Routing() == nil && !m.member().Ailing() }
+	s.expect(keeps(s.a), "no member gives routes")
+	s.expect(!keeps(s.b), "a member that lacks the tenant keeps its clients")
+}
+
+// The seal is committed and the rest of the move cannot be, so the tenant has no issuer.
+func TestTenantIsServedThoughTheStoreStopsSavingInTheMiddleOfItsMove(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	s.b.HangDisk()
+	s.begin(move(s.group(3).ID, 2))
+	s.until("the tenant is sealed", func() bool { return s.group(2).Seal.Revision != 0 })
+	s.c.Kill()
+	s.Run(time.Second)
+	s.get(s.Clients[0], 3)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// The first member is stuck in saving the log that it joined with, so it cannot enter the restart that the second begins.
+func TestStoreOfThreeRestartsThoughAMemberThatHasStartedCannotSave(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t, strict)
+	s.b.HangDisk()
+	s.startInTurn(s.b)
+	s.get(s.Clients[0], 2)
+	s.startInTurn(s.c)
+	s.expectServed(s.Clients[0], 2)
+}
