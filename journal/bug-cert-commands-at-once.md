@@ -8,7 +8,9 @@ Date: 2027-01-07. Found by an independent tester.
 - **Cause.** Only the appends to `issued.crt` and `revoked.crt` were safe from each other. Every other file was replaced
   through one temporary name, with what the command had read earlier.
 - **Fix.** A command locks the directory while it changes it. A revocation takes the lock only once the store has
-  confirmed it, so a stuck command cannot delay the cluster's refusal of a key.
+  confirmed all its keys, so a stuck command cannot delay the cluster's refusal of a key.
 - **Cost.** Such commands write one at a time. On a network file system the lock may hold only within one machine.
 - **Test.** `TestRevocationsThatRunAtOnceAllReachEveryHoldersList`,
   `TestFirstCertificatesThatAreMadeAtOnceShareOneAuthority`.
+- **Attacked.** An independent tester found that the first version waited for the lock after each key. So behind a stuck
+  command, a name's older keys were not revoked at all: `TestStuckCertCommandKeepsNoKeyOfANameFromBeingRevoked`.

@@ -7,8 +7,11 @@ Date: 2027-01-07. Found by an independent tester.
   one. That could send a tenant back.
 - **Cause.** The value is the sum of the backup's furthest advance and the one that is stated, and nothing compared it
   with the limit.
-- **Fix.** The first restore says that no other backup of the old cluster can follow it, and that its file must be kept.
+- **Fix.** The first restore says that a restore of another backup may be refused, and that its file must be kept.
   The later one says why it refuses, and what to restore instead. The limit stays, since it keeps timestamps from
   overflowing.
 - **Cost.** None.
 - **Test.** `TestRestoreAdvisesNoValueThatALaterRestoreWouldRefuse`.
+- **Attacked.** An independent tester found values under the limit that were refused too, since a restore adds the
+  advance of any restore that made the old cluster. The advice now allows for that, and the store's refusal warns against
+  a lower value: `TestAdviceAllowsForWhatALaterRestoreAdds`.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -61,5 +62,22 @@ func TestRevocationsThatRunAtOnceAllReachEveryHoldersList(t *testing.T) {
 		if !bytes.Equal(assert.Must(os.ReadFile(list)), want) {
 			t.Errorf("%s lacks a revocation", list)
 		}
+	}
+}
+
+func TestStuckCertCommandKeepsNoKeyOfANameFromBeingRevoked(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	older, newer := r.issueOperator("bob"), r.issueOperator("bob")
+	stuck := assert.Must(os.Open(r.certDir()))
+	defer stuck.Close()
+	r.must(syscall.Flock(int(stuck.Fd()), syscall.LOCK_EX))
+
+	wait := r.begin("cert revoke bob")
+	r.awaitRefusal(newer, older)
+	r.must(syscall.Flock(int(stuck.Fd()), syscall.LOCK_UN))
+	wait()
+	if revoked := assert.Must(trust.RevokedIn(r.certDir())); len(revoked) != 2 {
+		t.Errorf("%d keys are recorded as revoked; want 2", len(revoked))
 	}
 }

@@ -90,7 +90,7 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 			return result{}, err
 		}
 		after := b.AdvancedToAfter(advancedTo, stamp.At(status.Store.Time))
-		report["advanced_to"], advance = strconv.FormatUint(uint64(after), 10), adviceAfterAdvance(after)
+		report["advanced_to"], advance = strconv.FormatUint(uint64(after), 10), adviceAfterAdvance(after, b.LeastOffset)
 	}
 	if r.dryRun {
 		report["dry_run"] = true
@@ -104,10 +104,14 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 	return result{fmt.Sprintf(restored, contents(b)+advance), report}, client.Restore(ctx, backup.Encode(b), advancedTo, r.clocksAhead)
 }
 
+// oldestBackup is the greatest age that adviceAfterAdvance allows for, in a backup that is restored later.
+const oldestBackup = 10 * 365 * 24 * 3600 * stamp.Second
+
 // adviceAfterAdvance says what a restore that amounts to an advance means for any later restore of another backup.
-func adviceAfterAdvance(after stamp.Timestamp) string {
-	if after > stamp.Max {
-		return fmt.Sprintf(advancedPastTheLimit, after, stamp.Max)
+// That one would add the old cluster's least offset and its backup's age to the value, and refuse a sum above stamp.Max.
+func adviceAfterAdvance(after, leastOffset stamp.Timestamp) string {
+	if leastOffset+oldestBackup > stamp.Max.Past(after) {
+		return fmt.Sprintf(advancedPastTheLimit, after)
 	}
 	return fmt.Sprintf(advancedByRestore, after)
 }
@@ -149,8 +153,8 @@ const advancedByRestore = `
 this restore advances every tenant: if you ever restore another backup of the old cluster, give --advanced-to %d`
 
 const advancedPastTheLimit = `
-this restore amounts to an advance to %d, and --advanced-to takes at most %d:
-after it, no other backup of the old cluster can be restored safely, so keep this file`
+this restore amounts to an advance to %d, which a restore of another backup of the old cluster may have to refuse:
+no lower value is safe, so keep this file`
 
 const restored = `restored %s
 next:

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -64,12 +65,12 @@ func (r revocation) run(ctx context.Context, store admin.Client, what string, ad
 	if err != nil {
 		return result{}, err
 	}
+	confirmed, err := r.revoke(ctx, store, chosen)
+	if err := errors.Join(err, r.record(ctx, confirmed)); err != nil {
+		return result{}, fmt.Errorf("%w%s", err, howToRepeat(what, chosen))
+	}
 	var lines, keys []string
-	// The newest goes first. It is the one in use, so if the store refuses any, it does so before anything has changed.
-	for _, c := range slices.Backward(chosen) {
-		if err := r.revoke(ctx, store, c); err != nil {
-			return result{}, fmt.Errorf("the key %v of %v: %w%s", c.Key, c.Identity, err, howToRepeat(what, chosen))
-		}
+	for _, c := range confirmed {
 		lines, keys = append(lines, fmt.Sprintf("revoked the key %v of %v", c.Key, c.Identity)), append(keys, c.Key.String())
 	}
 	switch {
@@ -99,15 +100,33 @@ func howToRepeat(what string, chosen []trust.Certificate) string {
 	return "\nthe name would revoke a new key too, so to repeat the command, run it once with each of these key IDs: " + strings.Join(keys, " ")
 }
 
-// revoke records a revocation only once the store has confirmed it, since the store refuses one that would lock the operator out.
-func (r revocation) revoke(ctx context.Context, store admin.Client, c trust.Certificate) error {
-	operation := &tsov1.ChangeRequest_RevokeCertificate{RevokeCertificate: &tsov1.RevokeCertificate{Der: c.X509.Raw}}
-	_, err := store.Change(ctx, &tsov1.ChangeRequest{Operation: operation, DryRun: r.dryRun})
-	if err != nil || r.dryRun || r.register == "" {
-		return err
+// revoke has the store revoke each key until one fails, and returns those that it confirmed. The newest goes first. It is
+// the one in use, so if the store refuses any, it does so before anything has changed.
+func (r revocation) revoke(ctx context.Context, store admin.Client, chosen []trust.Certificate) (confirmed []trust.Certificate, _ error) {
+	for _, c := range slices.Backward(chosen) {
+		operation := &tsov1.ChangeRequest_RevokeCertificate{RevokeCertificate: &tsov1.RevokeCertificate{Der: c.X509.Raw}}
+		if _, err := store.Change(ctx, &tsov1.ChangeRequest{Operation: operation, DryRun: r.dryRun}); err != nil {
+			return confirmed, fmt.Errorf("the key %v of %v: %w", c.Key, c.Identity, err)
+		}
+		confirmed = append(confirmed, c)
 	}
-	if err := changeRegister(ctx, string(r.register), func() error { return r.register.AddRevoked(c) }); err != nil {
-		return fmt.Errorf("the cluster refuses it now, but recording that failed: %w\nmend that, and repeat the command", err)
+	return confirmed, nil
+}
+
+// record adds revocations to the register. It comes after the store has confirmed them, since the store refuses one that
+// would lock the operator out, and since another command may hold the register for long.
+func (r revocation) record(ctx context.Context, confirmed []trust.Certificate) error {
+	if len(confirmed) == 0 || r.dryRun || r.register == "" {
+		return nil
+	}
+	err := changeRegister(ctx, string(r.register), func() (err error) {
+		for _, c := range confirmed {
+			err = errors.Join(err, r.register.AddRevoked(c))
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the cluster now refuses %d key(s) of %v, but recording that failed: %w\nmend that, and repeat the command", len(confirmed), confirmed[0].Identity, err)
 	}
 	return nil
 }

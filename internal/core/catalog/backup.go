@@ -267,7 +267,7 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 		return refuse("set the clocks right, then retry; or if it is the old ones that were wrong, give --old-clocks-ahead", "the backup was taken at %s, which is after the store's time, %s",
 			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
 	case op.To > b.Time && b.Floor(c.stoppedAt(op))+b.raise(b.LeastOffset, op.To) > stamp.Max:
-		return refuse("check --advanced-to", "every tenant would start above the highest timestamp, %d", stamp.Max)
+		return refuse("check --advanced-to; if a restore printed it, a lower value could send timestamps back, so repeat that restore with its own file and flags", "every tenant would start above the highest timestamp, %d", stamp.Max)
 	}
 	return cmp.Or(c.checkKeys(op), c.checkServers())
 }
