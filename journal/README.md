@@ -442,6 +442,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member with an old command line could not rejoin a store of two](bug-old-peers-in-a-store-of-two.md) (**limit**)
 - [One member's address in another cluster made every server unready](bug-one-foreign-member-failed-readiness.md)
 - [A new TiKV client is late if one member's link loses half of its packets](bug-pd-constructor-on-a-lossy-link.md) (**open**)
+- [`tso member overrule` missed the member that it named](bug-overrule-missed-its-member.md)
 - [A client kept a relay that served only some of its tenants](bug-poor-relay-was-kept.md)
 - [A client kept a void ticket after UDP had been blocked](bug-void-ticket-kept.md) (**open** in part)
 

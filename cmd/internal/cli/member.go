@@ -47,14 +47,21 @@ store's disks lack. The store does not restart while it hears one, and tso statu
 
 Overrule a witness only if it is lying, as a stolen server might, or if what it remembers is gone for
 good. Commands that only the witness remembers are then undone, and if one was an advance, that
-tenant's timestamps go back. Give --store every member; each disregards the witness for ten minutes.
+tenant's timestamps go back. Each member disregards the witness for ten minutes. The command names
+any member that it could not tell.
 
 After a blackout, a member with an empty disk waits if only half of the disks are left. Overrule that
 member to restart from those, if the others are gone for good and none of those left is an old copy.`,
 		Example: `  tso member overrule 127.0.0.1:7101
   tso member overrule $(tso status --json | jq -r '.store.witnesses | keys[]')     # all of them`,
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		return result{"overruled " + strings.Join(args, ", "), map[string]any{"overruled": args}}, store.Overrule(ctx, args)
+		missed, err := store.Overrule(ctx, args)
+		text := "overruled " + strings.Join(args, ", ")
+		if len(missed) > 0 {
+			text += ", but not at these members, which could not be told: " + strings.Join(missed, ", ") +
+				"\nif one of them is to run, repeat the command once it does, with that member in --store"
+		}
+		return result{text, map[string]any{"overruled": args, "missed": report.OrEmpty(missed)}}, err
 	})
 	remove := change(&cobra.Command{
 		Use:   "remove ADDRESS",
