@@ -183,6 +183,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md)
 - [A restore missed an old cluster that was far away](bug-far-old-cluster.md)
 - [A member that missed an advance never logged it](bug-advance-missing-from-a-log.md)
+- [`--log-level warn` hid the advances that a restore must be told of](bug-advance-hidden-by-log-level.md)
 - [A create was refused after it had taken effect](bug-refused-create-took-effect.md)
 - [A stale status denied a tenant that exists](bug-stale-status-denied-a-tenant.md)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)

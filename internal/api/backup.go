@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/notice"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -74,7 +75,7 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if err := s.submitRestore(ctx, op, restoreWait-waited); err != nil {
 		return adminError(err)
 	}
-	s.log.Warn("restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", advancedTo)
+	notice.Log(s.log, "restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", advancedTo)
 	return stream.SendAndClose(&tsov1.RestoreResponse{})
 }
 

@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/tso/internal/base/notice"
 )
 
 const (
@@ -46,10 +48,13 @@ func Open(out io.Writer, c Config) (log *slog.Logger, flush func(), err error) {
 	return logger(q), q.flush, nil
 }
 
-// readable keeps JSON from showing a duration as a bare count of nanoseconds.
+// readable keeps JSON from showing a duration as a bare count of nanoseconds, and a notice from looking like an error.
 func readable(_ []string, a slog.Attr) slog.Attr {
 	if a.Value.Kind() == slog.KindDuration {
 		return slog.String(a.Key, a.Value.Duration().Round(time.Microsecond).String())
+	}
+	if a.Key == slog.LevelKey && a.Value.Any() == notice.Level {
+		return slog.String(a.Key, "NOTICE")
 	}
 	return a
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/notice"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -115,7 +116,7 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 		}
 	}
 	if advanced > 0 {
-		m.config.Log.Info("an advance took effect", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(m.catalog.Horizon.Time+d.Offsets[furthest].InUse))
+		notice.Log(m.config.Log, "an advance took effect", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(m.catalog.Horizon.Time+d.Offsets[furthest].InUse))
 	}
 	if suspended > 0 {
 		m.config.Log.Warn("the store restarted during an advance; its tenants are suspended until enough members are up", "tenants", suspended)
@@ -139,7 +140,7 @@ func (m *Member) logMissedOffsets(next *catalog.Catalog) {
 		}
 	}
 	if advanced > 0 {
-		m.config.Log.Info("an advance took effect at some earlier time", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(next.Horizon.Time+next.Offsets[furthest].InUse))
+		notice.Log(m.config.Log, "an advance took effect at some earlier time", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(next.Horizon.Time+next.Offsets[furthest].InUse))
 	}
 }
 

@@ -96,7 +96,7 @@ func BenchmarkStatus(b *testing.B) {
 // A member that was down during an advance gets another's log, or a snapshot. Its own log may be the only one left for a restore.
 func TestMemberLogsAnAdvanceThatItMissed(t *testing.T) {
 	m, logged := sized(t, catalog.Initial{Groups: 1, Tenants: 3}), new(strings.Builder)
-	m.config.Log = slog.New(slog.NewTextHandler(logged, nil))
+	m.config.Log = slog.New(slog.NewTextHandler(logged, &slog.HandlerOptions{Level: slog.LevelError}))
 	for range 2 {
 		later := assert.Must(catalog.Load(m.catalog.Snapshot()))
 		later.Offsets[1], later.Offsets[2] = catalog.Offset{InUse: stamp.Second}, catalog.Offset{InUse: 3600 * stamp.Second}
