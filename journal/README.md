@@ -186,6 +186,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [`--log-level warn` hid the advances that a restore must be told of](bug-advance-hidden-by-log-level.md)
 - [A create was refused after it had taken effect](bug-refused-create-took-effect.md)
 - [A stale status denied a tenant that exists](bug-stale-status-denied-a-tenant.md)
+- [`tso upgrade finalize` raised the version, and said that it had not](bug-change-worded-from-a-stale-status.md)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)

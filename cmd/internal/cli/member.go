@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -78,8 +77,11 @@ its disk, and then name it with --destroyed.
   tso member remove 127.0.0.1:7001 --destroyed 127.0.0.1:7001     # it is dead, and its disk is gone`,
 	}, func(req *draft, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_RemoveMember{RemoveMember: &tsov1.RemoveMember{Address: args[0], Destroyed: destroyed}}
+		if err := node.CheckAddress(args[0]); err != nil {
+			return "", err
+		}
 		before, err := req.before()
-		return describeRemoval(before.Store, args[0]), cmp.Or(node.CheckAddress(args[0]), err)
+		return describeRemoval(before.Store, args[0]), err
 	})
 	for _, cmd := range []*cobra.Command{add, remove} {
 		// --destroyed lets a change of members finish while one is dead; the gain was not measured. It is off because a
