@@ -187,6 +187,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A create was refused after it had taken effect](bug-refused-create-took-effect.md)
 - [A stale status denied a tenant that exists](bug-stale-status-denied-a-tenant.md)
 - [`tso upgrade finalize` raised the version, and said that it had not](bug-change-worded-from-a-stale-status.md)
+- [`tso events` passed off an empty member's history as the cluster's](bug-events-of-an-empty-member.md)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)

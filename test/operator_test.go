@@ -123,7 +123,7 @@ func TestEveryViewSaysWhenNoLeaderHasConfirmedIt(t *testing.T) {
 	absent := without(r.Members(), r.leader())
 	killAll(absent)
 	r.await("the store has no leader", func(s cluster.Status) bool { return s.Store.Leader == "" })
-	for _, view := range []string{"upgrade status", "member list", "tenant show 1"} {
+	for _, view := range []string{"upgrade status", "member list", "tenant show 1", "events", "top"} {
 		printed, err := exec.Command(binary, words("%s --store %s", view, r.StoreFlag())...).CombinedOutput()
 		if err != nil || !strings.Contains(string(printed), "leader did not answer") {
 			t.Errorf("tso %s: %v; it printed:\n%s", view, err, printed)

@@ -43,6 +43,9 @@ events of each kind, through changes of leader and restarts.
 			}
 		}
 		activity, err := store.Activity(ctx, *subject)
+		if activity.Unconfirmed {
+			fmt.Fprintln(cmd.ErrOrStderr(), activity.Caveat())
+		}
 		events := report.OfKinds(activity.Events, *kinds...)
 		runs := report.Runs(events, !*all && len(*kinds) == 0)
 		slices.Reverse(events)

@@ -36,6 +36,9 @@ the longest that a request waited inside its server, and how many were refused.
 			}
 		}
 		activity, err := store.Measure(ctx, *subject)
+		if activity.Unconfirmed {
+			fmt.Fprintln(cmd.ErrOrStderr(), activity.Caveat())
+		}
 		top := activity.First(*rows)
 		return result{top.Text(), top}, err
 	}))

@@ -47,6 +47,14 @@ type Activity struct {
 	Top
 	Events  []Event  `json:"events"`  // Newest first.
 	Samples []Sample `json:"samples"` // Of the last few minutes, oldest first.
+
+	// Unconfirmed is set by the operator's client if no leader answered. The member that did may have an empty disk.
+	Unconfirmed bool `json:"-"`
+}
+
+// Caveat is what a reader of an Unconfirmed activity must be told.
+func (Activity) Caveat() string {
+	return "The store's leader did not answer, so this is only what one member last knew. The others may know more."
 }
 
 // Top is the load of a subject and of its parts over the last five seconds, busiest first. Of the tenants, only each
