@@ -212,6 +212,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A second restore, from another backup, went back](bug-second-restore-from-another-file.md)
 - [The value that a restore printed was too low after wrong clocks](bug-second-restore-after-wrong-clocks.md)
 - [A backup from the future, restored twice, repeated timestamps](bug-future-backup-restored-twice.md) (**limit**)
+- [A restore after fast clocks capped an offset, and its tenant went back](bug-restore-capped-an-offset.md)
 - [A restore that is told something false goes back](bug-restore-assumptions.md) (**limit**)
 - [A delete in a store without groups gave a false bound, or undid `init` or `restore`](bug-delete-before-restore.md)
 - [A late change without `based_on` undid a confirmed one](bug-unbased-command.md)

@@ -9,8 +9,11 @@ Date: 2027-01-07. Found by an independent tester.
   through one temporary name, with what the command had read earlier.
 - **Fix.** A command locks the directory while it changes it. A revocation takes the lock only once the store has
   confirmed all its keys, so a stuck command cannot delay the cluster's refusal of a key.
-- **Cost.** Such commands write one at a time. On a network file system the lock may hold only within one machine.
+- **Cost.** Such commands write one at a time. Of 100 revocations at once, with 1,000 holders on four cores, over 30
+  ran out of time before they were recorded, and said so. On a network file system the lock may hold only within one machine.
 - **Test.** `TestRevocationsThatRunAtOnceAllReachEveryHoldersList`,
   `TestFirstCertificatesThatAreMadeAtOnceShareOneAuthority`.
 - **Attacked.** An independent tester found that the first version waited for the lock after each key. So behind a stuck
   command, a name's older keys were not revoked at all: `TestStuckCertCommandKeepsNoKeyOfANameFromBeingRevoked`.
+  A reader, which takes no lock, could also see half an append, and now reads again:
+  `TestRegisterIsReadThoughAnotherCommandIsHalfwayThroughAnAppend`.

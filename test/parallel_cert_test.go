@@ -36,6 +36,9 @@ func TestFirstCertificatesThatAreMadeAtOnceShareOneAuthority(t *testing.T) {
 	for range 10 {
 		dir := filepath.Join(t.TempDir(), "certs")
 		forEachHolderAtOnce(t, func(name string) []string { return []string{"cert", "--dir", dir, "--client", name} })
+		if t.Failed() {
+			return
+		}
 		authority := assert.Must(trust.ReadCertificates(filepath.Join(dir, trust.AuthorityDir, trust.CertificateFile)))[0]
 		for _, c := range assert.Must(trust.Register(dir).Issued()) {
 			if err := c.X509.CheckSignatureFrom(authority.X509); err != nil {

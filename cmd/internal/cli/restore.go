@@ -131,7 +131,7 @@ func (r restoration) stated(b *catalog.Backup) (stamp.Timestamp, error) {
 	}
 	if stamp.Timestamp(to) > stamp.Max {
 		return 0, fmt.Errorf("--advanced-to is %d, and the limit is %d\nif a restore printed it, a lower value could send timestamps back: "+
-			"repeat that restore with its own file and flags, or restore a backup of the cluster that it made", to, stamp.Max)
+			"restore that one's file again, as docs/recovery.md says, or a backup of the cluster that it made", to, stamp.Max)
 	}
 	return stamp.Timestamp(to), nil
 }

@@ -177,16 +177,21 @@ func (b *Backup) Advances(advancedTo stamp.Timestamp) bool {
 // stopped by now. That lies beyond advancedTo by the backup's age and more, which no other backup can tell. So a later
 // restore of another backup of the old cluster must be given the result.
 func (b *Backup) AdvancedToAfter(advancedTo, now stamp.Timestamp) stamp.Timestamp {
-	furthest := b.LeastOffset
-	for _, offset := range b.Offsets {
-		furthest = max(furthest, offset)
-	}
 	// The other backup may be dated as late as advancedTo, and its restore counts no time until the clock gets there.
 	values := max(now+RestoreSlack, min(advancedTo, maxTime))
 	if b.Time > now+RestoreSlack { // Meanwhile the new horizon rises from this backup's date, at half speed.
 		values = max(values, b.Time+advancedTo.Past(now)/2)
 	}
-	return values + b.excessLead() + b.raise(furthest, advancedTo)
+	return values + b.excessLead() + b.raise(b.furthestOffset(), advancedTo)
+}
+
+// furthestOffset returns the greatest offset of any tenant.
+func (b *Backup) furthestOffset() stamp.Timestamp {
+	furthest := b.LeastOffset
+	for _, offset := range b.Offsets {
+		furthest = max(furthest, offset)
+	}
+	return furthest
 }
 
 // Check refuses a backup that no catalog could have produced. A checksum proves only that the file is as it was written.
@@ -201,7 +206,8 @@ func (b *Backup) Check() *Error {
 // Outline returns a backup that is quick to check. If b passes Check, a restore refuses the outline just if it refuses b.
 func (b *Backup) Outline() *Backup {
 	outline := *b
-	outline.Groups, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil
+	outline.Groups, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil
+	outline.Offsets = map[ids.TenantID]stamp.Timestamp{1: b.furthestOffset()}
 	return &outline
 }
 
@@ -267,7 +273,10 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 		return refuse("set the clocks right, then retry; or if it is the old ones that were wrong, give --old-clocks-ahead", "the backup was taken at %s, which is after the store's time, %s",
 			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
 	case op.To > b.Time && b.Floor(c.stoppedAt(op))+b.raise(b.LeastOffset, op.To) > stamp.Max:
-		return refuse("check --advanced-to; if a restore printed it, a lower value could send timestamps back, so repeat that restore with its own file and flags", "every tenant would start above the highest timestamp, %d", stamp.Max)
+		return refuse("check --advanced-to; if a restore printed it, a lower value could send timestamps back, so restore that one's file again, as docs/recovery.md says", "every tenant would start above the highest timestamp, %d", stamp.Max)
+	case op.Force && offsetFor(op.To, b.Time) > stamp.Max+1-b.furthestOffset(): // A capped offset covers any advance, but no clock's lead.
+		return refuse("wait until real time has passed the last time that the old clocks showed, then restore without --old-clocks-ahead",
+			"a tenant is too far advanced for --advanced-to to cover the old clocks as well")
 	}
 	return cmp.Or(c.checkKeys(op), c.checkServers())
 }

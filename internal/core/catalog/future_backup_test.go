@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
@@ -54,4 +55,19 @@ func TestAnotherBackupFromTheFutureIsRestoredAboveTheFirstWithTheValueThatWasPri
 		second.restoreAsAMember(Operation{Backup: early, To: printed, Force: true})
 		second.startsAbove(first)
 	}
+}
+
+// A capped offset gains nothing from what the operator adds for the old clocks.
+func TestRestoreAfterFastClocksCapsNoOffset(t *testing.T) {
+	const pastHalfway = stamp.Max / 4 * 3
+	old := small(t)
+	next := old.successor()
+	old.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: pastHalfway, Force: true})
+	old.wait(24 * hour)
+	b := old.backup()
+	for _, b := range []*Backup{b, b.Outline()} {
+		next.refuses(Operation{Kind: Restore, Backup: b, To: pastHalfway, Force: true}, "too far advanced")
+	}
+	next.restoreAsAMember(Operation{Backup: b, To: old.now, Force: true})
+	next.startsAbove(old)
 }
