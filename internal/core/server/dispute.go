@@ -5,9 +5,10 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 )
 
-// In a store of three a round needs only two grants. If their times are over loneLead apart, either the later member's
-// clock races or the earlier one's has just been frozen. This server's own clock cannot decide, because it may have been
-// frozen on the same host. So the server takes neither time, and holds its answers, until one of these ends the dispute:
+// In a store of three a round needs only two grants. If their times differ by over loneLead and the round trip, either the
+// later member's clock races or the earlier one's has just been frozen. This server's own clock cannot decide, because
+// it may have been frozen on the same host. So the server takes neither time, and holds its answers, until one of these
+// ends the dispute:
 //
 //   - The third member grants the round, and the odd one out is outvoted.
 //   - The two agree again. Either fault only spoils a member's readings of the other clocks, which heartbeats renew.

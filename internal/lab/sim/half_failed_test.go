@@ -139,6 +139,12 @@ func TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving(t *testing.T) {
 	mustPass(t, Run(700196683168623, Size{}, nil))
 }
 
+// A hidden primary keeps a group while a member is restored from snapshots again and again. See journal/bug-seeds-that-miss.md.
+func TestHiddenPrimaryLosesItsGroupThoughAMemberKeepsBeingRestored(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
+	mustPass(t, Run(891522344667228, Size{}, nil))
+}
+
 // The primary holds a lease only while the restarting member runs, and that member does not count toward an exclusive round.
 // See journal/bug-restarting-member-hid-a-forgotten-primary.md.
 func TestPrimaryThatNeedsAMemberWhichKeepsRestartingIsReplaced(t *testing.T) {

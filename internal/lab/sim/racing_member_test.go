@@ -46,3 +46,16 @@ func TestRacingMemberOfThreeSetsNoTimestampAheadAtAFarServerThoughAnotherIsDead(
 	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 25 * ms})
 	s.expectNoLeadWhileRacing(followers[0])
 }
+
+// The two far members' grants are old when they arrive, and agree with each other.
+func TestTwoFarMembersOfThreeDoNotOutvoteTheNearOnesTime(t *testing.T) {
+	s := newScenario(t, trusting(3), withLease(3*time.Second))
+	s.Run(2 * maxLead)
+	s.Disturb(s.followers(), s.Servers, Noise{Lag: 1200 * ms})
+	s.Run(15 * time.Second)
+	for range 10 {
+		began := s.now
+		lag := began - s.get(s.Clients[0], 2).Time().Sub(origin)
+		s.expect(lag < time.Second, "a timestamp is %v behind the start of its call", lag)
+	}
+}
