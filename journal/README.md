@@ -230,6 +230,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
 - [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**open** in part)
 - [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
+- [`tso status` said "All is well" while a member could not save](bug-status-hid-a-full-disk.md)
 - [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
 - [A restore let the balancer undo a split](bug-restore-forgot-a-split.md)
 - [One member whose clock raced set timestamps ahead](bug-racing-clock-set-the-time.md) (**open** in part)

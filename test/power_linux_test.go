@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -53,5 +54,21 @@ func createWhileMostDisksHang(t *testing.T) {
 			r.machines[p].HangDisk(false)
 		}
 		r.powerOn(r.Processes()...)
+	})
+}
+
+func TestStatusNamesAHungDiskUntilItSavesAgain(t *testing.T) {
+	longTest(t)
+	r := startFaulty(t, shape{})
+	hung := without(r.Members(), r.leader())[0]
+	named := func() bool {
+		said, _ := r.Run(deadline(t, patience), "status")
+		return strings.Contains(said, "Cannot save: store member "+hung.Address+".")
+	}
+	r.outage(func() {
+		r.machines[hung].HangDisk(true)
+		eventually(t, "the status names the hung disk", named)
+		r.machines[hung].HangDisk(false)
+		eventually(t, "the status names it no longer", func() bool { return !named() })
 	})
 }

@@ -83,6 +83,7 @@ func (r Status) problems() []string {
 	members := func(state string) []ids.Address {
 		return pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.State == state })
 	}
+	cannotSave := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.CannotSave })
 	stuck := pick(r.Transfers, func(t Transfer) (ids.GroupID, bool) { return t.Source, t.Age() > StuckAfter })
 	suspended := pick(r.Offsets, func(o Offset) (ids.TenantID, bool) { return o.Tenant, o.Suspended })
 	advancing := pick(r.Offsets, func(o Offset) (ids.TenantID, bool) { return o.Tenant, o.Advancing && !o.Suspended })
@@ -102,6 +103,7 @@ func (r Status) problems() []string {
 	if len(members("unreachable")) > 0 {
 		note(&p, "Advance unfinished: %s. It takes effect when enough store members are up.", "tenant", advancing)
 	}
+	note(&p, "Cannot save: %s. The disk there is full, failing or hung. Make room or replace it, and stop or remove no other member meanwhile.", "store member", cannotSave)
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
 	if r.Store.MemberChange == "" {
 		note(&p, "Half added: %s. Repeat `tso member add`, or call it off with `tso member remove`.", "store member", members("joining"))

@@ -72,7 +72,8 @@ type Member struct {
 	Address       ids.Address `json:"address"`
 	Voter         bool        `json:"voter"` // Reachable, proven, and counted toward majorities.
 	Reachable     bool        `json:"reachable"`
-	State         string      `json:"state"` // One of MemberStates, "joining" or "leaving".
+	State         string      `json:"state"`                 // One of MemberStates, "joining" or "leaving".
+	CannotSave    bool        `json:"cannot_save,omitempty"` // Reachable, but a save has been stuck for seconds.
 	version.Build             // Zero if the reporter has not heard from the member.
 }
 

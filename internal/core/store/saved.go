@@ -64,7 +64,7 @@ func (m *Member) releaseOutcomes() {
 			d.unconfirmed[held.Command] = held.at
 			held.Err = &catalog.Error{
 				Problem: fmt.Sprintf("the command has taken effect, but is not confirmed until %d store members have saved it", enoughOf(&m.latest)),
-				Next:    "bring back or remove the member that is down, and repeat the command", Busy: true, Unconfirmed: true,
+				Next:    "bring back or remove the member that is down or cannot save, and repeat the command", Busy: true, Unconfirmed: true,
 			}
 		}
 		m.Outcomes = append(m.Outcomes, held.Outcome)
