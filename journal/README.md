@@ -409,6 +409,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client asked only every other member](bug-client-skipped-members.md)
 - [A member that had followed a second store refused the same append for ever](bug-endless-appends.md)
 - [A member that kept restarting stopped a client's dials](bug-returning-member-stopped-dials.md)
+- [Without UDP, a client took half a second for each dead or hidden server](bug-slow-dials-without-udp.md) (**open** in part)
 - [A very far server took its long path for congestion, and claimed too late](bug-far-server-taken-for-congested.md)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [A client stayed at a dead member that its list named twice](bug-member-named-twice.md)

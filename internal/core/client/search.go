@@ -61,6 +61,7 @@ func (c *Core) stepSearch() {
 			continue
 		}
 		s.tenants = append(s.tenants, t)
+		c.stepSweep()
 		helper := c.nextHelper(t)
 		to, address := c.nextToDial(t, helper)
 		if to != nil {

@@ -1,0 +1,32 @@
+# Without UDP, a client took half a second for each dead or hidden server
+
+Date: 2027-01-07. Found by an independent tester. **Open** in part.
+
+- **How it showed.** Sixteen Go clients without UDP called the tenants of 60 servers, and were cut off from all servers
+  but one. That server's tenants waited up to 32 s. When the last live server of 30 restarted, calls waited 13 s after it
+  was ready. Order was kept.
+- **Cause.** Only the search dialled, twice a second, because an outage looks like blocked UDP and
+  [a crowd's handshakes prolong it](bug-crowd-under-tls.md). Datagrams reach every server in 3 s, however many there are.
+  Dials did not.
+- **Fix.** A client that has seen streams work where datagrams did not now sweeps (`core/client/sweep.go`). When no
+  server has answered for 2 s, it dials all the servers of its stranded tenants in 3 s, without waiting for one
+  dial to end. The first answer from any server ends the sweep. With six servers or fewer there is none.
+- **Cost.** While it hears no server, such a client makes 20 connects a second for 60 servers, beside the search's two.
+  Dead and hidden servers cost no handshake. Servers that are alive but too busy to answer for 2 s can each get one from
+  every such client, as from a streams-only client. That was not measured with a crowd. A client whose datagrams worked
+  until the silence dials as before.
+- **Tests,** in `core/client/sweep_test.go`. `TestClientWithoutUDPSoonDialsTheOneServerOfManyThatHasReturned` and
+  `TestClientWithoutUDPSoonFindsTheOneServerOfManyInReach` fail without the fix. Two others fail if the sweep runs in a
+  client whose datagrams have worked, or while servers answer.
+
+## What is left
+
+The old pace remains in two cases. Removing one condition of the sweep mends each, and was tried: the client then
+dials all 60 servers in an ordinary outage, and so would every client of the fleet.
+
+| case | the outage that it looks like | expected failure |
+|---|---|---|
+| UDP ends with the fault, or under 3 s of answers on streams have followed its end. | All servers are down. | `TestClientSoonFindsTheOneServerOfManyInReachThoughUDPEndsAtTheSameMoment` |
+| A server that cannot serve the client still answers it. | The store is down. | `TestClientWithoutUDPSoonFindsTheOneServerOfManyInReachThoughAnotherHasNoLease` |
+
+Not tried: a shell that opens TCP connections freely and rations only the handshakes. That could mend both.
