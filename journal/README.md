@@ -278,7 +278,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member with a full disk suspected no server that registered later](bug-full-member-suspected-no-later-server.md)
 - [A provisional member's grants never count for a later server that is cut off](bug-provisional-grants-never-count.md) (**open**)
 - [TiKV's clients stopped while full disks left no leader](bug-tikv-without-a-leader.md)
-- [TiKV's clients kept to a member whose full disk had left its routes behind](bug-tikv-kept-to-a-full-member.md)
+- [TiKV's clients kept to a member whose full disk had left its routes behind](bug-tikv-kept-to-a-full-member.md) (**open** in part)
 - [A transfer that is under way when the store stops saving leaves its tenants unserved](bug-transfer-sealed-when-saves-stop.md) (**open**)
 - [An odd store's restart waits for a member that has started on a full disk](bug-odd-restart-awaits-a-full-member.md) (**open**)
 - [No tenant is called unknown while full disks leave no leader](bug-unknown-tenant-without-a-leader.md) (**open**)
@@ -425,6 +425,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)
 - [A member whose log could not be read exited at every start](bug-unreadable-log.md)
+- [A member does not start on a disk that has become read-only](bug-read-only-disk.md) (**open**)
 - [The records of dead servers stalled a failover, or kept new servers out](bug-dead-server-records.md)
 - [The balancer handed groups to and fro for ever](bug-endless-rebalance.md)
 - [A backup that was taken under fast clocks could not be restored](bug-future-backup.md)

@@ -17,3 +17,4 @@ Date: 2027-01-07. Found by an independent tester.
   command, a name's older keys were not revoked at all: `TestStuckCertCommandKeepsNoKeyOfANameFromBeingRevoked`.
   A reader, which takes no lock, could also see half an append, and now reads again:
   `TestRegisterIsReadThoughAnotherCommandIsHalfwayThroughAnAppend`.
+  A command that is killed between two keys now records neither, and must be repeated.

@@ -13,3 +13,6 @@ Date: 2027-01-07. Found by an independent tester.
 - **Cost.** The command fetches the status, and takes 3 s longer while a member is down.
 - **Test.** `TestOverruleReachesAnEmptyMemberThoughTheListNamesAFormerOne`,
   `TestOverruleGoesToAnUnlistedMemberOnlyIfThatIsOfTheSameCluster`.
+- **Attacked.** An independent tester found that the command failed if the status came too late, as it did with four
+  million tenants, though every member had taken the overruling. It now succeeds, and says whom it told. In JSON, `missed`
+  is then null: `TestOverruleSaysThatItWasTakenThoughNoMemberNamesTheOthers`.

@@ -10,3 +10,5 @@ Date: 2027-01-07. Found by an independent tester, with a patched clock in the ol
 - **Cost.** Such a backup cannot be restored until real time has passed the last time that the old clocks showed.
   It takes advances that add up to a thousand years.
 - **Test.** `TestRestoreAfterFastClocksCapsNoOffset`.
+- **Attacked.** An independent tester confirmed that the refusal also applies when a log is replayed. It has no gate,
+  since it precedes the release, so a store that an earlier build restored in this way must be restored again.

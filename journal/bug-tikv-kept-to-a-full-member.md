@@ -7,8 +7,13 @@ Date: 2027-01-07. Found by an independent tester.
   Other callers were.
 - **Cause.** TiKV's client keeps to the first member that gives it routes. A member sent it away only if a healthy
   majority could do without that member, and with one member full and one dead there was none.
-- **Fix.** A member that cannot save also sends the client away if a member with a good disk has applied more of the log
+- **Fix.** A member that cannot save also sends the client away if a proven member has applied more of the log
   (`Ailing` in `core/store/health.go`). So one with the latest routes always keeps its clients.
-- **Cost.** In that state, a TiKV client that can reach only the full member gets no routes, even if that member's are
-  still right. That was already so while the others were a healthy majority.
+- **Cost.** In that state, a TiKV client that reaches only the full member, or is given only its URL, gets no routes, even
+  if that member's are still right. That was already so while the others were a healthy majority.
 - **Test.** `TestMemberWhoseFullDiskLacksATenantSendsTiKVsClientToAnother`, in `internal/lab/sim`.
+- **Attacked.** An independent tester found that the first version passed over members that were ahead and full too:
+  `TestMemberThatLacksATenantSendsTiKVsClientToAnotherThoughEveryDiskIsFull`.
+- **Open.** The same tester showed the cost with one URL. `TestAilingMemberTellsANewClientOfTheOthers`, in
+  `internal/api/pd`, is expected to fail. The member could name another as the leader, but that one may be out of the
+  client's reach. It has not been tried.

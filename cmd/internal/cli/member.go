@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,6 +57,10 @@ member to restart from those, if the others are gone for good and none of those 
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		missed, err := store.Overrule(ctx, args)
 		text := "overruled " + strings.Join(args, ", ")
+		if errors.Is(err, admin.ErrOthersUnknown) { // The status of a very large cluster takes too long, at every try.
+			text += fmt.Sprintf(", but %v\nif there are others, repeat the command with exactly the present members in --store", err)
+			return result{text, map[string]any{"overruled": args, "missed": nil}}, nil
+		}
 		if len(missed) > 0 {
 			text += ", but not at these members, which could not be told: " + strings.Join(missed, ", ") +
 				"\nif one of them is to run, repeat the command once it does, with that member in --store"

@@ -18,6 +18,9 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
+// ErrOthersUnknown means that some members have taken an overruling, and that it is not known whether there are more.
+var ErrOthersUnknown = errors.New("none of them said in time who the members are")
+
 // Overrule makes the store's members disregard some witnesses, and returns the members that it could not tell. It fails if
 // it can tell none.
 //
@@ -31,7 +34,7 @@ func (c Client) Overrule(ctx context.Context, witnesses []string) (missed []stri
 	}
 	cluster, others, err := c.othersKnownTo(ctx, told)
 	if err != nil {
-		return nil, fmt.Errorf("%s took the overruling, but did not name the other members; repeat the command: %w", strings.Join(told, ", "), err)
+		return nil, fmt.Errorf("only at %s, since %w", strings.Join(told, ", "), ErrOthersUnknown)
 	}
 	if cluster == 0 {
 		return others, nil

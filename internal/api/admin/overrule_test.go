@@ -1,11 +1,13 @@
 package admin_test
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -54,5 +56,26 @@ func TestOverruleGoesToAnUnlistedMemberOnlyIfThatIsOfTheSameCluster(t *testing.T
 		if attempts == 5 {
 			t.Fatalf("Overrule missed %v, %v; want it to miss %v", missed, err, want)
 		}
+	}
+}
+
+// slowToReport takes an overruling at once, but gives its status too late, as the largest clusters' members can.
+type slowToReport struct {
+	*overrulable
+	release chan struct{}
+}
+
+func (m slowToReport) Status() report.Status {
+	<-m.release
+	return m.overrulable.Status()
+}
+
+func TestOverruleSaysThatItWasTakenThoughNoMemberNamesTheOthers(t *testing.T) {
+	t.Parallel()
+	m := slowToReport{&overrulable{cluster: 1}, make(chan struct{})}
+	address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: m})
+	defer close(m.release)
+	if _, err := client(address).Overrule(t.Context(), []string{"s:1"}); !errors.Is(err, admin.ErrOthersUnknown) || !m.told.Load() {
+		t.Errorf("Overrule = %v; want %v", err, admin.ErrOthersUnknown)
 	}
 }

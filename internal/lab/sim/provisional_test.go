@@ -653,3 +653,20 @@ func TestStoreOfThreeRestartsThoughAMemberThatHasStartedCannotSave(t *testing.T)
 	s.startInTurn(s.c)
 	s.expectServed(s.Clients[0], 2)
 }
+
+// The members that have the tenant are as full as the one that lacks it.
+func TestMemberThatLacksATenantSendsTiKVsClientToAnotherThoughEveryDiskIsFull(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.do(creation(200))
+	s.Run(time.Second)
+	for _, m := range s.Members {
+		m.HangDisk()
+	}
+	s.Run(10 * time.Second)
+	s.c.Kill()
+	s.Run(20 * time.Second)
+	keeps := func(m *Machine) bool { return m.member().Routing() == nil && !m.member().Ailing() }
+	s.expect(keeps(s.a), "no member gives routes")
+	s.expect(!keeps(s.b), "a member that lacks the tenant keeps its clients")
+}
