@@ -86,6 +86,9 @@ its disk, and then name it with --destroyed.
 			return "", err
 		}
 		before, err := req.before()
+		if before.Unconfirmed {
+			return fmt.Sprintf("%s is not a member of the store now\nIf it was one, stop it and destroy its data directory.\n%s", args[0], oldCopies), err
+		}
 		return describeRemoval(before.Store, args[0]), err
 	})
 	for _, cmd := range []*cobra.Command{add, remove} {

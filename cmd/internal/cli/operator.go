@@ -108,7 +108,7 @@ func warnIfUnconfirmed(cmd *cobra.Command, status report.Status) {
 // draft is the request for a change, while a command fills it in.
 type draft struct {
 	tsov1.ChangeRequest
-	before   func() (report.Status, error) // Waits for the leader's status, for a command whose sentence depends on it.
+	before   func() (report.Status, error) // Fetches the status, for a command whose sentence depends on it. It may be Unconfirmed.
 	overrule bool                          // First overrule the store's witnesses.
 }
 
@@ -120,7 +120,7 @@ func change(cmd *cobra.Command, describe func(req *draft, args []string) (string
 	// because it changes nothing. Turn it on before a change that cannot be undone. No journal entry covers it.
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		req.before = func() (report.Status, error) { return store.LeaderStatus(ctx) }
+		req.before = func() (report.Status, error) { return store.PatientStatus(ctx) }
 		effect, err := describe(req, args)
 		if err == nil && req.overrule && !req.DryRun {
 			err = store.OverruleAll(ctx)

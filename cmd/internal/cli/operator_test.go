@@ -52,18 +52,35 @@ func (recoveringStore) Identify(addresses []ids.Address) (ids.ClusterID, []ids.A
 
 // The election takes longer than a view waits for the leader. A change waits on, and so must its wording.
 func TestChangeDuringAnOutageSaysWhatItDid(t *testing.T) {
-	for line, want := range map[string]string{
+	expectWording(t, func() api.Store { return recoveringStore{elected: time.Now().Add(2 * time.Second)} }, map[string]string{
 		"upgrade finalize":             "raised the cluster from version 1 to 2",
 		"member remove 127.0.0.1:7005": "removed 127.0.0.1:7005 from the store",
 		"tenant limit 7 --values 100":  "replaces tenant 7's limit of 1000 requests",
-	} {
+	})
+}
+
+// slowStore is a scripted store on slow disks. It commits changes, but never confirms a status.
+type slowStore struct{ recoveringStore }
+
+func (slowStore) ConfirmLead() error { return &store.NotLeaderError{} }
+
+func TestChangeIsMadeThoughNoStatusIsConfirmed(t *testing.T) {
+	expectWording(t, func() api.Store { return slowStore{} }, map[string]string{
+		"upgrade finalize":             "finalized any upgrade",
+		"member remove 127.0.0.1:7005": "is not a member of the store now",
+		"tenant limit 7 --values 100":  "replaces any earlier limit",
+	})
+}
+
+// expectWording runs each command line against a store of its own, and looks for some words in what it prints.
+func expectWording(t *testing.T, newStore func() api.Store, wants map[string]string) {
+	for line, want := range wants {
 		t.Run(line, func(t *testing.T) {
 			cmd, args, err := root.Find(strings.Fields(line))
 			if err != nil {
 				t.Fatal(err)
 			}
-			recovering := recoveringStore{elected: time.Now().Add(2 * time.Second)}
-			address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: recovering})
+			address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: newStore()})
 			assert.That(cmd.ParseFlags(append(args, "--store", address)) == nil, "the flags are wrong")
 			var printed strings.Builder
 			cmd.SetContext(t.Context())

@@ -32,6 +32,9 @@ Every store member must be up, and every running process must have the newer bui
 	}, func(req *draft, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_FinalizeUpgrade{FinalizeUpgrade: &tsov1.FinalizeUpgrade{}}
 		before, err := req.before()
+		if before.Unconfirmed {
+			return "finalized any upgrade that was under way; `tso upgrade status` gives the cluster's version", err
+		}
 		upgrade := before.Upgrade()
 		if upgrade.Target == upgrade.ClusterVersion {
 			return fmt.Sprintf("nothing to finalize: the cluster is at version %d, and no process can run a newer one", upgrade.Target), err
