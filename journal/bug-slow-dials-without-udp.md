@@ -10,14 +10,18 @@ Date: 2027-01-07. Found by an independent tester. **Open** in part.
   Dials did not.
 - **Fix.** A client that has seen streams work where datagrams did not now sweeps (`core/client/sweep.go`). When no
   server has answered for 2 s, it dials all the servers of its stranded tenants in 3 s, without waiting for one
-  dial to end. The first answer from any server ends the sweep. With six servers or fewer there is none.
+  dial to end. The first answer from any server ends the sweep. A client that knows six servers or fewer has none.
+  A first version counted only the waiting tenants' servers, and left an agent with one caller waiting 10.3 s among paused
+  servers, each of which holds up the search for a second or two.
+- **After,** in the tester's scripts, one run each: 4.9 s for the partition, and at most 0.4 s for those clients after
+  the restart, whether the other servers were dead or paused.
 - **Cost.** While it hears no server, such a client makes 20 connects a second for 60 servers, beside the search's two.
   Dead and hidden servers cost no handshake. Servers that are alive but too busy to answer for 2 s can each get one from
   every such client, as from a streams-only client. That was not measured with a crowd. A client whose datagrams worked
   until the silence dials as before.
 - **Tests,** in `core/client/sweep_test.go`. `TestClientWithoutUDPSoonDialsTheOneServerOfManyThatHasReturned` and
-  `TestClientWithoutUDPSoonFindsTheOneServerOfManyInReach` fail without the fix. Two others fail if the sweep runs in a
-  client whose datagrams have worked, or while servers answer.
+  `TestClientWithoutUDPSoonFindsTheOneServerOfManyInReach` fail without the fix. Two others fail if the sweep runs in
+  a client whose datagrams have worked, or while servers answer.
 
 ## What is left
 

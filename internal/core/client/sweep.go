@@ -25,6 +25,9 @@ func (c *Core) stepSweep() {
 	if s.timer.running() || !c.dependsOnStreams() || c.streams.lastStreamed.Within(replyLife, c.now) {
 		return
 	}
+	if time.Duration(len(c.known))*slowestStep <= probeRound {
+		return // The search has a step for each server in that time.
+	}
 	// By then the search has tried a few servers, which is enough unless most are out of reach.
 	i := slices.IndexFunc(c.search.tenants, func(t *tenant) bool { return c.waited(t) >= replyLife && c.stranded(t) })
 	if i < 0 {
@@ -33,8 +36,8 @@ func (c *Core) stepSweep() {
 	if !s.listed.Within(slowestStep, c.now) {
 		s.servers, s.listed = c.serversOfSearchingTenants(), c.now
 	}
-	if time.Duration(len(s.servers))*slowestStep <= probeRound {
-		return // The search is as quick.
+	if len(s.servers) == 0 {
+		return
 	}
 	d := slices.MinFunc(s.servers, func(a, b *destination) int { return cmp.Compare(a.swept, b.swept) })
 	d.swept = c.now

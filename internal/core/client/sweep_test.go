@@ -152,3 +152,14 @@ func TestClientWithoutUDPSoonFindsTheOneServerOfManyInReachThoughAnotherHasNoLea
 		s.expectAllServed()
 	}
 }
+
+// Paused servers accept connects, so each holds up the search for seconds, and even one tenant's servers take it too long.
+func TestClientWithoutUDPSoonFindsOneTenantsServerAmongManyThatArePaused(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.serveOnStreams(1)
+	s.core.ExpectStream(s.at.Add(time.Minute))
+	s.know(1, "a", "b", "c")
+	call := s.call(1)
+	s.liveWithoutUDP(7*time.Second, "", s.onlyInReach("c", ""))
+	s.expect(call, 200)
+}
