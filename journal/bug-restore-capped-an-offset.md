@@ -9,6 +9,6 @@ Date: 2027-01-07. Found by an independent tester, with a patched clock in the ol
 - **Fix.** With `--old-clocks-ahead`, a restore that would cap an offset is refused.
 - **Cost.** Such a backup cannot be restored until real time has passed the last time that the old clocks showed.
   It takes advances that add up to a thousand years.
-- **Test.** `TestRestoreAfterFastClocksCapsNoOffset`.
-- **Attacked.** An independent tester confirmed that the refusal also applies when a log is replayed. It has no gate,
-  since it precedes the release, so a store that an earlier build restored in this way must be restored again.
+- **Test.** `TestRestoreAfterFastClocksCapsNoOffset`, and the end of `TestRestoreAdvisesNoValueThatALaterRestoreWouldRefuse`.
+- **Attacked.** An independent tester found that the first version also refused such a restore when a log was replayed, and
+  so undid one that an earlier build had confirmed. The check now comes before the restore is proposed.

@@ -77,4 +77,5 @@ func TestRestoreAdvisesNoValueThatALaterRestoreWouldRefuse(t *testing.T) {
 		t.Errorf("a restore that goes past the limit of an advance said: %s", said)
 	}
 	rejects(t, next.Cluster, fmt.Sprintf(restoreCommand, file, fmt.Sprint(uint64(stamp.Max)+1)), "a lower value could send timestamps back")
+	rejects(t, next.Cluster, fmt.Sprintf(restoreCommand+" --old-clocks-ahead", file, fmt.Sprint(pastHalfway)), "too far advanced")
 }

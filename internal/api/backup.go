@@ -67,6 +67,9 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if refusal := b.Check(); refusal != nil && b.Version <= version.Newest { // The catalog says that a later one is later.
 		return adminError(refusal)
 	}
+	if refusal := b.CheckCoversClocks(advancedTo); refusal != nil && clocksAhead {
+		return adminError(refusal)
+	}
 	if s.credentials != nil { // This member may know of keys that were revoked after the backup was taken.
 		b.RevokedKeys = append(b.RevokedKeys, s.credentials.Revoked.List()...)
 	}

@@ -203,11 +203,20 @@ func (b *Backup) Check() *Error {
 	return nil
 }
 
+// CheckCoversClocks refuses an advancedTo that stands for the old clocks' lead, if raise would cap an offset. A capped offset
+// covers any advance, but no such lead. It is checked before a restore is proposed, so that no saved entry changes its meaning.
+func (b *Backup) CheckCoversClocks(advancedTo stamp.Timestamp) *Error {
+	if offsetFor(advancedTo, b.Time) > (stamp.Max + 1).Past(b.furthestOffset()) {
+		return refuse("wait until real time has passed the last time that the old clocks showed, then restore without --old-clocks-ahead",
+			"a tenant is too far advanced for --advanced-to to cover the old clocks as well")
+	}
+	return nil
+}
+
 // Outline returns a backup that is quick to check. If b passes Check, a restore refuses the outline just if it refuses b.
 func (b *Backup) Outline() *Backup {
 	outline := *b
-	outline.Groups, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil
-	outline.Offsets = map[ids.TenantID]stamp.Timestamp{1: b.furthestOffset()}
+	outline.Groups, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil
 	return &outline
 }
 
@@ -274,9 +283,6 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
 	case op.To > b.Time && b.Floor(c.stoppedAt(op))+b.raise(b.LeastOffset, op.To) > stamp.Max:
 		return refuse("check --advanced-to; if a restore printed it, a lower value could send timestamps back, so restore that one's file again, as docs/recovery.md says", "every tenant would start above the highest timestamp, %d", stamp.Max)
-	case op.Force && offsetFor(op.To, b.Time) > stamp.Max+1-b.furthestOffset(): // A capped offset covers any advance, but no clock's lead.
-		return refuse("wait until real time has passed the last time that the old clocks showed, then restore without --old-clocks-ahead",
-			"a tenant is too far advanced for --advanced-to to cover the old clocks as well")
 	}
 	return cmp.Or(c.checkKeys(op), c.checkServers())
 }

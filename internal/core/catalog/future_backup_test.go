@@ -65,8 +65,8 @@ func TestRestoreAfterFastClocksCapsNoOffset(t *testing.T) {
 	old.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: pastHalfway, Force: true})
 	old.wait(24 * hour)
 	b := old.backup()
-	for _, b := range []*Backup{b, b.Outline()} {
-		next.refuses(Operation{Kind: Restore, Backup: b, To: pastHalfway, Force: true}, "too far advanced")
+	if capped, covered := b.CheckCoversClocks(pastHalfway), b.CheckCoversClocks(old.now); capped == nil || covered != nil {
+		t.Errorf("got %v and %v; want only the first to be a refusal", capped, covered)
 	}
 	next.restoreAsAMember(Operation{Backup: b, To: old.now, Force: true})
 	next.startsAbove(old)
