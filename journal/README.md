@@ -234,6 +234,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
 - [A restore let the balancer undo a split](bug-restore-forgot-a-split.md)
 - [One member whose clock raced set timestamps ahead](bug-racing-clock-set-the-time.md) (**open** in part)
+- [A dead member and one whose clock crawls or races leave no leader](bug-clock-rate-left-no-leader.md) (**open**)
+- [A slow leader of three votes for a dead member's clock](bug-slow-leader-voted-for-a-dead-member.md) (**open**)
 
 ### Security
 

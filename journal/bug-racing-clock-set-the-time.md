@@ -18,7 +18,7 @@ Date: 2027-01-07. Found by an independent tester, who saw a lead of 1.1 to 1.4 s
 - **Cause.** A round needs only two grants, and the later time was taken. A racing member beside a healthy one looks
   the same as a healthy one beside a member that was paused on the server's own host. So neither the server's clock nor
   the third member's earlier reading can decide.
-- **Fix.** Two times that differ by over half a second and the round trip open a *dispute*
+- **Fix.** Two times that differ by over half a second, beyond the gap between their arrivals, open a *dispute*
   (`core/server/dispute.go`). The server takes
   neither, holds its answers, and begins a round every 5 ms at most. The third member's grant ends the dispute. So does
   a round without the gap, which soon comes even if the third is dead: each heartbeat renews the racing member's
@@ -38,10 +38,12 @@ Date: 2027-01-07. Found by an independent tester, who saw a lead of 1.1 to 1.4 s
   real processes rose from 0.15 to 0.34 s.
 - **Tests.** `TestMemberOfThreeWhoseClockRacesSetsNoTimestampAhead` and `dispute_test.go` in `core/server`, and
   `TestRacingMemberOfThreeSetsNoTimestampAhead` in `lab/sim`.
-- **Attacked.** An independent tester found that the first version ignored the round trip. So two far members outvoted a
+- **Attacked.** An independent tester found that the first version ignored the paths. So two far members outvoted a
   near one, and timestamps lagged by their distance: `TestTwoFarMembersOfThreeDoNotOutvoteTheNearOnesTime`. With a racing
   member and the third dead or far, the median call rose from under 3 ms to between 18 and 29 ms. The limit runs on the
   server's clock. With that at a fiftieth of its speed, one member dead and one delayed, the longest call rose from 4.1 to 7.2 s.
+  A second tester found that allowing for the whole round trip let a racing time through:
+  `TestRacingMemberOfThreeSetsNoTimestampAheadThoughASlowPathRecovers`.
 - **Open.** With the third member 300 ms away, 3 to 6% of timestamps were still up to 1.6 s ahead.
   If the third member is out of reach and rounds are slow, all the rounds of a dispute can miss the moments
   at which the two agree. With round trips of 20 to 200 ms, up to 40 of 200 simulated calls were 1.0 to 1.3 s ahead;

@@ -5,7 +5,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 )
 
-// In a store of three a round needs only two grants. If their times differ by over loneLead and the round trip, either the
+// In a store of three a round needs only two grants. If their times differ by more than their paths explain, either the
 // later member's clock races or the earlier one's has just been frozen. This server's own clock cannot decide, because
 // it may have been frozen on the same host. So the server takes neither time, and holds its answers, until one of these
 // ends the dispute:

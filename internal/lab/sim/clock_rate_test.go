@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// expectNoLagFor demands timestamps near real time, and calls step before each.
+func (s scenario) expectNoLagFor(span time.Duration, step func()) {
+	for end := s.now + span; s.now < end; s.Run(10 * ms) {
+		step()
+		began := s.now
+		lag := began - s.get(s.Clients[0], 2).Time().Sub(origin)
+		s.expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+	}
+}
+
+// The slow member's heartbeats come less often than reachTimeout, so the others drop its Raft messages and lose their
+// leader. It still grants leases. Every wall clock is right, and every disk is quick.
+func TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockCrawls(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := newScenario(t)
+	s.Run(2 * maxLead)
+	followers := s.followers()
+	followers[0].Kill()
+	followers[1].changeClock(0.02, 0)
+	s.expectNoLagFor(30*time.Second, func() {})
+}
+
+// By the racing member's clock, every heartbeat is older than reachTimeout, so it drops the others' Raft messages.
+func TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockRaces(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := newScenario(t)
+	s.Run(2 * maxLead)
+	followers := s.followers()
+	followers[0].Kill()
+	followers[1].changeClock(1000, 0)
+	s.expectNoLagFor(30*time.Second, func() {})
+}
+
+// The leader extrapolates the dead member's last reading by its own slow clock, and so has two votes for its own time.
+func TestTimestampsStayNearRealTimeThoughAMemberDiesUnderASlowLeader(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := newScenario(t, trusting(3))
+	s.Run(2 * maxLead)
+	leader, dead, began := s.Leader(), s.followers()[0], s.now
+	leader.changeClock(0.15, 0)
+	loseTime := func() { leader.SetWall((began - s.now) * 85 / 100) }
+	s.expectNoLagFor(500*ms, loseTime)
+	dead.Kill()
+	s.expectNoLagFor(15*time.Second, loseTime)
+}
+
+// A path that is slow to every member explains no lead, and values that took one would keep it once the path is quick.
+func TestRacingMemberOfThreeSetsNoTimestampAheadThoughASlowPathRecovers(t *testing.T) {
+	s := newScenario(t, trusting(3), withLease(3*time.Second))
+	s.Run(2 * maxLead)
+	racing := s.followers()[0]
+	racing.SetWall(time.Hour)
+	racing.changeClock(40, 0)
+	for i := range 100 {
+		s.HealNetwork()
+		s.Disturb(s.Servers, s.Members, Noise{Lag: time.Duration(1-i%2) * 1200 * ms})
+		for end := s.now + time.Duration(3-i%2*2)*time.Second; s.now < end; s.Run(s.about(30 * ms)) {
+			lead := s.get(s.Clients[0], 2).Time().Sub(origin) - s.now
+			s.expect(lead < time.Second, "a timestamp is %v ahead of real time", lead)
+		}
+	}
+}
