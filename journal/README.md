@@ -270,6 +270,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Servers that were all far from the store were revoked in turn](bug-far-servers-revoked-in-turn.md) (**open** in part)
 - [A primary that was deaf to the store was never replaced, if all servers were far](bug-deaf-far-primary.md)
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
+- [A restored leader that had forgotten every server's revocation stopped all service](bug-restored-leader-proposes-nothing.md) (**open**)
 - [A far member did not join after a blackout](bug-far-member-never-joins.md)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)
@@ -374,6 +375,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member that kept restarting hid a primary that could confirm nothing](bug-restarting-member-hid-a-forgotten-primary.md)
 - [A deaf member passed for a far one, and slowed a restart](bug-deaf-member-passed-for-a-far-one.md)
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
+- [A standby that kept registering anew never finished its wait to claim a group](bug-claim-wait-begins-again.md) (**open**)
 - [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
 - [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)
 - [Servers stayed overloaded beside servers with room](bug-queues-outlast-a-lost-zone.md)
@@ -394,6 +396,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
 - [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
 - [Servers stayed with a second store for a second after a cut had healed](bug-slow-return-from-a-second-store.md)
+- [A client kept a second store's route, and was served too slowly](bug-route-from-a-second-store.md) (**open**)
 - [Adding a removed member again cost every server its groups](bug-returning-member.md)
 - [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md)
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)

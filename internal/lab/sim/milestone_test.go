@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
@@ -221,4 +222,43 @@ func TestClientThatSleptThroughMoreChangesThanAMembershipListsIsServed(t *testin
 	s.expectServed(client, 2)
 	s.Run(5 * time.Second)
 	s.expect(client.process.(*clientShell).Knows(s.ask(client, 2).core.Origin), "no member has named the last milestone")
+}
+
+// The second store's route has a later position than any of the real store's, and names the real primary as a standby.
+// See journal/bug-route-from-a-second-store.md.
+func TestClientWithLargeCallsGivesUpTheRouteOfASecondStore(t *testing.T) {
+	if knownbug.Expect(t, notServed) {
+		return
+	}
+	s := newStory(t, func(setup *Setup) { setup.Servers = 3 })
+	first, disks, client, primary := s.Members, disksOf(s.Members), s.Clients[0], s.Primary(2)
+	s.get(client, 2)
+	client.Pause()
+	each(first, func(m *Machine) { s.replace(m) })
+
+	side := append(where(s.Servers, func(m *Machine) bool { return m != primary }), first[:3]...)
+	rest := append(slices.Clone(s.Members), primary)
+	s.Cut(append(side, client), rest)
+	each(side, (*Machine).Kill)
+	for i, m := range first[:3] {
+		m.SwapDisk(disks[i])
+		m.retired = false
+	}
+	each(side, func(m *Machine) { m.storeFlag = addressesOf(first) })
+	each(side, (*Machine).Start)
+	s.Run(recoveryLimit)
+	client.Resume()
+	s.get(client, 2)
+
+	s.HealNetwork()
+	s.Run(2 * time.Second)
+	var calls []*Call
+	for range 200 {
+		calls = append(calls, client.Call(2, stamp.MaxCount, recoveryLimit))
+		s.Run(100 * ms)
+	}
+	s.Run(recoveryLimit)
+	for _, call := range calls {
+		s.expect(call.Outcome == history.Issued, "a call was not served within 10 s: %v", call.Call)
+	}
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In each story here, one member of an even store is restored from a snapshot of its memory and its disk.
@@ -324,4 +326,47 @@ func TestLeaderRestoredFromBeforeAChangeOfMembersAndARestartUndoesNothing(t *tes
 	s.submitAt(leader, creation(103))
 	where(s.Members, func(m *Machine) bool { return m != leader })[0].PowerOff()
 	s.recovers(100, 102)
+}
+
+// The leader forgets that it has revoked every server. It drops their new registrations, and so proposes nothing that would
+// show it what it lacks. See journal/bug-restored-leader-proposes-nothing.md.
+func TestLeaderThatIsRestoredToBeforeEveryServerWasRevokedStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := newScenario(t, withLease(30*ms))
+	each(s.Clients, (*Machine).Kill) // A client with a later route would make the leader ask the others what they have saved.
+	snapshot := s.Leader().Snapshot()
+	admit := s.Disturb(s.Servers, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Proposal != nil }})
+	each(s.Servers, (*Machine).Kill)
+	each(s.Servers, (*Machine).Start)
+	s.until("every server is revoked", func() bool {
+		return len(s.Catalog().ServersWhere(func(r *catalog.Server) bool { return r.State != catalog.Revoked })) == 0
+	})
+	s.Run(10 * ms)
+	snapshot.Restore(false)
+	admit()
+	s.get(s.NewClient(), 2)
+}
+
+// The standby's grants go missing, so it waits congestedClaimWait before it claims. Each restore makes it register anew, and
+// begin that wait again. See journal/bug-claim-wait-begins-again.md.
+func TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := newScenario(t, withLease(30*ms), func(setup *Setup) { setup.Servers = 2 })
+	hidden, standby, member := s.Primary(2), s.standby(2), s.follower()
+	s.Cut([]*Machine{hidden}, []*Machine{member})
+	s.disturb(standby, Noise{Loss: tolerableLoss, Late: 1, Delay: tolerableDelay})
+	s.Run(time.Second)
+	s.Cut([]*Machine{hidden}, append(slices.Clone(s.Clients), standby))
+	call := s.Clients[0].Call(2, 1, recoveryLimit)
+	for !call.Ended {
+		snapshot := member.Snapshot()
+		s.Run(100 * ms)
+		snapshot.Restore(false)
+		s.Run(100 * ms)
+	}
+	s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
 }
