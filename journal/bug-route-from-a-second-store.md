@@ -11,6 +11,6 @@ Date: 2027-01-07. Found by a sweep of the simulator, with seed 914512058764644 a
   contradict a route, and the client asks it once a tenant has waited 5 s. Each answer began that wait again. So the
   tenant got one request's values every second or few, and a backlog of large calls grew. Small calls share a request,
   and are served within the 10 s.
-- **Fix.** None yet. Values that come with a route of an earlier era are a reason to ask the store.
+- **Fix.** None yet. Values that a standby has issued itself are a reason to ask the store. Their reply may name no route.
 - **Test.** `TestClientWithLargeCallsGivesUpTheRouteOfASecondStore` is expected to fail. It passes with a new client, or
   with calls for one value.
