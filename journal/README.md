@@ -270,7 +270,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Servers that were all far from the store were revoked in turn](bug-far-servers-revoked-in-turn.md) (**open** in part)
 - [A primary that was deaf to the store was never replaced, if all servers were far](bug-deaf-far-primary.md)
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
-- [A restored leader that had forgotten every server's revocation stopped all service](bug-restored-leader-proposes-nothing.md) (**open**)
+- [A restored leader that had forgotten every server's revocation stopped all service](bug-restored-leader-proposes-nothing.md)
 - [A far member did not join after a blackout](bug-far-member-never-joins.md)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)

@@ -10,6 +10,7 @@ Date: 2027-01-07. Found by a sweep of the simulator, with seed 914512058763063 a
   proposing it. It could not revoke them, since the followers had done so already and suspected nobody. No group had a
   primary to ask for a ceiling. Its Raft heartbeats kept the followers from calling an election.
 - **What ends it.** A restart of the leader. So does any read at the leader, as when a client brings it a later route.
-- **Fix.** None yet. The followers' heartbeats already say what they have applied, so the leader could check those.
-- **Test.** `TestLeaderThatIsRestoredToBeforeEveryServerWasRevokedStopsNoService` is expected to fail. It passes if the
-  restore is left out.
+- **Fix.** A leader joins again if a member's heartbeat says that it has applied an entry of the leader's term that the
+  leader lacks. An acknowledgement or a read's reply had that effect already.
+- **Cost.** One comparison for each heartbeat.
+- **Test.** `TestLeaderThatIsRestoredToBeforeEveryServerWasRevokedStopsNoService`.

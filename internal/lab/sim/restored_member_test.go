@@ -331,9 +331,6 @@ func TestLeaderRestoredFromBeforeAChangeOfMembersAndARestartUndoesNothing(t *tes
 // The leader forgets that it has revoked every server. It drops their new registrations, and so proposes nothing that would
 // show it what it lacks. See journal/bug-restored-leader-proposes-nothing.md.
 func TestLeaderThatIsRestoredToBeforeEveryServerWasRevokedStopsNoService(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	s := newScenario(t, withLease(30*ms))
 	each(s.Clients, (*Machine).Kill) // A client with a later route would make the leader ask the others what they have saved.
 	snapshot := s.Leader().Snapshot()
