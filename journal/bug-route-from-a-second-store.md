@@ -12,5 +12,6 @@ Date: 2027-01-07. Found by a sweep of the simulator, with seed 914512058764644 a
   tenant got one request's values every second or few, and a backlog of large calls grew. Small calls share a request,
   and are served within the 10 s.
 - **Fix.** None yet. Values that a standby has issued itself are a reason to ask the store. Their reply may name no route.
+  A trial of that passed the test and the seed. It was left out, since it adds requests to the store and was not tried under load.
 - **Test.** `TestClientWithLargeCallsGivesUpTheRouteOfASecondStore` is expected to fail. It passes with a new client, or
   with calls for one value.

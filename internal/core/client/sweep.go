@@ -11,8 +11,8 @@ import (
 // sweep dials all the servers of the stranded tenants in each probeRound, as a streams-only client does. The search's own dials
 // would take half a minute to try 60 servers, and without UDP nothing else can find the one that is in reach.
 //
-// Handshakes are what makes dials costly, so the sweep runs only in a client that is known to need streams, and only while no
-// server answers: the first that does ends it.
+// The sweep runs only in a client that is known to need streams, and only while no server answers: the first that does ends it.
+// It never runs under TLS. When a partition ends, every dial under way connects, and a crowd's handshakes would silence the servers.
 type sweep struct {
 	servers []*destination // The present and former members of the searching tenants' routes.
 	listed  clock.Instant  // When they were. Listing them at every step would cost too much with thousands of tenants.
@@ -22,7 +22,7 @@ type sweep struct {
 // stepSweep dials the server that has waited longest for its turn. The search calls it too, to start the sweep.
 func (c *Core) stepSweep() {
 	s := &c.sweep
-	if s.timer.running() || !c.dependsOnStreams() || c.streams.lastStreamed.Within(replyLife, c.now) {
+	if c.config.Handshakes || s.timer.running() || !c.dependsOnStreams() || c.streams.lastStreamed.Within(replyLife, c.now) {
 		return
 	}
 	if time.Duration(len(c.known))*slowestStep <= probeRound {

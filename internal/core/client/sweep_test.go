@@ -163,3 +163,28 @@ func TestClientWithoutUDPSoonFindsOneTenantsServerAmongManyThatArePaused(t *test
 	s.liveWithoutUDP(7*time.Second, "", s.onlyInReach("c", ""))
 	s.expect(call, 200)
 }
+
+func TestClientUnderTLSDialsSlowlyThoughItHasNoUDP(t *testing.T) {
+	s, dialled := newFixture(t, Config{Handshakes: true}), map[ids.Address]bool{}
+	s.serveOnStreams(4)
+	s.callFleet(60)
+	for _, to := range streamed(s.record(10*time.Second, silence)) {
+		dialled[to] = true
+	}
+	if len(dialled) > 24 {
+		t.Errorf("dialled %d processes in 10 s", len(dialled))
+	}
+}
+
+func TestClientUnderTLSWithoutUDPSoonFindsTheOneServerOfManyInReach(t *testing.T) {
+	if knownbug.Expect(t, `calls still wait`) {
+		return
+	}
+	for i := range 60 {
+		s := newFixture(t, Config{Handshakes: true})
+		s.serveOnStreams(4)
+		s.callFleet(60)
+		s.liveWithoutUDP(10*time.Second, "", s.onlyInReach(server(i), ""))
+		s.expectAllServed()
+	}
+}
