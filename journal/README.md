@@ -400,6 +400,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Adding a removed member again cost every server its groups](bug-returning-member.md)
 - [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md)
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)
+- [A Go client that was never called is stranded when every member is replaced](bug-unused-client-stranded.md) (**open**)
 - [A revocation strands a client that has returned no value](bug-unserved-client-forgets-live-members.md) (**open**)
 - [An idle client missed new members without UDP, or after a revocation](bug-idle-client-missed-new-members.md) (**open** in part)
 - [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)

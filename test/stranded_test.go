@@ -84,3 +84,16 @@ func TestCutOffClientOutlivesEveryMemberAndServerThatItKnew(t *testing.T) {
 		t.Errorf("a new client is served, and the old one is stranded: %v", err)
 	}
 }
+
+// A client sends nothing until its first call, and so hears of no new member.
+func TestClientThatWasNeverCalledOutlivesEveryMemberThatItWasGiven(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It is slow.
+	r := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	r.run("init --groups 1 --tenants 1")
+	unused := r.dial()
+	r.replaceEverything()
+	r.get(1)
+	if _, err := unused.Next(deadline(t, promise), 1); err != nil {
+		t.Errorf("a new client is served, and the unused one is stranded: %v", err)
+	}
+}
