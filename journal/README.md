@@ -431,6 +431,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)
 - [A member whose log could not be read exited at every start](bug-unreadable-log.md)
+- [A removed member exits if most of its old `--peers` have passed to another cluster](bug-removed-member-exits-beside-another-cluster.md) (**open**)
 - [A member does not start on a disk that has become read-only](bug-read-only-disk.md) (**open**)
 - [The records of dead servers stalled a failover, or kept new servers out](bug-dead-server-records.md)
 - [The balancer handed groups to and fro for ever](bug-endless-rebalance.md)

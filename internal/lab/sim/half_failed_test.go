@@ -139,6 +139,12 @@ func TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving(t *testing.T) {
 	mustPass(t, Run(700196683168623, Size{}, nil))
 }
 
+// See journal/bug-removed-member-exits-beside-another-cluster.md.
+func TestRemovedMemberRunsThoughItsOldPeersAreAnotherClusters(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
+	mustPass(t, Run(519386701332024, Size{}, nil))
+}
+
 // A hidden primary keeps a group while a member is restored from snapshots again and again. See journal/bug-seeds-that-miss.md.
 func TestHiddenPrimaryLosesItsGroupThoughAMemberKeepsBeingRestored(t *testing.T) {
 	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
