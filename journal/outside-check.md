@@ -577,3 +577,25 @@ off with it. Without those answers, the four records have no duplicate and no st
 
 In eight runs that held, the longest wait was 9.0 to 9.8 s. In seven it was a caller's with a timeout of 3 s. In
 `member-dead-replaced` 6+tls it was that of TiKV's client, 9.2 s.
+
+## The third check, with an eighth seed
+
+Date: 2027-01-07
+
+An independent check ran all of it at commit 8c4a9bc, with the same judge and `-seed 8`. Its summary was "311 runs, 0 of
+them invalid; 24954021 answers and 46162 confirmed commands, in 16m50s". Every promise was exercised, and no run was
+starved or made again. **Fourteen runs broke a promise, all by known issues.**
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 3, 4, 5+tls, 6+tls | 1, 2, 9, 10; in all but 4 also 18 | Several old disks start a second store. |
+| `old-majority-clocks` | 3, 5+tls | 2, 10: back by 6.2 s | `--trust-clocks`, one old disk and wrong clocks. TiKV's clients saw the step back, and stopped. |
+| `strict-restart` | 3, 4+tls+lease, 5+tls | 4a to 4e: to 14.6 s | A strict store waits for every member. |
+| `clock-doubt` | 3, 5+tls | 4a to 4e: to 14.4 s | An odd store waits if its clocks disagree. |
+| `advance-interrupted` | 3+tls+lease | 4a to 4d: to 16.2 s | An odd store suspends a tenant whose advance was under way. No other tenant was late. |
+| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.6 s | A caller's own timeouts, with streams from before a blackout. Three calls each went twice to both members that were off. |
+
+In `old-membership`, the second store again served only HTTP and gRPC callers without an agent, on the machine that was
+cut off with it. Without those answers, the four records have no duplicate and no step back.
+
+In five runs that held, the longest wait was 9.0 to 9.6 s. Each was a caller's with a timeout of 3 s.
