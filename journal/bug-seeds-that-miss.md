@@ -15,7 +15,7 @@ fix, its cost and a scenario that fails without the fix.
 
 `TestSeedsThatMissedTheTenSecondsAreServedInTime` replays two of them.
 
-## The last hunt
+## A longer hunt
 
 Fresh seeds ran on three builds: 33,675 on 31927c0, 9,311 on f1de3b7, and 34,040 on 2ed633e. None gave a wrong answer or
 lost a command, and two missed the 10 s. Two small changes to the cores have followed. Neither miss was traced to a rule.
@@ -26,3 +26,17 @@ lost a command, and two missed the 10 s. Two small changes to the cores have fol
 - **700196683168623, which still fails.** The store restarted in 4 s. A client then had a backlog with calls for 65,536
   values, while operators moved and split its tenant several times a second. It got a few answers between the moves, and
   one call was late. `TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving` replays it on request.
+
+## The last hunt
+
+Date: 2027-01-07
+
+Fresh seeds ran on three builds: 88,000 on 979942b, 24,000 on 45d684b, and 16,000 on 5e0ab53. None gave a wrong answer or
+lost a command. Three missed the 10 s, and in one a process exited.
+
+| Seed | Build | Cause |
+|---|---|---|
+| 914512058763063 | 979942b | [A restored leader proposed nothing](bug-restored-leader-proposes-nothing.md), which is fixed |
+| 891522344667228 | 979942b | [A standby's wait to claim kept beginning again](bug-claim-wait-begins-again.md) |
+| 914512058764644 | 979942b | [A client kept a second store's route](bug-route-from-a-second-store.md) |
+| 519386701332024 | 45d684b | [A removed member exited](bug-removed-member-exits-beside-another-cluster.md) |
