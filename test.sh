@@ -9,7 +9,7 @@ set -eu
 cd "$(dirname "$0")"
 
 # --long adds the race detector and the slow tests. It is off because leaving them out cut a run on two cores from 799
-# s to about 240. Turn it on before a change is merged. See journal/quick-tests.md.
+# s to about 240. Turn it on before a change is merged. See journal/decisions/quick-tests.md.
 long=false
 if [ "${1:-}" = --long ]; then
 	long=true

@@ -10,20 +10,20 @@ is now, and defines its terms.
 
 ## Fourteen decisions that matter most
 
-1. [The store confirms every request](bug-leased-requests.md), because a paused clock can hide the end of a lease.
-2. [The store has four or six members](four-members.md), so that one old disk loses nothing.
-3. [The lease adapts](adaptive-lease.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
-4. [Renewals have a path of their own](grants.md) in the store, so the store's other work does not delay a lease.
-5. [A server is judged against the others](judging.md), so trouble that all servers share condemns none.
-6. [A starting store member never trusts its disk](rejoining.md), because an old disk looks like a good one.
-7. [Ceilings may not outrun the clock](horizon.md), so a restart can begin above all that lost entries allowed.
-8. [The store waits while any process remembers more](witnesses.md), so old or empty disks cannot take over.
-9. [Tenants move without a coordinator](transfers.md), so a crash leaves nothing to resume.
-10. [A request is a UDP datagram](datagrams.md), at a third of the CPU of a gRPC stream.
-11. [A client keeps one queue for each server](request-path.md), so load makes datagrams fuller, not more frequent.
-12. [All retries come from one budget](retry-budget.md), so an outage draws a trickle and not a flood.
-13. [Any server answers for any tenant](any-server.md), so HTTP and gRPC clients need no routing.
-14. [A simulator runs the real logic](simulator.md) under faults from one seed, so every failure can be replayed.
+1. [The store confirms every request](bugs/leased-requests.md), because a paused clock can hide the end of a lease.
+2. [The store has four or six members](decisions/four-members.md), so that one old disk loses nothing.
+3. [The lease adapts](decisions/adaptive-lease.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
+4. [Renewals have a path of their own](decisions/grants.md) in the store, so the store's other work does not delay a lease.
+5. [A server is judged against the others](decisions/judging.md), so trouble that all servers share condemns none.
+6. [A starting store member never trusts its disk](decisions/rejoining.md), because an old disk looks like a good one.
+7. [Ceilings may not outrun the clock](decisions/horizon.md), so a restart can begin above all that lost entries allowed.
+8. [The store waits while any process remembers more](decisions/witnesses.md), so old or empty disks cannot take over.
+9. [Tenants move without a coordinator](decisions/transfers.md), so a crash leaves nothing to resume.
+10. [A request is a UDP datagram](decisions/datagrams.md), at a third of the CPU of a gRPC stream.
+11. [A client keeps one queue for each server](decisions/request-path.md), so load makes datagrams fuller, not more frequent.
+12. [All retries come from one budget](decisions/retry-budget.md), so an outage draws a trickle and not a flood.
+13. [Any server answers for any tenant](decisions/any-server.md), so HTTP and gRPC clients need no routing.
+14. [A simulator runs the real logic](decisions/simulator.md) under faults from one seed, so every failure can be replayed.
 
 ## All decisions, by topic
 
@@ -31,133 +31,133 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 ### Leases and failover
 
-- [Who decides that a server is dead](leases.md) †
-- [From a lease of 3 s to one of 250 ms](failover.md) †
-- [A lease that adapts](adaptive-lease.md) †
-- [What a lease costs](lease-cost.md) †
-- [A path of their own for renewals](grants.md) †
-- [Half-broken members, and successors that fail](half-broken.md) †
-- [Judging a server by its service](judging.md) †
+- [Who decides that a server is dead](decisions/leases.md) †
+- [From a lease of 3 s to one of 250 ms](decisions/failover.md) †
+- [A lease that adapts](decisions/adaptive-lease.md) †
+- [What a lease costs](decisions/lease-cost.md) †
+- [A path of their own for renewals](decisions/grants.md) †
+- [Half-broken members, and successors that fail](decisions/half-broken.md) †
+- [Judging a server by its service](decisions/judging.md) †
 
 ### The store
 
-- [One append-only file as the disk](disk.md)
-- [How a member comes back](rejoining.md) †
-- [A limit on how fast ceilings rise](horizon.md) †
-- [Whom a starting member believes](witnesses.md)
-- [Changing the members](members.md) †
-- [Four or six members](four-members.md)
-- [Whose clock to believe](store-time.md) †
-- [Servers that share a member's clock](shared-clocks.md) †
-- [A restart must not go by an old reading of a clock](stale-clocks.md)
-- [When the leader or the whole store fails](store-failures.md) †
-- [A restart of the store in a large fleet](fleet-restart.md) †
-- [Restoring from a backup](restore.md) †
-- [Rolling upgrades, and what a release keeps](upgrades.md)
+- [One append-only file as the disk](decisions/disk.md)
+- [How a member comes back](decisions/rejoining.md) †
+- [A limit on how fast ceilings rise](decisions/horizon.md) †
+- [Whom a starting member believes](decisions/witnesses.md)
+- [Changing the members](decisions/members.md) †
+- [Four or six members](decisions/four-members.md)
+- [Whose clock to believe](decisions/store-time.md) †
+- [Servers that share a member's clock](decisions/shared-clocks.md) †
+- [A restart must not go by an old reading of a clock](decisions/stale-clocks.md)
+- [When the leader or the whole store fails](decisions/store-failures.md) †
+- [A restart of the store in a large fleet](decisions/fleet-restart.md) †
+- [Restoring from a backup](decisions/restore.md) †
+- [Rolling upgrades, and what a release keeps](decisions/upgrades.md)
 
 ### Moving tenants
 
-- [Transfers without a coordinator](transfers.md) †
-- [What transfers cost](transfer-figures.md) †
-- [The balancer](placement.md) †
-- [Fewer rules in the balancer](smaller.md) †
-- [An advance belongs to its tenant](offsets.md) †
-- [Commands in order, and of bounded size](commands.md) †
-- [Commands that arrive late](late-commands.md) †
+- [Transfers without a coordinator](decisions/transfers.md) †
+- [What transfers cost](decisions/transfer-figures.md) †
+- [The balancer](decisions/placement.md) †
+- [Fewer rules in the balancer](decisions/smaller.md) †
+- [An advance belongs to its tenant](decisions/offsets.md) †
+- [Commands in order, and of bounded size](decisions/commands.md) †
+- [Commands that arrive late](decisions/late-commands.md) †
 
 ### A request
 
-- [Datagrams, TCP or gRPC](datagrams.md) †
-- [The CPU that Go's monitor thread cost](sysmon.md)
-- [One queue for each server](request-path.md) †
-- [One retry budget, and one search](retry-budget.md) †
-- [A slow path is not a queue](slow-paths.md) †
-- [One round trip for each hop of a forwarded call](end-to-end.md) (**superseded**)
-- [A reply must be fresh](fresh-replies.md) (**superseded**)
-- [Machines that are restored from a snapshot](snapshots.md) †
+- [Datagrams, TCP or gRPC](decisions/datagrams.md) †
+- [The CPU that Go's monitor thread cost](decisions/sysmon.md)
+- [One queue for each server](decisions/request-path.md) †
+- [One retry budget, and one search](decisions/retry-budget.md) †
+- [A slow path is not a queue](decisions/slow-paths.md) †
+- [One round trip for each hop of a forwarded call](decisions/end-to-end.md) (**superseded**)
+- [A reply must be fresh](decisions/fresh-replies.md) (**superseded**)
+- [Machines that are restored from a snapshot](decisions/snapshots.md) †
 
 ### Other clients
 
-- [The public API](doors.md) †
-- [Serving TiKV's client](pd-adapter.md) †
-- [Any server answers for any tenant](any-server.md) †
-- [An agent for other languages](agent.md) †
-- [A detour for TiKV's client](detour.md) †
-- [Slack for TiKV's client](pd-slack.md) †
-- [Real transactions, and moving a tenant out](banks.md)
+- [The public API](decisions/doors.md) †
+- [Serving TiKV's client](decisions/pd-adapter.md) †
+- [Any server answers for any tenant](decisions/any-server.md) †
+- [An agent for other languages](decisions/agent.md) †
+- [A detour for TiKV's client](decisions/detour.md) †
+- [Slack for TiKV's client](decisions/pd-slack.md) †
+- [Real transactions, and moving a tenant out](decisions/banks.md)
 
 ### Security
 
-- [Certificates and tickets](security.md) †
-- [Three attacks](attacks.md) †
-- [Sharing connections, handshakes and memory](sharing.md) †
-- [Revoking a key while the cluster runs](revocation.md) †
-- [Revocations that outlive the store's disks](register.md)
-- [A client believes the store above any server](verified-routes.md)
-- [Telling a client why it is refused](rejections.md)
+- [Certificates and tickets](decisions/security.md) †
+- [Three attacks](decisions/attacks.md) †
+- [Sharing connections, handshakes and memory](decisions/sharing.md) †
+- [Revoking a key while the cluster runs](decisions/revocation.md) †
+- [Revocations that outlive the store's disks](decisions/register.md)
+- [A client believes the store above any server](decisions/verified-routes.md)
+- [Telling a client why it is refused](decisions/rejections.md)
 
 ### The network
 
-- [Links that recover quickly](transport.md) †
-- [The encoding of logs and messages](encoding.md) †
-- [Serving where only TCP passes](fallback.md) †
-- [Dead machines that block a socket](dead-neighbours.md)
-- [One dialer, and few DNS lookups](dialing.md) †
-- [One handshake for each client](one-handshake.md) †
+- [Links that recover quickly](decisions/transport.md) †
+- [The encoding of logs and messages](decisions/encoding.md) †
+- [Serving where only TCP passes](decisions/fallback.md) †
+- [Dead machines that block a socket](decisions/dead-neighbours.md)
+- [One dialer, and few DNS lookups](decisions/dialing.md) †
+- [One handshake for each client](decisions/one-handshake.md) †
 
 ### Overload
 
-- [Shedding requests](overload.md) †
-- [A flood of forwarded requests](forwarded-flood.md)
-- [Fair shares of a group's counter](fairness.md)
-- [Renewals before crowds of connections](admission.md) †
-- [A fleet that starts at once](crowds.md) †
-- [A storm of TLS handshakes](handshakes.md) †
-- [Clients that slow down](pace.md) (**superseded**)
-- [The overload that kept returning](returning-overload.md) †
-- [A busy fleet recovers from an outage](busy-recovery.md) †
+- [Shedding requests](decisions/overload.md) †
+- [A flood of forwarded requests](decisions/forwarded-flood.md)
+- [Fair shares of a group's counter](decisions/fairness.md)
+- [Renewals before crowds of connections](decisions/admission.md) †
+- [A fleet that starts at once](decisions/crowds.md) †
+- [A storm of TLS handshakes](decisions/handshakes.md) †
+- [Clients that slow down](decisions/pace.md) (**superseded**)
+- [The overload that kept returning](decisions/returning-overload.md) †
+- [A busy fleet recovers from an outage](decisions/busy-recovery.md) †
 
 ### Measuring and watching
 
-- [The baseline](baseline.md)
-- [How the load is generated](load.md) †
-- [Checking a run on many machines](many-machines.md)
-- [The first runs at the peak](peak.md) (**superseded**)
-- [Ten times the size](scale.md) †
-- [What limits a backlog at the peak](backlog.md) †
-- [The peak, with leased forwarding](peak-again.md) †
-- [Watching a cluster without slowing it](observing.md) †
-- [Who is busy, and who did what](activity.md) †
-- [One status type, and a role that only reads it](one-status.md) †
-- [Less code between the operator and the store](operator-code.md)
+- [The baseline](decisions/baseline.md)
+- [How the load is generated](decisions/load.md) †
+- [Checking a run on many machines](decisions/many-machines.md)
+- [The first runs at the peak](decisions/peak.md) (**superseded**)
+- [Ten times the size](decisions/scale.md) †
+- [What limits a backlog at the peak](decisions/backlog.md) †
+- [The peak, with leased forwarding](decisions/peak-again.md) †
+- [Watching a cluster without slowing it](decisions/observing.md) †
+- [Who is busy, and who did what](decisions/activity.md) †
+- [One status type, and a role that only reads it](decisions/one-status.md) †
+- [Less code between the operator and the store](decisions/operator-code.md)
 
 ### Checking
 
-- [Models of the protocols](models.md) †
-- [The simulator, and what it first found](simulator.md) †
-- [The 10 s, as the promise words it](promise.md) †
-- [Scripted mishaps in the simulator](plots.md)
-- [Finding a planted bug again, and what a seed costs](siblings.md)
-- [The last misses of the 10 s](dead-ends.md)
-- [Ten more misses, and their seven causes](last-misses.md)
-- [Tests with real processes](process-tests.md) †
-- [Real processes, broken under load](chaos.md) †
-- [Bugs in the code that does I/O](shell-bugs.md) †
-- [Ten bugs written without seeing the tests](blind-bugs.md)
-- [Checking the checker](checker.md)
-- [Loosened tests, and what the judges excuse](excuses.md)
-- [Independent checks, build by build](audit.md) †
-- [The promises, checked from outside](outside-check.md) †
+- [Models of the protocols](decisions/models.md) †
+- [The simulator, and what it first found](decisions/simulator.md) †
+- [The 10 s, as the promise words it](decisions/promise.md) †
+- [Scripted mishaps in the simulator](decisions/plots.md)
+- [Finding a planted bug again, and what a seed costs](decisions/siblings.md)
+- [The last misses of the 10 s](decisions/dead-ends.md)
+- [Ten more misses, and their seven causes](decisions/last-misses.md)
+- [Tests with real processes](decisions/process-tests.md) †
+- [Real processes, broken under load](decisions/chaos.md) †
+- [Bugs in the code that does I/O](decisions/shell-bugs.md) †
+- [Ten bugs written without seeing the tests](decisions/blind-bugs.md)
+- [Checking the checker](decisions/checker.md)
+- [Loosened tests, and what the judges excuse](decisions/excuses.md)
+- [Independent checks, build by build](decisions/audit.md) †
+- [The promises, checked from outside](decisions/outside-check.md) †
 
 ### The code and its tests
 
-- [Seven layers, and the field's words](layout.md)
-- [Less machinery in the network, the keys and the server](smaller-network.md)
-- [One form for each thing in the store's cores](one-form.md)
-- [Switching off the rules of the store and the server](rules-off.md)
-- [Keeping the old client's tests](client-tests.md) †
-- [Tests in five minutes](quick-tests.md)
-- [Two tests that failed on busy machines](busy-machines.md)
+- [Seven layers, and the field's words](decisions/layout.md)
+- [Less machinery in the network, the keys and the server](decisions/smaller-network.md)
+- [One form for each thing in the store's cores](decisions/one-form.md)
+- [Switching off the rules of the store and the server](decisions/rules-off.md)
+- [Keeping the old client's tests](decisions/client-tests.md) †
+- [Tests in five minutes](decisions/quick-tests.md)
+- [Two tests that failed on busy machines](decisions/busy-machines.md)
 
 ## Bugs
 
@@ -169,304 +169,304 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Wrong answers and lost data
 
-- [A fast clock dropped a revocation](bug-fast-clock-dropped-a-revocation.md)
-- [A restore was refused when the list of revoked keys was full](bug-restore-with-a-full-list.md)
-- [A revoked client was served while no server reached the store by TCP](bug-revocation-without-tcp.md)
-- [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
-- [A client that missed a change went over to a second store](bug-client-missed-a-change.md) (**limit**)
-- [A revocation drew a client over to a second store](bug-revocation-undid-a-milestone.md) (**limit**)
-- [A client that had returned no value forgot its milestone](bug-unserved-client-forgot-its-milestone.md)
-- [A member that was revoked earlier can strand new clients](bug-revoked-member-stranded-new-clients.md) (**open**)
-- [A routine revocation made a new client drop a true milestone](bug-new-client-dropped-a-true-milestone.md)
-- [Each false milestone cost a client a round trip](bug-false-milestones-dropped-one-by-one.md)
-- [The guide chose between a disk and a backup by their dates](bug-guide-chose-a-backup-by-date.md)
-- [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md)
-- [A restore missed an old cluster that was far away](bug-far-old-cluster.md)
-- [A member that missed an advance never logged it](bug-advance-missing-from-a-log.md)
-- [`--log-level warn` hid the advances that a restore must be told of](bug-advance-hidden-by-log-level.md)
-- [A create was refused after it had taken effect](bug-refused-create-took-effect.md)
-- [A stale status denied a tenant that exists](bug-stale-status-denied-a-tenant.md)
-- [`tso upgrade finalize` raised the version, and said that it had not](bug-change-worded-from-a-stale-status.md)
-- [`tso events` passed off an empty member's history as the cluster's](bug-events-of-an-empty-member.md)
-- [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
-- [One stale address chose the cluster](bug-stale-address.md) (**limit**)
-- [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)
-- [Plain callers followed a retired server's address to another cluster](bug-retired-server.md)
-- [A refusal made a new server choose another cluster](bug-refusal-chose-a-cluster.md)
-- [A forbidden call chose a starting client's cluster](bug-forbidden-call-chose-the-cluster.md)
-- [One old disk undid commands and sent timestamps back](bug-old-disk-lost-entries.md) (**limit**)
-- [An empty disk completed a second store](bug-empty-disk-completed-a-second-store.md) (**limit**)
-- [A restored machine drew the same random numbers again](bug-restored-random-numbers.md) (**limit**)
-- [A forced advance was lost with one old disk](bug-forced-advance-lost.md)
-- [Removing a member declared its disk destroyed](bug-removal-assumed-a-disk-destroyed.md)
-- [A restart counted members whose logs it had not compared](bug-restart-compared-too-little.md)
-- [A late call for votes added up two forgotten votes](bug-vote-from-an-earlier-life.md)
-- [Two restarts took one era, and a member kept another catalog](bug-two-restarts-in-one-era.md)
-- [A server's incarnation outlived a restart that lost entries](bug-incarnation-outlived-its-era.md)
-- [The first rule for confirming commands hung, and once lied](bug-confirmation-never-came.md)
-- [A server that was restored from a snapshot of its memory repeated values](bug-restored-server.md)
-- [A store member that is restored from a snapshot of its memory](bug-restored-member.md) (**limit**)
-- [A backup replaced a better one](bug-backup-replaced.md)
-- [A second `tso init` sent timestamps back](bug-second-init.md) (**limit**)
-- [A second restore of one file went back](bug-second-restore.md)
-- [A second restore, from another backup, went back](bug-second-restore-from-another-file.md)
-- [The value that a restore printed was too low after wrong clocks](bug-second-restore-after-wrong-clocks.md)
-- [A backup from the future, restored twice, repeated timestamps](bug-future-backup-restored-twice.md) (**limit**)
-- [A restore after fast clocks capped an offset, and its tenant went back](bug-restore-capped-an-offset.md)
-- [A restore that is told something false goes back](bug-restore-assumptions.md) (**limit**)
-- [A delete in a store without groups gave a false bound, or undid `init` or `restore`](bug-delete-before-restore.md)
-- [A late change without `based_on` undid a confirmed one](bug-unbased-command.md)
-- [An interrupted `create --above` neither finished nor was undone](bug-interrupted-create.md)
-- [A drain did not stay done](bug-drain-forgotten.md)
-- [A record whose sync had failed could be read by the next process](bug-failed-sync-left-its-record.md)
-- [The Kubernetes guide did not rule out two processes under one name](bug-forced-deletion-of-a-pod.md)
-- [An outage could give a permanent error](bug-wrong-cluster-in-an-outage.md)
-- [TiKV's client was told that an unknown keyspace had been deleted](bug-keyspace-tombstone.md)
-- [The first servers to answer decided the time of a restart](bug-first-clocks-decide.md)
-- [Two clocks that were fast in turn dragged timestamps ahead](bug-fast-clocks-in-turn.md)
-- [Two fast clocks of six dragged a restart ahead](bug-two-fast-clocks-of-six.md)
-- [The leader's monotonic clock moved the horizon](bug-monotonic-clock-moved-the-horizon.md)
-- [One slow wall clock held back a bare majority](bug-slow-clock-held-back-a-bare-majority.md) (**limit**)
-- [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
-- [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**open** in part)
-- [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
-- [`tso status` said "All is well" while a member could not save](bug-status-hid-a-full-disk.md)
-- [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
-- [A restore let the balancer undo a split](bug-restore-forgot-a-split.md)
-- [One member whose clock raced set timestamps ahead](bug-racing-clock-set-the-time.md) (**open** in part)
-- [A dead member and one whose clock crawls or races leave no leader](bug-clock-rate-left-no-leader.md) (**open**)
-- [A slow leader of three votes for a dead member's clock](bug-slow-leader-voted-for-a-dead-member.md) (**open**)
+- [A fast clock dropped a revocation](bugs/fast-clock-dropped-a-revocation.md)
+- [A restore was refused when the list of revoked keys was full](bugs/restore-with-a-full-list.md)
+- [A revoked client was served while no server reached the store by TCP](bugs/revocation-without-tcp.md)
+- [A running client followed a server to a second store](bugs/client-follows-a-second-store.md)
+- [A client that missed a change went over to a second store](bugs/client-missed-a-change.md) (**limit**)
+- [A revocation drew a client over to a second store](bugs/revocation-undid-a-milestone.md) (**limit**)
+- [A client that had returned no value forgot its milestone](bugs/unserved-client-forgot-its-milestone.md)
+- [A member that was revoked earlier can strand new clients](bugs/revoked-member-stranded-new-clients.md) (**open**)
+- [A routine revocation made a new client drop a true milestone](bugs/new-client-dropped-a-true-milestone.md)
+- [Each false milestone cost a client a round trip](bugs/false-milestones-dropped-one-by-one.md)
+- [The guide chose between a disk and a backup by their dates](bugs/guide-chose-a-backup-by-date.md)
+- [Many changes of members hid that a store was a second one](bugs/many-changes-hid-a-second-store.md)
+- [A restore missed an old cluster that was far away](bugs/far-old-cluster.md)
+- [A member that missed an advance never logged it](bugs/advance-missing-from-a-log.md)
+- [`--log-level warn` hid the advances that a restore must be told of](bugs/advance-hidden-by-log-level.md)
+- [A create was refused after it had taken effect](bugs/refused-create-took-effect.md)
+- [A stale status denied a tenant that exists](bugs/stale-status-denied-a-tenant.md)
+- [`tso upgrade finalize` raised the version, and said that it had not](bugs/change-worded-from-a-stale-status.md)
+- [`tso events` passed off an empty member's history as the cluster's](bugs/events-of-an-empty-member.md)
+- [A paused host sent a Go client's timestamps back](bugs/leased-requests.md)
+- [One stale address chose the cluster](bugs/stale-address.md) (**limit**)
+- [Another cluster's disk led servers and commands to that cluster](bugs/foreign-disk.md)
+- [Plain callers followed a retired server's address to another cluster](bugs/retired-server.md)
+- [A refusal made a new server choose another cluster](bugs/refusal-chose-a-cluster.md)
+- [A forbidden call chose a starting client's cluster](bugs/forbidden-call-chose-the-cluster.md)
+- [One old disk undid commands and sent timestamps back](bugs/old-disk-lost-entries.md) (**limit**)
+- [An empty disk completed a second store](bugs/empty-disk-completed-a-second-store.md) (**limit**)
+- [A restored machine drew the same random numbers again](bugs/restored-random-numbers.md) (**limit**)
+- [A forced advance was lost with one old disk](bugs/forced-advance-lost.md)
+- [Removing a member declared its disk destroyed](bugs/removal-assumed-a-disk-destroyed.md)
+- [A restart counted members whose logs it had not compared](bugs/restart-compared-too-little.md)
+- [A late call for votes added up two forgotten votes](bugs/vote-from-an-earlier-life.md)
+- [Two restarts took one era, and a member kept another catalog](bugs/two-restarts-in-one-era.md)
+- [A server's incarnation outlived a restart that lost entries](bugs/incarnation-outlived-its-era.md)
+- [The first rule for confirming commands hung, and once lied](bugs/confirmation-never-came.md)
+- [A server that was restored from a snapshot of its memory repeated values](bugs/restored-server.md)
+- [A store member that is restored from a snapshot of its memory](bugs/restored-member.md) (**limit**)
+- [A backup replaced a better one](bugs/backup-replaced.md)
+- [A second `tso init` sent timestamps back](bugs/second-init.md) (**limit**)
+- [A second restore of one file went back](bugs/second-restore.md)
+- [A second restore, from another backup, went back](bugs/second-restore-from-another-file.md)
+- [The value that a restore printed was too low after wrong clocks](bugs/second-restore-after-wrong-clocks.md)
+- [A backup from the future, restored twice, repeated timestamps](bugs/future-backup-restored-twice.md) (**limit**)
+- [A restore after fast clocks capped an offset, and its tenant went back](bugs/restore-capped-an-offset.md)
+- [A restore that is told something false goes back](bugs/restore-assumptions.md) (**limit**)
+- [A delete in a store without groups gave a false bound, or undid `init` or `restore`](bugs/delete-before-restore.md)
+- [A late change without `based_on` undid a confirmed one](bugs/unbased-command.md)
+- [An interrupted `create --above` neither finished nor was undone](bugs/interrupted-create.md)
+- [A drain did not stay done](bugs/drain-forgotten.md)
+- [A record whose sync had failed could be read by the next process](bugs/failed-sync-left-its-record.md)
+- [The Kubernetes guide did not rule out two processes under one name](bugs/forced-deletion-of-a-pod.md)
+- [An outage could give a permanent error](bugs/wrong-cluster-in-an-outage.md)
+- [TiKV's client was told that an unknown keyspace had been deleted](bugs/keyspace-tombstone.md)
+- [The first servers to answer decided the time of a restart](bugs/first-clocks-decide.md)
+- [Two clocks that were fast in turn dragged timestamps ahead](bugs/fast-clocks-in-turn.md)
+- [Two fast clocks of six dragged a restart ahead](bugs/two-fast-clocks-of-six.md)
+- [The leader's monotonic clock moved the horizon](bugs/monotonic-clock-moved-the-horizon.md)
+- [One slow wall clock held back a bare majority](bugs/slow-clock-held-back-a-bare-majority.md) (**limit**)
+- [One member's grant could set timestamps behind real time](bugs/time-from-one-grant.md)
+- [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**open** in part)
+- [A backup or a rebalance could be missing from `tso events`](bugs/lost-notes.md) (**limit**)
+- [`tso status` said "All is well" while a member could not save](bugs/status-hid-a-full-disk.md)
+- [`tso status` named primaries while every server was dead](bugs/dead-primaries-in-status.md)
+- [A restore let the balancer undo a split](bugs/restore-forgot-a-split.md)
+- [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md) (**open** in part)
+- [A dead member and one whose clock crawls or races leave no leader](bugs/clock-rate-left-no-leader.md) (**open**)
+- [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md) (**open**)
 
 ### Security
 
-- [A revoked server still answered clients](bug-revoked-server.md) (**limit**)
-- [A revoked member misled a starting process or a client](bug-revoked-member.md) (**limit**)
-- [A revoked member's key could stop a client, or lie to an operator](bug-revoked-member-stops-client.md) (**limit**)
-- [A client that only one member vouched for was never served](bug-lone-voucher.md) (**limit**)
-- [Renewing the members' certificates for the same keys stopped every client](bug-same-key-renewal.md)
-- [A server could answer as the store](bug-server-as-store.md)
-- [A thief kept a client from verifying its route](bug-unverified-route.md)
-- [A server could give up another's lease](bug-false-renewal.md)
-- [A member's revoked key yielded the store's later secrets](bug-member-seed.md)
-- [A revocation is lost with every copy of the list](bug-lost-revocation.md) (**limit**)
-- [A member that was cut off forwarded for a revoked client](bug-cut-off-detour.md)
-- [Late grants let a cut-off server forward for over 10 s](bug-forwarding-on-late-grants.md)
-- [Any local user could pose as the agent](bug-agent-socket.md) (**limit**)
-- [Another user could still replace the agent's socket](bug-agent-socket-paths.md)
-- [A client's key took memory without bound](bug-client-memory.md)
-- [A server's messages could exhaust a member](bug-server-memory.md)
-- [One malformed frame hid a client's calls from the limit on memory](bug-refused-frames.md)
-- [A server's proposals could stall the log](bug-proposal-flood.md)
-- [A server's routes could hang or fill a client](bug-long-route.md)
-- [One forwarded request could shut a limited tenant out](bug-combined-requests.md)
-- [A thief's last request put its tenant in debt after the revocation](bug-debt-after-revocation.md)
-- [Anyone could crowd the processes' slot for handshakes](bug-false-hello.md)
-- [A reused ID hid a command from the events](bug-hidden-command.md)
-- [A reused ID backdated a command in the events](bug-backdated-command.md)
-- [The threat model understated what a server's key can do](bug-threat-model.md)
+- [A revoked server still answered clients](bugs/revoked-server.md) (**limit**)
+- [A revoked member misled a starting process or a client](bugs/revoked-member.md) (**limit**)
+- [A revoked member's key could stop a client, or lie to an operator](bugs/revoked-member-stops-client.md) (**limit**)
+- [A client that only one member vouched for was never served](bugs/lone-voucher.md) (**limit**)
+- [Renewing the members' certificates for the same keys stopped every client](bugs/same-key-renewal.md)
+- [A server could answer as the store](bugs/server-as-store.md)
+- [A thief kept a client from verifying its route](bugs/unverified-route.md)
+- [A server could give up another's lease](bugs/false-renewal.md)
+- [A member's revoked key yielded the store's later secrets](bugs/member-seed.md)
+- [A revocation is lost with every copy of the list](bugs/lost-revocation.md) (**limit**)
+- [A member that was cut off forwarded for a revoked client](bugs/cut-off-detour.md)
+- [Late grants let a cut-off server forward for over 10 s](bugs/forwarding-on-late-grants.md)
+- [Any local user could pose as the agent](bugs/agent-socket.md) (**limit**)
+- [Another user could still replace the agent's socket](bugs/agent-socket-paths.md)
+- [A client's key took memory without bound](bugs/client-memory.md)
+- [A server's messages could exhaust a member](bugs/server-memory.md)
+- [One malformed frame hid a client's calls from the limit on memory](bugs/refused-frames.md)
+- [A server's proposals could stall the log](bugs/proposal-flood.md)
+- [A server's routes could hang or fill a client](bugs/long-route.md)
+- [One forwarded request could shut a limited tenant out](bugs/combined-requests.md)
+- [A thief's last request put its tenant in debt after the revocation](bugs/debt-after-revocation.md)
+- [Anyone could crowd the processes' slot for handshakes](bugs/false-hello.md)
+- [A reused ID hid a command from the events](bugs/hidden-command.md)
+- [A reused ID backdated a command in the events](bugs/backdated-command.md)
+- [The threat model understated what a server's key can do](bugs/threat-model.md)
 
 ### Late or stuck
 
-- [Servers that were all far from the store were revoked in turn](bug-far-servers-revoked-in-turn.md) (**open** in part)
-- [A primary that was deaf to the store was never replaced, if all servers were far](bug-deaf-far-primary.md)
-- [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
-- [A restored leader that had forgotten every server's revocation stopped all service](bug-restored-leader-proposes-nothing.md)
-- [A far member did not join after a blackout](bug-far-member-never-joins.md)
-- [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md)
-- [While half of the disks were full, a member that started counted as dead](bug-starts-on-full-disks.md) (**open** in part)
-- [A member with a full disk granted to no server that registered later](bug-full-disk-and-later-servers.md) (**open** in part)
-- [A moment's room on a full disk kept its member behind for hours](bug-moment-of-room-on-a-full-disk.md)
-- [A member that had withdrawn suspected no server](bug-provisional-member-suspected-nobody.md)
-- [A member withdrew for its disk though one server needed it](bug-withdrawal-miscounted-servers.md)
-- [A member with a full disk suspected no server that registered later](bug-full-member-suspected-no-later-server.md)
-- [A provisional member's grants never count for a later server that is cut off](bug-provisional-grants-never-count.md) (**open**)
-- [TiKV's clients stopped while full disks left no leader](bug-tikv-without-a-leader.md)
-- [TiKV's clients kept to a member whose full disk had left its routes behind](bug-tikv-kept-to-a-full-member.md) (**open** in part)
-- [A transfer that is under way when the store stops saving leaves its tenants unserved](bug-transfer-sealed-when-saves-stop.md) (**open**)
-- [An odd store's restart waits for a member that has started on a full disk](bug-odd-restart-awaits-a-full-member.md) (**open**)
-- [No tenant is called unknown while full disks leave no leader](bug-unknown-tenant-without-a-leader.md) (**open**)
-- [A little room on a provisional member's disk stops all service](bug-provisional-member-falls-back.md) (**open**)
-- [A death just as a member withdraws for its disk stops all service](bug-death-during-a-withdrawal.md) (**open**)
-- [With half of the disks full, restarting the other members stopped backups](bug-no-backup-from-provisional-members.md)
-- [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)
-- [A second disk that hangs during a restart stops all service](bug-second-disk-hangs-in-a-restart.md) (**open**)
-- [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
-- [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md)
-- [So did a removal that could not be saved, if another member was dead](bug-stuck-removal-and-a-dead-member.md) (**open** in part)
-- [A large entry stopped reads while disks were full](bug-reads-behind-a-large-entry.md)
-- [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)
-- [One member's death broke a TiKV client that was starting](bug-tikv-constructor-and-one-member.md) (**limit**)
-- [Repeating a revocation, as its error advised, revoked the new key](bug-repeated-revocation-by-name.md)
-- [A client that met a revoked member was told that its own certificate was revoked](bug-false-revoked-certificate.md)
-- [A process that listened on a host name never joined](bug-listen-on-a-name.md)
-- [Overruling an empty member could lock it out for ten minutes](bug-overruled-member-locked-out.md)
-- [A tenant over its limit starved its neighbours at an agent](bug-limited-tenant-filled-a-stream.md)
-- [A tenant can pass its limit after its primary restarts](bug-limit-after-a-restart.md) (**limit**)
-- [A tenant within its limit on requests was late after an outage](bug-request-limit-after-an-outage.md) (**open** in part)
-- [A limited tenant paid for its cancelled calls](bug-cancelled-calls-were-charged.md)
-- [A tenant stayed forbidden after the certificate was renewed to cover it](bug-renewed-certificate-still-forbidden.md)
-- [A forwarder dropped values that a limited tenant had paid for](bug-forwarder-dropped-charged-values.md)
-- [Abandoned attempts took a limited tenant's whole allowance](bug-abandoned-attempts-took-a-limit.md)
-- [A limited tenant paid for values that arrived just after its caller had left](bug-values-after-the-caller-left.md) (**open** in part)
-- [A limited tenant pays for HTTP requests that were abandoned during a pause](bug-requests-abandoned-in-a-pause.md) (**open**)
-- [A limited tenant's large call waits until its lost copy is paid for](bug-large-call-paid-twice.md) (**open**)
-- [Among strangers, a new IP's second tunnel evicts its first](bug-second-tunnel-evicts-the-first.md) (**open**)
-- [The HAProxy example never answered a stream](bug-haproxy-streams.md)
-- [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
-- [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)
-- [An overload outlasted its cause](bug-lasting-overload.md)
-- [A crowd of clients under TLS spent its CPU on needless dials](bug-crowd-under-tls.md) (**open** where CPU is very short)
-- [A group never reached its one healthy server while other primaries failed in turn](bug-primaries-fail-in-turn.md)
-- [A group stayed without a primary for as long as other servers kept starting](bug-vacant-while-the-fleet-starts.md)
-- [A failover was late while starved members moved groups](bug-failover-amid-moves.md)
-- [A slow path to the store stopped service for good](bug-slow-store.md)
-- [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
-- [A slow snapshot deposed one leader after another](bug-endless-elections.md)
-- [Nothing was committed while the leader's snapshots were lost](bug-lost-snapshots.md)
+- [Servers that were all far from the store were revoked in turn](bugs/far-servers-revoked-in-turn.md) (**open** in part)
+- [A primary that was deaf to the store was never replaced, if all servers were far](bugs/deaf-far-primary.md)
+- [Servers that were a second from the store forwarded nothing](bugs/servers-a-second-away.md)
+- [A restored leader that had forgotten every server's revocation stopped all service](bugs/restored-leader-proposes-nothing.md)
+- [A far member did not join after a blackout](bugs/far-member-never-joins.md)
+- [Restarting a member while disks were full stopped all service](bugs/restart-on-full-disks.md)
+- [While half of the disks were full, a member that started counted as dead](bugs/starts-on-full-disks.md) (**open** in part)
+- [A member with a full disk granted to no server that registered later](bugs/full-disk-and-later-servers.md) (**open** in part)
+- [A moment's room on a full disk kept its member behind for hours](bugs/moment-of-room-on-a-full-disk.md)
+- [A member that had withdrawn suspected no server](bugs/provisional-member-suspected-nobody.md)
+- [A member withdrew for its disk though one server needed it](bugs/withdrawal-miscounted-servers.md)
+- [A member with a full disk suspected no server that registered later](bugs/full-member-suspected-no-later-server.md)
+- [A provisional member's grants never count for a later server that is cut off](bugs/provisional-grants-never-count.md) (**open**)
+- [TiKV's clients stopped while full disks left no leader](bugs/tikv-without-a-leader.md)
+- [TiKV's clients kept to a member whose full disk had left its routes behind](bugs/tikv-kept-to-a-full-member.md) (**open** in part)
+- [A transfer that is under way when the store stops saving leaves its tenants unserved](bugs/transfer-sealed-when-saves-stop.md) (**open**)
+- [An odd store's restart waits for a member that has started on a full disk](bugs/odd-restart-awaits-a-full-member.md) (**open**)
+- [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md) (**open**)
+- [A little room on a provisional member's disk stops all service](bugs/provisional-member-falls-back.md) (**open**)
+- [A death just as a member withdraws for its disk stops all service](bugs/death-during-a-withdrawal.md) (**open**)
+- [With half of the disks full, restarting the other members stopped backups](bugs/no-backup-from-provisional-members.md)
+- [A member that started on a nearly full disk stopped all service](bugs/disk-filled-in-a-restart.md)
+- [A second disk that hangs during a restart stops all service](bugs/second-disk-hangs-in-a-restart.md) (**open**)
+- [No read ended while disks were slow or full](bugs/reads-behind-uncommitted-entries.md)
+- [A command that could not be saved stopped clients under TLS](bugs/reads-behind-a-stuck-command.md)
+- [So did a removal that could not be saved, if another member was dead](bugs/stuck-removal-and-a-dead-member.md) (**open** in part)
+- [A large entry stopped reads while disks were full](bugs/reads-behind-a-large-entry.md)
+- [A removed member sent TiKV's clients to a dead member](bugs/referral-to-a-dead-member.md)
+- [One member's death broke a TiKV client that was starting](bugs/tikv-constructor-and-one-member.md) (**limit**)
+- [Repeating a revocation, as its error advised, revoked the new key](bugs/repeated-revocation-by-name.md)
+- [A client that met a revoked member was told that its own certificate was revoked](bugs/false-revoked-certificate.md)
+- [A process that listened on a host name never joined](bugs/listen-on-a-name.md)
+- [Overruling an empty member could lock it out for ten minutes](bugs/overruled-member-locked-out.md)
+- [A tenant over its limit starved its neighbours at an agent](bugs/limited-tenant-filled-a-stream.md)
+- [A tenant can pass its limit after its primary restarts](bugs/limit-after-a-restart.md) (**limit**)
+- [A tenant within its limit on requests was late after an outage](bugs/request-limit-after-an-outage.md) (**open** in part)
+- [A limited tenant paid for its cancelled calls](bugs/cancelled-calls-were-charged.md)
+- [A tenant stayed forbidden after the certificate was renewed to cover it](bugs/renewed-certificate-still-forbidden.md)
+- [A forwarder dropped values that a limited tenant had paid for](bugs/forwarder-dropped-charged-values.md)
+- [Abandoned attempts took a limited tenant's whole allowance](bugs/abandoned-attempts-took-a-limit.md)
+- [A limited tenant paid for values that arrived just after its caller had left](bugs/values-after-the-caller-left.md) (**open** in part)
+- [A limited tenant pays for HTTP requests that were abandoned during a pause](bugs/requests-abandoned-in-a-pause.md) (**open**)
+- [A limited tenant's large call waits until its lost copy is paid for](bugs/large-call-paid-twice.md) (**open**)
+- [Among strangers, a new IP's second tunnel evicts its first](bugs/second-tunnel-evicts-the-first.md) (**open**)
+- [The HAProxy example never answered a stream](bugs/haproxy-streams.md)
+- [The HAProxy example's gRPC client exited at a retryable refusal](bugs/haproxy-refusals.md)
+- [Replacing the authority stranded TiKV's client](bugs/tikv-keeps-its-authority.md) (**limit**)
+- [An overload outlasted its cause](bugs/lasting-overload.md)
+- [A crowd of clients under TLS spent its CPU on needless dials](bugs/crowd-under-tls.md) (**open** where CPU is very short)
+- [A group never reached its one healthy server while other primaries failed in turn](bugs/primaries-fail-in-turn.md)
+- [A group stayed without a primary for as long as other servers kept starting](bugs/vacant-while-the-fleet-starts.md)
+- [A failover was late while starved members moved groups](bugs/failover-amid-moves.md)
+- [A slow path to the store stopped service for good](bugs/slow-store.md)
+- [A leader that gets no entry across was never replaced](bugs/stalled-leader.md)
+- [A slow snapshot deposed one leader after another](bugs/endless-elections.md)
+- [Nothing was committed while the leader's snapshots were lost](bugs/lost-snapshots.md)
 - [A member that had missed the forming of the cluster kept a wiped one from restarting the
-  store](bug-missed-forming.md)
-- [A store never restarted if only a wiped member knew of the last restart](bug-only-the-wiped-member-knew.md)
-- [A lost era with a higher number stopped every failover](bug-lost-era-stopped-failovers.md)
-- [A server that ran in a lost era never served again](bug-server-in-a-lost-era.md)
-- [A new store waited for a member with a hung disk](bug-name-on-a-hung-disk.md)
-- [A restart waited for as long as two clocks differed](bug-restart-waited-for-clocks.md) (**limit**)
-- [One empty disk stopped an even store](bug-empty-disk-stopped-an-even-store.md) (**limit**)
-- [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
-- [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
-- [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
-- [A wrong clock shut a process out under TLS](bug-certificates-and-clocks.md) (**limit**)
-- [Service needed TCP](bug-service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
-- [A large view never got through a tunnel](bug-large-view-in-a-tunnel.md) (**open** for being late)
-- [Tunnels come late on long paths](bug-tunnels-late-on-long-paths.md) (**open**)
-- [Strangers kept a process's tunnel out](bug-strangers-evicted-a-tunnel.md)
-- [A closed tunnel could deliver its stream again](bug-closed-tunnel-replayed.md)
-- [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
-- [A restored server could stay out of service](bug-restored-server-never-served.md)
-- [Late grants of a member's earlier start kept a primary from ever serving](bug-late-grants-of-an-earlier-start.md)
-- [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md) (**limit**)
-- [A member that could not reach its own address served no HTTP or gRPC caller](bug-member-without-its-own-address.md)
-- [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
-- [Repeats of `init` kept every other command out](bug-repeated-init.md)
-- [A restore never finished while the leader kept changing](bug-restore-waits-afresh.md)
-- [A backup of four million tenants could not be restored](bug-largest-restore.md)
-- [A repeat of a change of members ignored a further destroyed disk](bug-destroyed-in-a-repeat.md)
-- [A restore undid drains, and moved pinned groups](bug-backup-lacked-drains.md)
-- [A drained server inherited groups from a dead one](bug-drained-server-inherited.md)
-- [An agent told its cluster only when tenant 1 was served](bug-agent-waits-for-tenant-1.md)
-- [gRPC callers stayed unserved after a partition had ended](bug-healed-cut.md) (**limit**)
-- [Members sent callers to servers that could not answer them](bug-redirects-to-hidden-servers.md) (**limit**)
-- [TiKV's client was given its hidden server again](bug-pd-given-hidden-server.md) (**open**)
-- [In a busy process, a handshake's turn never came](bug-handshake-turn.md)
-- [A client with a good ticket stopped retrying while it waited for another](bug-retries-wait-for-ticket.md)
-- [A flood outlasted itself on a server that was short of CPU](bug-starved-shedder.md)
-- [A burst of large calls waited behind a hidden primary](bug-backlog-at-standby.md)
-- [Uneven grants kept a primary that could not raise its ceilings](bug-uneven-grants-hid-a-useless-primary.md)
-- [A group that was ahead of real time ran short of room, and its tenants were throttled](bug-short-of-room.md)
-- [Large deltas caused one failover after another on a lossy path](bug-large-deltas.md)
-- [On slow disks, hasty elections kept a failover from ending](bug-hasty-elections.md) (**open**)
-- [One slow disk kept the store from electing a leader](bug-slow-voter.md) (**open**)
-- [A member that kept stalling kept a restart from beginning](bug-stalls-put-off-a-restart.md)
-- [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
-- [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md)
-- [A claim waited for a primary that completed no round](bug-claim-waits-for-a-leaseless-primary.md)
-- [A lease too short for the network hid a lossy primary](bug-short-lease-hides-a-lossy-primary.md)
-- [One server that kept failing and returning stopped a client from dialling another](bug-flapping-server-stops-dials.md)
-- [Six seeds missed the 10 s, for five causes](bug-seeds-that-miss.md) (**open**)
-- [A member that kept restarting hid a primary that could confirm nothing](bug-restarting-member-hid-a-forgotten-primary.md)
-- [A deaf member passed for a far one, and slowed a restart](bug-deaf-member-passed-for-a-far-one.md)
-- [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
-- [A standby that kept registering anew never finished its wait to claim a group](bug-claim-wait-begins-again.md) (**open**)
-- [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
-- [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)
-- [Servers stayed overloaded beside servers with room](bug-queues-outlast-a-lost-zone.md)
-- [A lossy server was now and then replaced late, or given groups again](bug-lossy-server-kept.md)
-- [Heavy loss stopped the store, because TCP was slow to repeat](bug-heavy-loss.md) (**open** before Linux 6.15)
-- [The only server in reach was revoked again and again for its poor link](bug-poor-server-never-claims.md)
-- [A few lost packets let a standby claim from a busy primary](bug-claims-against-a-busy-server.md)
-- [Members' brief stalls added up, and put off a failover](bug-stalls-added-up.md)
-- [A long lease does not ride out every stall](bug-long-lease-is-cut.md) (**limit**)
-- [A path that dropped large datagrams stalled a busy client](bug-large-datagrams.md)
-- [A Go client on a very lossy link missed the 10 s](bug-very-lossy-client.md) (**open** in part)
-- [A busy client starved on UDP that was limited to a trickle](bug-policed-datagrams.md)
-- [A standby that nobody heard took groups from a working primary](bug-claim-by-a-mute-standby.md)
-- [Hidden forwarders claimed a very busy tenant's group from the one healthy primary](bug-claims-by-hidden-forwarders.md) (**open** in part)
-- [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
-- [A server that had stalled for 18 ms inherited no group, two leases later](bug-slow-recovery-from-a-stall.md)
-- [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)
-- [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
-- [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
-- [Servers stayed with a second store for a second after a cut had healed](bug-slow-return-from-a-second-store.md)
-- [A client kept a second store's route, and was served too slowly](bug-route-from-a-second-store.md) (**open**)
-- [Adding a removed member again cost every server its groups](bug-returning-member.md)
-- [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md)
-- [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)
-- [A Go client that was never called is stranded when every member is replaced](bug-unused-client-stranded.md) (**open**)
-- [A revocation strands a client that has returned no value](bug-unserved-client-forgets-live-members.md) (**open**)
-- [An idle client missed new members without UDP, or after a revocation](bug-idle-client-missed-new-members.md) (**open** in part)
-- [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)
-- [Nothing failed over if the store's members were far apart](bug-far-members.md) (**open**)
-- [Two failovers under a long lease were slower than they had to be](bug-slow-long-lease.md)
-- [A server was revoked for an overload that all servers shared](bug-all-servers-at-their-limit.md)
-- [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md)
-- [Clients on many islands starved, because claims were not fair](bug-unfair-claims.md) (**open** for very many or far ones)
-- [A caller with short deadlines was never served by a slow primary](bug-impatient-caller.md)
-- [An agent never had a slow primary replaced](bug-impatient-agent.md) (**open** for callers that seldom ask)
-- [A client with many tenants was late if few of many servers got its datagrams](bug-relay-waited-for-tokens.md)
-- [A client asked only every other member](bug-client-skipped-members.md)
-- [A member that had followed a second store refused the same append for ever](bug-endless-appends.md)
-- [A member that kept restarting stopped a client's dials](bug-returning-member-stopped-dials.md)
-- [Without UDP, a client took half a second for each dead or hidden server](bug-slow-dials-without-udp.md) (**open** in part)
-- [A very far server took its long path for congestion, and claimed too late](bug-far-server-taken-for-congested.md)
-- [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
-- [A client stayed at a dead member that its list named twice](bug-member-named-twice.md)
-- [The balancer stopped after the clocks were set back](bug-balancer-waited-for-clocks.md)
-- [A drain just after a restart of the store did nothing](bug-drain-of-vacant-groups.md)
-- [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)
-- [A busy client's window stayed shut while rounds were slow](bug-window-shut-by-slow-rounds.md)
-- [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md)
-- [A client was late if a second process answered at its primary's address](bug-second-process-at-a-primarys-address.md)
-- [Thousands of tenants were late at one far server](bug-many-tenants-at-a-far-server.md) (**open** in part)
-- [Thousands of tenants are late when all servers grow far at once](bug-many-tenants-at-far-servers.md) (**open**)
-- [Short queues stayed full after an overload](bug-short-queues.md) (**open**)
-- [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
-- [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)
-- [A member whose log could not be read exited at every start](bug-unreadable-log.md)
-- [A removed member exits if most of its old `--peers` have passed to another cluster](bug-removed-member-exits-beside-another-cluster.md) (**open**)
-- [A member does not start on a disk that has become read-only](bug-read-only-disk.md) (**open**)
-- [The records of dead servers stalled a failover, or kept new servers out](bug-dead-server-records.md)
-- [The balancer handed groups to and fro for ever](bug-endless-rebalance.md)
-- [A backup that was taken under fast clocks could not be restored](bug-future-backup.md)
-- [A member that could not save said that it was ready](bug-ready-with-a-full-disk.md)
-- [A Kubernetes rollout did not wait, and could stop a majority](bug-rollout-stopped-a-majority.md)
-- [The liveness probe would kill a member that a crowd was dialling](bug-probe-behind-a-crowd.md)
-- [Under systemd a process could not list its IPs](bug-units-forbid-netlink.md)
-- [The HAProxy example left the 401st node unanswered](bug-haproxy-connections.md)
-- [The Python example kept drawing silent members](bug-python-silent-members.md)
-- [Another cluster's refusal stopped an HTTP caller for good](bug-final-refusal-from-another-cluster.md) (**open** in part)
-- [The example in C++ could not read a long error](bug-long-error-in-chunks.md)
-- [`tso status` cut a bracket off an IPv6 standby](bug-ipv6-standbys.md)
-- [The advice after a revocation revoked an intermediate authority](bug-advice-revoked-an-intermediate.md)
-- [`tso cert` commands that ran at once spoiled each other's files](bug-cert-commands-at-once.md)
-- [A restore advised a value that no restore takes](bug-restore-advised-too-high-a-value.md)
-- [An HTTP caller that half-closed its connection was not served](bug-half-closed-http-caller.md)
-- [The HAProxy example kept its servers' old addresses](bug-haproxy-kept-old-addresses.md)
-- [The Python example failed with over 32 addresses](bug-python-example-many-addresses.md)
-- [A limited tenant paid twice where UDP was blocked on the way back](bug-limited-tenant-paid-twice.md)
-- [A primary whose grants all came too late was never replaced, if all servers were far](bug-far-primary-with-late-grants.md)
-- [A member with an old command line could not rejoin a store of two](bug-old-peers-in-a-store-of-two.md) (**limit**)
-- [One member's address in another cluster made every server unready](bug-one-foreign-member-failed-readiness.md)
-- [A new TiKV client is late if one member's link loses half of its packets](bug-pd-constructor-on-a-lossy-link.md) (**open**)
-- [`tso member overrule` missed the member that it named](bug-overrule-missed-its-member.md)
-- [A client kept a relay that served only some of its tenants](bug-poor-relay-was-kept.md)
-- [A client kept a void ticket after UDP had been blocked](bug-void-ticket-kept.md) (**open** in part)
+  store](bugs/missed-forming.md)
+- [A store never restarted if only a wiped member knew of the last restart](bugs/only-the-wiped-member-knew.md)
+- [A lost era with a higher number stopped every failover](bugs/lost-era-stopped-failovers.md)
+- [A server that ran in a lost era never served again](bugs/server-in-a-lost-era.md)
+- [A new store waited for a member with a hung disk](bugs/name-on-a-hung-disk.md)
+- [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
+- [One empty disk stopped an even store](bugs/empty-disk-stopped-an-even-store.md) (**limit**)
+- [An odd store waited though a majority had never stopped](bugs/needless-wait-of-an-odd-store.md)
+- [A call waited for good for a revocation check by members that had gone](bugs/check-for-gone-members.md)
+- [A client that knew only dead members refused every value](bugs/check-with-a-partial-list.md)
+- [A wrong clock shut a process out under TLS](bugs/certificates-and-clocks.md) (**limit**)
+- [Service needed TCP](bugs/service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
+- [A large view never got through a tunnel](bugs/large-view-in-a-tunnel.md) (**open** for being late)
+- [Tunnels come late on long paths](bugs/tunnels-late-on-long-paths.md) (**open**)
+- [Strangers kept a process's tunnel out](bugs/strangers-evicted-a-tunnel.md)
+- [A closed tunnel could deliver its stream again](bugs/closed-tunnel-replayed.md)
+- [A server behind a TCP proxy did not join](bugs/server-behind-a-proxy.md)
+- [A restored server could stay out of service](bugs/restored-server-never-served.md)
+- [Late grants of a member's earlier start kept a primary from ever serving](bugs/late-grants-of-an-earlier-start.md)
+- [TiKV's client never worked if it started in an outage](bugs/pd-starts-in-outage.md) (**limit**)
+- [A member that could not reach its own address served no HTTP or gRPC caller](bugs/member-without-its-own-address.md)
+- [An old list of addresses stopped working after a restore](bugs/old-list-after-a-restore.md)
+- [Repeats of `init` kept every other command out](bugs/repeated-init.md)
+- [A restore never finished while the leader kept changing](bugs/restore-waits-afresh.md)
+- [A backup of four million tenants could not be restored](bugs/largest-restore.md)
+- [A repeat of a change of members ignored a further destroyed disk](bugs/destroyed-in-a-repeat.md)
+- [A restore undid drains, and moved pinned groups](bugs/backup-lacked-drains.md)
+- [A drained server inherited groups from a dead one](bugs/drained-server-inherited.md)
+- [An agent told its cluster only when tenant 1 was served](bugs/agent-waits-for-tenant-1.md)
+- [gRPC callers stayed unserved after a partition had ended](bugs/healed-cut.md) (**limit**)
+- [Members sent callers to servers that could not answer them](bugs/redirects-to-hidden-servers.md) (**limit**)
+- [TiKV's client was given its hidden server again](bugs/pd-given-hidden-server.md) (**open**)
+- [In a busy process, a handshake's turn never came](bugs/handshake-turn.md)
+- [A client with a good ticket stopped retrying while it waited for another](bugs/retries-wait-for-ticket.md)
+- [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
+- [A burst of large calls waited behind a hidden primary](bugs/backlog-at-standby.md)
+- [Uneven grants kept a primary that could not raise its ceilings](bugs/uneven-grants-hid-a-useless-primary.md)
+- [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
+- [Large deltas caused one failover after another on a lossy path](bugs/large-deltas.md)
+- [On slow disks, hasty elections kept a failover from ending](bugs/hasty-elections.md) (**open**)
+- [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
+- [A member that kept stalling kept a restart from beginning](bugs/stalls-put-off-a-restart.md)
+- [A restart and two failing primaries took over 10 s](bugs/claim-behind-a-stuck-view.md)
+- [A standby claimed a group too late after a restart and two failing primaries](bugs/late-claims.md)
+- [A claim waited for a primary that completed no round](bugs/claim-waits-for-a-leaseless-primary.md)
+- [A lease too short for the network hid a lossy primary](bugs/short-lease-hides-a-lossy-primary.md)
+- [One server that kept failing and returning stopped a client from dialling another](bugs/flapping-server-stops-dials.md)
+- [Six seeds missed the 10 s, for five causes](bugs/seeds-that-miss.md) (**open**)
+- [A member that kept restarting hid a primary that could confirm nothing](bugs/restarting-member-hid-a-forgotten-primary.md)
+- [A deaf member passed for a far one, and slowed a restart](bugs/deaf-member-passed-for-a-far-one.md)
+- [One member's broken link held back a standby's claim for a whole lease](bugs/claim-held-by-one-member.md)
+- [A standby that kept registering anew never finished its wait to claim a group](bugs/claim-wait-begins-again.md) (**open**)
+- [Overloaded servers were revoked by the hundred, and one server got their groups](bugs/revocation-storm.md)
+- [A server that was too slow for its share kept it, unless it failed twice](bugs/slow-server-kept-its-share.md)
+- [Servers stayed overloaded beside servers with room](bugs/queues-outlast-a-lost-zone.md)
+- [A lossy server was now and then replaced late, or given groups again](bugs/lossy-server-kept.md)
+- [Heavy loss stopped the store, because TCP was slow to repeat](bugs/heavy-loss.md) (**open** before Linux 6.15)
+- [The only server in reach was revoked again and again for its poor link](bugs/poor-server-never-claims.md)
+- [A few lost packets let a standby claim from a busy primary](bugs/claims-against-a-busy-server.md)
+- [Members' brief stalls added up, and put off a failover](bugs/stalls-added-up.md)
+- [A long lease does not ride out every stall](bugs/long-lease-is-cut.md) (**limit**)
+- [A path that dropped large datagrams stalled a busy client](bugs/large-datagrams.md)
+- [A Go client on a very lossy link missed the 10 s](bugs/very-lossy-client.md) (**open** in part)
+- [A busy client starved on UDP that was limited to a trickle](bugs/policed-datagrams.md)
+- [A standby that nobody heard took groups from a working primary](bugs/claim-by-a-mute-standby.md)
+- [Hidden forwarders claimed a very busy tenant's group from the one healthy primary](bugs/claims-by-hidden-forwarders.md) (**open** in part)
+- [An overloaded server was replaced as if its load were light](bugs/overload-looks-light.md)
+- [A server that had stalled for 18 ms inherited no group, two leases later](bugs/slow-recovery-from-a-stall.md)
+- [A quiet server's repeated requests excused its bad link](bugs/quiet-lossy-server.md)
+- [The store's last resort was often a server that the client could not reach](bugs/last-resort-in-the-route.md)
+- [A late grant led a server back toward a second store](bugs/late-grant-of-a-second-store.md)
+- [Servers stayed with a second store for a second after a cut had healed](bugs/slow-return-from-a-second-store.md)
+- [A client kept a second store's route, and was served too slowly](bugs/route-from-a-second-store.md) (**open**)
+- [Adding a removed member again cost every server its groups](bugs/returning-member.md)
+- [A client forgot the IPs that it knew while DNS was down](bugs/dns-outage.md)
+- [An idle client was stranded when every process was replaced](bugs/stranded-client.md) (**limit**)
+- [A Go client that was never called is stranded when every member is replaced](bugs/unused-client-stranded.md) (**open**)
+- [A revocation strands a client that has returned no value](bugs/unserved-client-forgets-live-members.md) (**open**)
+- [An idle client missed new members without UDP, or after a revocation](bugs/idle-client-missed-new-members.md) (**open** in part)
+- [A failed advance suspended its tenant at a later restart](bugs/pending-advance.md) (**limit**)
+- [Nothing failed over if the store's members were far apart](bugs/far-members.md) (**open**)
+- [Two failovers under a long lease were slower than they had to be](bugs/slow-long-lease.md)
+- [A server was revoked for an overload that all servers shared](bugs/all-servers-at-their-limit.md)
+- [A far member did not stand in for a near one that was of no use](bugs/useless-near-member.md)
+- [Clients on many islands starved, because claims were not fair](bugs/unfair-claims.md) (**open** for very many or far ones)
+- [A caller with short deadlines was never served by a slow primary](bugs/impatient-caller.md)
+- [An agent never had a slow primary replaced](bugs/impatient-agent.md) (**open** for callers that seldom ask)
+- [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
+- [A client asked only every other member](bugs/client-skipped-members.md)
+- [A member that had followed a second store refused the same append for ever](bugs/endless-appends.md)
+- [A member that kept restarting stopped a client's dials](bugs/returning-member-stopped-dials.md)
+- [Without UDP, a client took half a second for each dead or hidden server](bugs/slow-dials-without-udp.md) (**open** in part)
+- [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
+- [A new client took over 10 s if its first name server was silent](bugs/silent-name-server.md)
+- [A client stayed at a dead member that its list named twice](bugs/member-named-twice.md)
+- [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
+- [A drain just after a restart of the store did nothing](bugs/drain-of-vacant-groups.md)
+- [A standby took a longer path to the store for an overload](bugs/longer-path-taken-for-overload.md)
+- [A busy client's window stayed shut while rounds were slow](bugs/window-shut-by-slow-rounds.md)
+- [A busy client starved when its path to a standby grew longer](bugs/client-on-a-longer-path.md)
+- [A client was late if a second process answered at its primary's address](bugs/second-process-at-a-primarys-address.md)
+- [Thousands of tenants were late at one far server](bugs/many-tenants-at-a-far-server.md) (**open** in part)
+- [Thousands of tenants are late when all servers grow far at once](bugs/many-tenants-at-far-servers.md) (**open**)
+- [Short queues stayed full after an overload](bugs/short-queues.md) (**open**)
+- [Dial could panic on a late reply to an earlier client](bugs/dial-race.md)
+- [Late heartbeats of an earlier cluster stopped a member](bugs/late-foreign-heartbeat.md)
+- [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
+- [A removed member exits if most of its old `--peers` have passed to another cluster](bugs/removed-member-exits-beside-another-cluster.md) (**open**)
+- [A member does not start on a disk that has become read-only](bugs/read-only-disk.md) (**open**)
+- [The records of dead servers stalled a failover, or kept new servers out](bugs/dead-server-records.md)
+- [The balancer handed groups to and fro for ever](bugs/endless-rebalance.md)
+- [A backup that was taken under fast clocks could not be restored](bugs/future-backup.md)
+- [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
+- [A Kubernetes rollout did not wait, and could stop a majority](bugs/rollout-stopped-a-majority.md)
+- [The liveness probe would kill a member that a crowd was dialling](bugs/probe-behind-a-crowd.md)
+- [Under systemd a process could not list its IPs](bugs/units-forbid-netlink.md)
+- [The HAProxy example left the 401st node unanswered](bugs/haproxy-connections.md)
+- [The Python example kept drawing silent members](bugs/python-silent-members.md)
+- [Another cluster's refusal stopped an HTTP caller for good](bugs/final-refusal-from-another-cluster.md) (**open** in part)
+- [The example in C++ could not read a long error](bugs/long-error-in-chunks.md)
+- [`tso status` cut a bracket off an IPv6 standby](bugs/ipv6-standbys.md)
+- [The advice after a revocation revoked an intermediate authority](bugs/advice-revoked-an-intermediate.md)
+- [`tso cert` commands that ran at once spoiled each other's files](bugs/cert-commands-at-once.md)
+- [A restore advised a value that no restore takes](bugs/restore-advised-too-high-a-value.md)
+- [An HTTP caller that half-closed its connection was not served](bugs/half-closed-http-caller.md)
+- [The HAProxy example kept its servers' old addresses](bugs/haproxy-kept-old-addresses.md)
+- [The Python example failed with over 32 addresses](bugs/python-example-many-addresses.md)
+- [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
+- [A primary whose grants all came too late was never replaced, if all servers were far](bugs/far-primary-with-late-grants.md)
+- [A member with an old command line could not rejoin a store of two](bugs/old-peers-in-a-store-of-two.md) (**limit**)
+- [One member's address in another cluster made every server unready](bugs/one-foreign-member-failed-readiness.md)
+- [A new TiKV client is late if one member's link loses half of its packets](bugs/pd-constructor-on-a-lossy-link.md) (**open**)
+- [`tso member overrule` missed the member that it named](bugs/overrule-missed-its-member.md)
+- [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
+- [A client kept a void ticket after UDP had been blocked](bugs/void-ticket-kept.md) (**open** in part)
 
 ### Tests
 
-- [Tests that invented a failure, or hid one](bug-tests-that-hid-or-invented-failures.md)
-- [A test's free port was still in use](bug-probed-port-in-use.md)
-- [The lab's cuts missed a member's forwarder, and never halved the store](bug-cuts-missed-the-forwarder.md)
-- [A test assumed that its machine never stalls](bug-test-assumed-no-stall.md)
-- [Scenarios that still fail under some seeds](scenarios-that-fail-by-chance.md) (**open**)
+- [Tests that invented a failure, or hid one](bugs/tests-that-hid-or-invented-failures.md)
+- [A test's free port was still in use](bugs/probed-port-in-use.md)
+- [The lab's cuts missed a member's forwarder, and never halved the store](bugs/cuts-missed-the-forwarder.md)
+- [A test assumed that its machine never stalls](bugs/test-assumed-no-stall.md)
+- [Scenarios that still fail under some seeds](decisions/scenarios-that-fail-by-chance.md) (**open**)
 
 ## Words that have changed
 

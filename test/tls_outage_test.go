@@ -17,7 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-// These tests count what each client does in an outage of the store. A crowd multiplies that: see journal/bug-crowd-under-tls.md.
+// These tests count what each client does in an outage of the store. A crowd multiplies that: see journal/bugs/crowd-under-tls.md.
 
 func TestClientsSeldomDialAStoreThatIsDown(t *testing.T) {
 	longTest(t)

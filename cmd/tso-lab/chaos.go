@@ -66,7 +66,7 @@ The faults are: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 	flags.IntVar(&config.Tenants, "tenants", config.Tenants, "tenants")
 	flags.DurationVar(&config.Lease, "lease", config.Lease, "the servers' lease")
 	// These three put the faults on a cluster with that switch; what they find was not measured. They are off so that a
-	// plain run tests the defaults. Turn one on after a change to restarts or to security. See journal/chaos.md.
+	// plain run tests the defaults. Turn one on after a change to restarts or to security. See journal/decisions/chaos.md.
 	flags.BoolVar(&config.Strict, "strict", false, "run the store with --strict")
 	flags.BoolVar(&config.TrustClocks, "trust-clocks", false, "run the store with --trust-clocks")
 	flags.BoolVar(&config.Secure, "secure", false, cli.SecureUsage)

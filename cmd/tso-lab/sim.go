@@ -75,7 +75,7 @@ Seeds that differ by a multiple of 10^15 draw the same kind of run, so they ofte
 	flags.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "how many to run at once")
 	flags.IntVar(&maxFailures, "max-failures", 1, "stop after so many failures")
 	// --trace shows how a seed came to fail; its cost was not measured. It is off because it prints every call. Turn it
-	// on to replay one seed. See journal/simulator.md.
+	// on to replay one seed. See journal/decisions/simulator.md.
 	flags.BoolVar(&trace, "trace", false, "print every fault, operation, call and log line")
 	flags.IntVar(&size.Servers, "servers", 0, "timestamp servers (default: a few, by seed)")
 	flags.IntVar(&size.Groups, "groups", 0, "groups (default: a few, by seed)")

@@ -1,5 +1,5 @@
 // Stampede loads a cluster through one protocol, with many connections that all start at once and never back off.
-// It is the load behind journal/admission.md; run.sh gives it a cluster, and secure.sh one under TLS.
+// It is the load behind journal/decisions/admission.md; run.sh gives it a cluster, and secure.sh one under TLS.
 package main
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 // Any server can answer for any tenant, but a store member cannot know which servers a client can reach. So when a
-// member does not forward (forward.go), it varies the server that it names. journal/any-server.md has the options.
+// member does not forward (forward.go), it varies the server that it names. journal/decisions/any-server.md has the options.
 
 // restLength is how long each server of a group is left out of the redirects, in turn. A client whose timeout is no
 // longer than this cannot skip over the rest of a server that is hidden from it. In a group of three, such a client

@@ -10,7 +10,7 @@ import (
 
 // -lossy tests real TCP under loss, which the simulator only imitates; there is no gain to measure. It is off because
 // chance would decide CI. Turn it on after a change to the transport, or to the size of messages. See
-// journal/bug-large-deltas.md.
+// journal/bugs/large-deltas.md.
 var lossy = flag.Bool("lossy", false, "run the tests of lossy links, which take minutes and lose packets at random")
 
 // The store's members are far from one another, and no packet is lost. The longest lease rules the servers' leases out.

@@ -26,7 +26,7 @@ import (
 // figureFlags are those of `tso bench`, for experiments/agent/run.sh.
 //
 // TestFigures measures TiKV's client, and gains nothing itself. It is off for the reason above. Turn it on after a
-// change to the agent or to PD's protocol. See journal/agent.md.
+// change to the agent or to PD's protocol. See journal/decisions/agent.md.
 var figureFlags = func() *bench.Config {
 	c := &bench.Config{Workload: bench.NewWorkload(0, 0, 0), Cluster: cluster.Config{Servers: 6, Zones: 3}, Progress: io.Discard}
 	flag.Float64Var(&c.Workload.Rate, "rate", 0, "run TestFigures, at this many requests a second")

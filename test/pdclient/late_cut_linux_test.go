@@ -118,7 +118,7 @@ func TestLateClientsAreServedSoonAfterALongCutHeals(t *testing.T) {
 }
 
 // -verylong tests a cut that outlasts gRPC's own patience, after which callers once waited 115 s. It is off because of
-// its length. Turn it on after a change to how connections are probed or reset. See journal/bug-healed-cut.md.
+// its length. Turn it on after a change to how connections are probed or reset. See journal/bugs/healed-cut.md.
 var veryLong = flag.Bool("verylong", false, "run the test of a cut of four minutes")
 
 // By then gRPC's server has given the connections up.

@@ -63,12 +63,12 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	flags.SortFlags = false
 	options.AddLoadFlags(flags)
 	// --history lets tso check judge the run again, and --json gives a program the figures; neither gain was measured.
-	// They are off because the run checks itself and people read text. Turn them on in scripts. See journal/checker.md.
+	// They are off because the run checks itself and people read text. Turn them on in scripts. See journal/decisions/checker.md.
 	flags.StringVar(&options.historyPath, "history", "", "save every call in this file, for tso check")
 	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	// The echoes and --pd put the same load on something else, which shows how much of a wait is the machines' own: a
 	// bare echo needed 9 µs of CPU a request, and 0.5 ms. They are off because they need those servers, and more time
-	// or load. Turn them on before you quote a figure. See journal/datagrams.md.
+	// or load. Turn them on before you quote a figure. See journal/decisions/datagrams.md.
 	flags.StringSliceVar(&options.Rivals.EchoAt, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
 	flags.StringSliceVar(&options.ThinEcho.Addresses, "thin-echo", nil, "meanwhile put a light load on these running tso echo servers, and give its waits too")
 	flags.Float64Var(&options.ThinEcho.Rate, "thin-rate", 0, "the thin echo's requests a second, from all clients together (default: 2% of --rate)")
@@ -100,7 +100,7 @@ func (o *BenchOptions) AddLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&w.Patience, "patience", usual.Patience, "how long a caller waits before it gives up")
 	// --batch-above keeps the generator's own backlog out of the figures: at the peak, recovery from an outage took 4.1
 	// to 5.8 s with it, and over 10 s without. It is off because the target load is unbatched. Turn it on when an
-	// outage leaves thousands of calls waiting in one client. See journal/backlog.md.
+	// outage leaves thousands of calls waiting in one client. See journal/decisions/backlog.md.
 	flags.IntVar(&w.BatchAbove, "batch-above", 0, "let a client's new transactions for a tenant share calls while this many calls are in flight (default: never)")
 	flags.Uint64Var(&w.Seed, "seed", 0, "repeat the traffic of an earlier run (default: a fresh seed)")
 }
@@ -114,18 +114,18 @@ func (o *BenchOptions) ClusterFlags() *pflag.FlagSet {
 	flags.IntVar(&c.Zones, "zones", 3, "zones to spread the servers over")
 	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")
 	// This is passed to tso store, and store.go says what a fixed lease gains and when to set one. See
-	// journal/adaptive-lease.md.
+	// journal/decisions/adaptive-lease.md.
 	flags.DurationVar(&c.Lease, "lease", 0, "fix the length of servers' leases (default: each server chooses)")
 	flags.BoolVar(&c.Secure, "secure", false, SecureUsage)
 	flags.IntSliceVar(&c.ServerCPUs, "server-cpus", nil, "pin the servers to these CPUs, dealt out in turn")
 	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
 	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
 	// --echo is --echo-at with echoes of its own. It is off because it runs the load twice. Turn it on before you quote
-	// a figure. See journal/datagrams.md.
+	// a figure. See journal/decisions/datagrams.md.
 	flags.BoolVar(&o.Rivals.Echo, "echo", false, "afterwards put the same load on bare echoes in the servers' places, and compare")
 	// --via, --agents, --loss and --fault gain nothing: each measures another path or a failure. They are off so that a
 	// plain run measures the Go client on a healthy cluster. Turn one on after a change to what it measures. See
-	// journal/agent.md and journal/failover.md.
+	// journal/decisions/agent.md and journal/decisions/failover.md.
 	flags.StringVar(&o.Via, "via", "", "http or grpc: each client asks one server, and a spare if that fails, instead of using the library")
 	flags.IntVar(&o.Agents, "agents", 0, "with --via: start this many agents, and have each client ask one of them instead")
 	flags.Float64Var(&o.Loss, "loss", 0, "share of the packets to and from clients that a proxy drops, such as 0.01")

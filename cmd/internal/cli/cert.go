@@ -164,7 +164,7 @@ func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) erro
 //
 // TLS keeps out whoever has no certificate, for 10% more of a server's CPU a request. It is off only because it needs
 // certificates, so a process without it stays on loopback unless it has --insecure. Turn it on for any cluster that
-// spans machines. See journal/security.md.
+// spans machines. See journal/decisions/security.md.
 func tlsFlag(flags *pflag.FlagSet, credentials **trust.Credentials) {
 	flags.Func("tls", "`DIR` with ca.crt, tls.crt and tls.key, as tso cert makes it", func(dir string) (err error) {
 		*credentials, err = ticket.LoadCredentials(dir, slog.Default())

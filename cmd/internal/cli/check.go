@@ -52,7 +52,7 @@ prints the run's figures, and what the reports left out. See docs/benchmarking.m
 	}
 	flags := cmd.Flags()
 	// --json gives a program the figures; there is nothing to measure. It is off because people read text more easily.
-	// Turn it on in scripts. journal/many-machines.md describes the summary.
+	// Turn it on in scripts. journal/decisions/many-machines.md describes the summary.
 	flags.BoolVar(&options.asJSON, "json", false, "print the summary as JSON")
 	flags.StringArrayVar(&options.windows, "window", nil, "name=from,to: a part of the run to give figures for; each end is like 90s, or Unix seconds, or RFC 3339")
 	flags.StringVar(&options.plotPath, "plot", "", "draw the run's rate and waits in this SVG file")

@@ -26,7 +26,7 @@ func withDiagnostics(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 	flags.StringVar(&config.Level, "log-level", "info", "debug, info, warn or error")
 	// The profiler shows where CPU and memory go; its cost was not measured. It is off because it asks for no
 	// certificate, so any local user can read it. Turn it on while you look into a slow or large process.
-	// journal/sharing.md says how it is guarded.
+	// journal/decisions/sharing.md says how it is guarded.
 	flags.StringVar(&profileAt, "pprof", "", "serve /debug/pprof/ at this loopback `host:port`")
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -34,7 +34,7 @@ events of each kind, through changes of leader and restarts.
 	subject := subjectFlags(cmd, "tenant", "group", "server")
 	kinds := cmd.Flags().StringSlice("kind", nil, "only these `KINDS`, with commas between")
 	// --all keeps like events apart; there is nothing to measure. It is off because one failure can then fill the
-	// screen. Turn it on to follow single events. journal/activity.md describes the history.
+	// screen. Turn it on to follow single events. journal/decisions/activity.md describes the history.
 	all := cmd.Flags().Bool("all", false, "print every event on a line of its own, as --json does")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		for _, kind := range *kinds {

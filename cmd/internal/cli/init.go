@@ -11,7 +11,7 @@ import (
 
 // --overrule lets init or restore go ahead while a running process remembers an earlier cluster, which would otherwise
 // hold it up for good; there is nothing to measure. It is off because that cluster may have issued higher timestamps.
-// Turn it on only when that cluster is gone and you cannot stop the process. See journal/witnesses.md.
+// Turn it on only when that cluster is gone and you cannot stop the process. See journal/decisions/witnesses.md.
 const overruleUsage = "go ahead though running processes remember an earlier cluster"
 
 func init() {

@@ -94,7 +94,7 @@ its disk, and then name it with --destroyed.
 	for _, cmd := range []*cobra.Command{add, remove} {
 		// --destroyed lets a change of members finish while one is dead; the gain was not measured. It is off because a
 		// disk that is named falsely can help to start a second store. Give it only after you have destroyed that disk.
-		// See journal/bug-removal-assumed-a-disk-destroyed.md.
+		// See journal/bugs/removal-assumed-a-disk-destroyed.md.
 		cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
 	}
 	root.AddCommand(family("member", "List, add and remove members of the store", memberList(), add, remove, overrule))

@@ -71,7 +71,7 @@ type result struct {
 // printing makes cmd a command that prints what run returns, as text or, with --json, as JSON.
 func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobra.Command {
 	// --json gives a program every field; there is nothing to measure. It is off because people read text more easily.
-	// Turn it on in scripts. See journal/one-status.md.
+	// Turn it on in scripts. See journal/decisions/one-status.md.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		r, err := run(args)

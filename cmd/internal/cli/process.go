@@ -17,7 +17,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	tlsFlag(cmd.Flags(), &network.Credentials)
 	// --insecure spares the certificates, and the 10% of a server's CPU that TLS costs. It is off because anyone who
 	// reaches the port could then issue timestamps or delete tenants. Turn it on only for a trial, or on a network that
-	// admits nobody else. See journal/security.md.
+	// admits nobody else. See journal/decisions/security.md.
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	cmd.Flags().StringSliceVar(&network.Hosts, "http-host", nil, "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
 	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", transport.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
@@ -27,7 +27,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 //
 // With the ID, a process never joins another cluster that has taken over its addresses; the gain was not measured. It
 // is off because the ID does not exist before the cluster forms, and changes in a restore. Give it wherever clusters
-// share an authority, or have no TLS, and addresses are reused. See journal/bug-stale-address.md.
+// share an authority, or have no TLS, and addresses are reused. See journal/bugs/stale-address.md.
 func clusterFlag(cmd *cobra.Command, cluster *ids.ClusterID) {
 	usage := "use only the cluster with this `ID`, as tso status prints it (default: the one that has had the addresses in --store)"
 	cmd.Flags().Func("cluster", usage, func(text string) (err error) {

@@ -42,15 +42,15 @@ without them to see what the file holds, and what is assumed.`,
 	}
 	// No restore runs without --old-cluster-stopped; there is nothing to measure. It is off so that the operator must
 	// say it: the oracle cannot tell a stopped cluster from one that is cut off, and two would issue duplicates. Give
-	// it once you have checked. See journal/restore.md.
+	// it once you have checked. See journal/decisions/restore.md.
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
 	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)
 	// --old-clocks-ahead spares the wait until real time reaches the backup's date; the gain was not measured. It is
 	// off because the file looks the same if the new clocks are slow, and then timestamps would go back. Turn it on
-	// once you know that the old clocks were the wrong ones. See journal/bug-future-backup.md.
+	// once you know that the old clocks were the wrong ones. See journal/bugs/future-backup.md.
 	cmd.Flags().BoolVar(&r.clocksAhead, "old-clocks-ahead", false, "accept a backup from the future; --advanced-to must cover what the old clocks would show now")
 	// A dry run finds a bad file or a live old cluster beforehand; there is nothing to measure. It is off because it
-	// restores nothing. Turn it on to rehearse. journal/operator-code.md says why it was kept.
+	// restores nothing. Turn it on to rehearse. journal/decisions/operator-code.md says why it was kept.
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
 	cmd.Flags().BoolVar(&r.overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {

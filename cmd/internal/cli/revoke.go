@@ -50,7 +50,7 @@ lost its disks. If the key is a member's or an authority's, copy it to clients a
 	}
 	cmd.Flags().StringVar(&r.dir, "dir", "", "where tso cert put the certificates (default: around --tls or FILE, or else certs)")
 	// A dry run shows whether the revocation would be taken; there is nothing to measure. It is off because it revokes
-	// nothing. Turn it on to check a name first, since a revocation is for good. See journal/revocation.md.
+	// nothing. Turn it on to check a name first, since a revocation is for good. See journal/decisions/revocation.md.
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the revocation, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		return r.run(ctx, store, args[0], cmd.ErrOrStderr())

@@ -20,7 +20,7 @@ member serves a live page at its own address.`,
   tso status --json | jq -e '.problems == []'     # exits 1 if anything is wrong`,
 	}
 	// --all shows what the summary leaves out; there is nothing to measure. It is off because 2,000 groups would bury
-	// the problems. Turn it on to find one server or group. journal/one-status.md describes the status.
+	// the problems. Turn it on to find one server or group. journal/decisions/one-status.md describes the status.
 	cmd.Flags().BoolVar(&all, "all", false, "list every server, group, transfer and recent failover")
 	root.AddCommand(view(cmd, func(status report.Status) (result, error) { return result{status.Text(all), status}, nil }))
 }

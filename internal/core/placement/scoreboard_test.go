@@ -12,7 +12,7 @@ import (
 )
 
 // The scoreboard has no gain to measure, and is off because it asserts nothing. Turn it on before and after a change to
-// the balancer. See journal/smaller.md.
+// the balancer. See journal/decisions/smaller.md.
 var scoreSeeds = flag.Int("score.seeds", 0, "run TestScoreboard with this many seeds")
 
 // TestScoreboard prints the figures by which to judge a change to the balancer. It asserts nothing.

@@ -41,12 +41,12 @@ const (
 var (
 	count = flag.Int("count", 30_000, "how many seeds a bug may survive")
 	// -hunt is how this program runs the copies of itself that have a bug planted; there is nothing to measure. It is
-	// off because it plants nothing, and you need not turn it on. See journal/siblings.md.
+	// off because it plants nothing, and you need not turn it on. See journal/decisions/siblings.md.
 	hunt = flag.Bool("hunt", false, "run the seeds given as arguments on the cores as they were built, and print the first failure")
 
 	by = flag.String("by", "", `plant only the bugs that the simulator's "seeds" must catch, or its "scenarios", or other "tests"`)
 	// -v shows that a test fails for the right reason; there is nothing to measure. It is off because it is long. Turn
-	// it on after you plant a bug. See journal/shell-bugs.md.
+	// it on after you plant a bug. See journal/decisions/shell-bugs.md.
 	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
 )
 

@@ -238,7 +238,7 @@ var testedBugs = []bug{
 	plant("an old fence confirms a new seal", "core/catalog/transfer.go",
 		" && t.Sealed <= upTo", "").caughtBy("internal/core/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked"),
 
-	// Revocation. journal/revocation.md gives the reason for each of these checks.
+	// Revocation. journal/decisions/revocation.md gives the reason for each of these checks.
 	plant("a revoked certificate passes the handshake", "auth/trust/credentials.go",
 		"case c.Revoked.Covers(id):", "case false:").caughtBy("test", "TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart"),
 	plant("a revoked certificate's connections stay open", "auth/trust/revocations.go",
@@ -271,7 +271,7 @@ var testedBugs = []bug{
 	plant("a revocation ends when the certificate does", "auth/ticket/revoked.go",
 		"holder.Expires.Add(MaxSecretLife)", "holder.Expires").caughtBy("internal/auth/ticket", "TestFullListKeepsAServerWhoseCertificateHasJustExpired"),
 
-	// These were written by someone who had not seen the tests. journal/shell-bugs.md says how the tests fared.
+	// These were written by someone who had not seen the tests. journal/decisions/shell-bugs.md says how the tests fared.
 	plant("a cancelled call leaves its wake-up to the next", "../client.go",
 		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").
 		caughtBy(".", "TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp"),
@@ -313,7 +313,7 @@ var testedBugs = []bug{
 	plant("a server's certificate is good at any port of its host", "auth/trust/credentials.go",
 		"alias := id.Role == Store && ", "alias := id.Role.In(Process) && ").caughtBy("internal/auth/trust", "TestADialerChecksTheRoleAndTheWholeAddress"),
 
-	// So were these, in the rules for old disks, late commands, clocks and stolen keys. journal/blind-bugs.md has the score.
+	// So were these, in the rules for old disks, late commands, clocks and stolen keys. journal/decisions/blind-bugs.md has the score.
 	plant("a witness's position is compared by its revision alone", "core/store/witnesses.go",
 		"if last.Before(committed) &&", "if last.Revision < committed.Revision &&").
 		caughtBy(simulator, "TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember"),

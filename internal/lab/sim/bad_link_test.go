@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// These scenarios are of how the store judges servers; see journal/judging.md.
+// These scenarios are of how the store judges servers; see journal/decisions/judging.md.
 
 func withBalancer(s scenario) {
 	s.do(catalog.Operation{Kind: catalog.Resume})

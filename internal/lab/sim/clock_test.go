@@ -13,7 +13,7 @@ import (
 )
 
 // In these scenarios a store member is missing, so one wrong wall clock is not outvoted by the other
-// members; see journal/store-time.md. The judge fails any scenario whose timestamps get 7.5 s ahead.
+// members; see journal/decisions/store-time.md. The judge fails any scenario whose timestamps get 7.5 s ahead.
 
 func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T) {
 	for _, members := range []int{3, 5} {
@@ -208,7 +208,7 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.
 	s.served()
 }
 
-// A new leader asks for every clock anew, and the sharers answer first. See journal/bug-first-clocks-decide.md.
+// A new leader asks for every clock anew, and the sharers answer first. See journal/bugs/first-clocks-decide.md.
 func TestServersThatOldDisksDoNotListCountBeforeTheirClocksAreRead(t *testing.T) {
 	s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 3 })
 	down, reverted := s.followers()[0], s.followers()[1]

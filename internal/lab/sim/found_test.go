@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// These scenarios retell what seeds have found; see journal/simulator.md.
+// These scenarios retell what seeds have found; see journal/decisions/simulator.md.
 
 // replayLate lets some seconds pass, and copies of what a machine sends in them keep turning up for a minute.
 func (s scenario) replayLate(m *Machine) {

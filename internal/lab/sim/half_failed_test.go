@@ -15,7 +15,7 @@ import (
 // In these scenarios a process works now and then, which does more harm than if it were dead.
 
 // Every link is as slow as a working one may be, so every server misses most of its leases.
-// See journal/bug-short-lease-hides-a-lossy-primary.md.
+// See journal/bugs/short-lease-hides-a-lossy-primary.md.
 func TestLossyPrimaryIsReplacedThoughTheLeaseIsTooShortForEveryServer(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -38,7 +38,7 @@ func TestLeaseThatIsTooShortForEveryServerCausesNoFailover(t *testing.T) {
 }
 
 // The other servers lose grants too, so that no comparison with them condemns the primary.
-// See journal/bug-claim-waits-for-a-leaseless-primary.md.
+// See journal/bugs/claim-waits-for-a-leaseless-primary.md.
 func TestPrimaryThatCompletesNoRoundHoldsUpNoClaim(t *testing.T) {
 	s := newScenario(t, withLease(time.Second))
 	primary := s.Primary(1)
@@ -57,7 +57,7 @@ func TestPrimaryThatCompletesNoRoundHoldsUpNoClaim(t *testing.T) {
 	s.served()
 }
 
-// The standby is up just long enough to answer a datagram, and never forwards. See journal/bug-flapping-server-stops-dials.md.
+// The standby is up just long enough to answer a datagram, and never forwards. See journal/bugs/flapping-server-stops-dials.md.
 func TestClientDialsItsPrimaryThoughAnotherServerKeepsFailingAndReturning(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -85,7 +85,7 @@ func TestClientDialsItsPrimaryThoughAnotherServerKeepsFailingAndReturning(t *tes
 	}
 }
 
-// Only a member can say that a tenant is unknown. See journal/bug-flapping-server-stops-dials.md.
+// Only a member can say that a tenant is unknown. See journal/bugs/flapping-server-stops-dials.md.
 func TestClientDialsAMemberThoughAServerKeepsFailingAndReturning(t *testing.T) {
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -110,7 +110,7 @@ func TestClientDialsAMemberThoughAServerKeepsFailingAndReturning(t *testing.T) {
 	}
 }
 
-// See journal/bug-short-lease-hides-a-lossy-primary.md.
+// See journal/bugs/short-lease-hides-a-lossy-primary.md.
 func TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer(t *testing.T) {
 	s := newScenario(t, withLease(30*ms))
 	client := s.NewClient()
@@ -126,33 +126,33 @@ func TestServerOutsideAGroupClaimsItThoughTheLeaseIsTooShortForEveryServer(t *te
 	s.get(client, 1)
 }
 
-// A change to a core can send a seed another way, so each cause has a scenario too. See journal/bug-seeds-that-miss.md.
+// A change to a core can send a seed another way, so each cause has a scenario too. See journal/bugs/seeds-that-miss.md.
 func TestSeedsThatMissedTheTenSecondsAreServedInTime(t *testing.T) {
 	for _, seed := range []uint64{32373979279698, 32373979284935} {
 		mustPass(t, Run(seed, Size{}, nil))
 	}
 }
 
-// A client has a backlog of the largest calls, and its tenant is moved again and again. See journal/bug-seeds-that-miss.md.
+// A client has a backlog of the largest calls, and its tenant is moved again and again. See journal/bugs/seeds-that-miss.md.
 func TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving(t *testing.T) {
 	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
 	mustPass(t, Run(700196683168623, Size{}, nil))
 }
 
-// See journal/bug-removed-member-exits-beside-another-cluster.md.
+// See journal/bugs/removed-member-exits-beside-another-cluster.md.
 func TestRemovedMemberRunsThoughItsOldPeersAreAnotherClusters(t *testing.T) {
 	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
 	mustPass(t, Run(519386701332024, Size{}, nil))
 }
 
-// A hidden primary keeps a group while a member is restored from snapshots again and again. See journal/bug-seeds-that-miss.md.
+// A hidden primary keeps a group while a member is restored from snapshots again and again. See journal/bugs/seeds-that-miss.md.
 func TestHiddenPrimaryLosesItsGroupThoughAMemberKeepsBeingRestored(t *testing.T) {
 	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
 	mustPass(t, Run(891522344667228, Size{}, nil))
 }
 
 // The primary holds a lease only while the restarting member runs, and that member does not count toward an exclusive round.
-// See journal/bug-restarting-member-hid-a-forgotten-primary.md.
+// See journal/bugs/restarting-member-hid-a-forgotten-primary.md.
 func TestPrimaryThatNeedsAMemberWhichKeepsRestartingIsReplaced(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -172,7 +172,7 @@ func TestPrimaryThatNeedsAMemberWhichKeepsRestartingIsReplaced(t *testing.T) {
 	}
 }
 
-// The deaf member's heartbeats repeat one echo. See journal/bug-deaf-member-passed-for-a-far-one.md.
+// The deaf member's heartbeats repeat one echo. See journal/bugs/deaf-member-passed-for-a-far-one.md.
 func TestDeafMemberDoesNotSlowARestart(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -193,7 +193,7 @@ func TestDeafMemberDoesNotSlowARestart(t *testing.T) {
 	}
 }
 
-// A moment with a lease serves nobody. See journal/bug-short-lease-hides-a-lossy-primary.md.
+// A moment with a lease serves nobody. See journal/bugs/short-lease-hides-a-lossy-primary.md.
 func TestPrimaryThatHoldsAShortLeaseOnlyForMomentsIsReplaced(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

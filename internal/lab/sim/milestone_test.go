@@ -225,7 +225,7 @@ func TestClientThatSleptThroughMoreChangesThanAMembershipListsIsServed(t *testin
 }
 
 // The second store's route has a later position than any of the real store's, and names the real primary as a standby.
-// See journal/bug-route-from-a-second-store.md.
+// See journal/bugs/route-from-a-second-store.md.
 func TestClientWithLargeCallsGivesUpTheRouteOfASecondStore(t *testing.T) {
 	if knownbug.Expect(t, notServed) {
 		return

@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// Each scenario here is the cause of a seed that missed the 10 s, at 490ba75 unless it says otherwise. See journal/last-misses.md.
+// Each scenario here is the cause of a seed that missed the 10 s, at 490ba75 unless it says otherwise. See journal/decisions/last-misses.md.
 
 // Seed 9419019328. The members went by the lost era's three, and Raft by the log's four, so the fourth never came to vote.
 func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T) {

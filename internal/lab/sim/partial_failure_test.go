@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// These scenarios are of machines that are only half broken; see journal/half-broken.md.
+// These scenarios are of machines that are only half broken; see journal/decisions/half-broken.md.
 // Under a 3 s lease the 10 s must hold a restart and a failover, so neither may dawdle.
 
 func reboot(m *Machine) {

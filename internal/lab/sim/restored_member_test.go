@@ -329,7 +329,7 @@ func TestLeaderRestoredFromBeforeAChangeOfMembersAndARestartUndoesNothing(t *tes
 }
 
 // The leader forgets that it has revoked every server. It drops their new registrations, and so proposes nothing that would
-// show it what it lacks. See journal/bug-restored-leader-proposes-nothing.md.
+// show it what it lacks. See journal/bugs/restored-leader-proposes-nothing.md.
 func TestLeaderThatIsRestoredToBeforeEveryServerWasRevokedStopsNoService(t *testing.T) {
 	s := newScenario(t, withLease(30*ms))
 	each(s.Clients, (*Machine).Kill) // A client with a later route would make the leader ask the others what they have saved.
@@ -347,7 +347,7 @@ func TestLeaderThatIsRestoredToBeforeEveryServerWasRevokedStopsNoService(t *test
 }
 
 // The standby's grants go missing, so it waits congestedClaimWait before it claims. Each restore makes it register anew, and
-// begin that wait again. See journal/bug-claim-wait-begins-again.md.
+// begin that wait again. See journal/bugs/claim-wait-begins-again.md.
 func TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew(t *testing.T) {
 	if knownbug.Expect(t, `not served`) {
 		return

@@ -15,10 +15,10 @@ import (
 
 var (
 	// -sim.trace shows how a scenario came to fail; its cost was not measured. It is off because it prints every call.
-	// Turn it on for one scenario. See journal/simulator.md.
+	// Turn it on for one scenario. See journal/decisions/simulator.md.
 	tracing = flag.Bool("sim.trace", false, "print all that happens in each scenario")
 	// -sim.thorough finds what goes wrong in one run of thousands; there is no gain to measure. It is off because of its
-	// length. Turn it on after a change to claims or to restarts. See journal/bug-late-claims.md.
+	// length. Turn it on after a change to claims or to restarts. See journal/bugs/late-claims.md.
 	thorough     = flag.Bool("sim.thorough", false, "also run the scenarios that take thousands of seeds")
 	scenarioSeed = flag.Uint64("sim.seed", 1, "the seed of each scenario, which should hold under any")
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// In these scenarios the store restarts twice, and the second restart knows nothing of the first; see journal/horizon.md.
+// In these scenarios the store restarts twice, and the second restart knows nothing of the first; see journal/decisions/horizon.md.
 
 // restartWith cuts the power to the store and the servers, so that no process remembers the log, and starts some members again.
 func (s scenario) restartWith(members ...*Machine) {

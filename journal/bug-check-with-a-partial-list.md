@@ -1,17 +1,0 @@
-# A client that knew only dead members refused every value
-
-Date: 2027-01-05. Found by an independent check of another fix.
-
-- **How it showed.** Under TLS, a Go client was given one member's address, and that member died. After 7 s the client
-  returned nothing, though the other members and the servers were well.
-- **Cause.** [Revocation checks](bug-revoked-server.md) need a member. A client asked for the members' addresses only
-  after they had changed, and ignored the answer if they never had.
-- **Fix.** When a call gives up waiting for a check, the client asks its last server and one other for the members, at
-  most once a second. It tries those that they name, which must still prove that they are members. It keeps those that a
-  member then names, beside the configured ones.
-- **Cost.** Such a client waits about 2 s once, and on streams 1 s more for each silent member that it tries. While no
-  member answers checks, a client that servers answer sends them up to two more requests a second.
-- **Test.** `TestClientThatKnowsOnlyADeadMemberFindsAnotherToCheckWith`.
-- **Attacked.** By reading only. A server's key cannot answer a check, and the addresses that a server names are never
-  kept as verified. A thief that is the last server to have answered is asked each time, so its list may displace an
-  honest server's and delay a client that knows no live member. That was not tried.

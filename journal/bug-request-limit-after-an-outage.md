@@ -1,19 +1,0 @@
-# A tenant within its limit on requests was late after an outage
-
-Date: 2027-01-06. Found by an independent tester.
-
-- **How it showed.** A tenant made 10 HTTP calls a second, under `--requests 20`. After an outage of the store of 25 s,
-  about 100 calls waited for over 10 s more, and the longest for 23 s.
-- **Cause.** Unused requests earned no credit, on the ground that the calls of an outage are combined. Only one Go
-  client's are. The others were refused as over the limit, and drained at what the limit left beside the new calls.
-- **Fix.** For 10 s after a server has started, or has had no lease for over a second, its tenants have a credit of
-  10 minutes' requests, [as they have of values](bug-limit-after-a-restart.md) (`core/server/throttle.go`).
-- **Cost.** A greedy tenant may use that credit too, so its limit hardly holds in those 10 s.
-- **What did not help.** A credit as long as the outage. With real processes, 5 runs of 18 were still late. The likely
-  reason is that forwarders repeat their requests, and each copy is charged for all the calls that it stands for.
-- **Test.** `TestRequestsThatAnOutageHeldUpAreServedWhenItEnds`.
-- **Still open.** Calls that pile up at their callers while the primary keeps its lease, as in a partition of the
-  callers, are a burst like any other. To credit every idle time would let any tenant flood a server. After a partition
-  of 25 s, 130 calls of the tenant above still wait 10 s later.
-  `TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds` is expected to fail. Left to try: a credit of
-  requests for idle time, spent at a bounded multiple of the limit. That would loosen the limit for every tenant.

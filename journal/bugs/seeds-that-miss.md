@@ -1,0 +1,42 @@
+# Six seeds missed the 10 s, for five causes
+
+Date: 2027-01-06. Found by a sweep of the simulator.
+
+All six failed with "no service" at 47a241b3. Replay one with `tso-lab sim --seed N --trace`. Each cause's entry has its
+fix, its cost and a scenario that fails without the fix.
+
+| Seed | Cause |
+|---|---|
+| 32373979279698, 893056134300644 | [A member kept restarting](restarting-member-hid-a-forgotten-primary.md) |
+| 893056134301465 | [A deaf member passed for a far one](deaf-member-passed-for-a-far-one.md) |
+| 32373979284935 | [A primary held a short lease for moments](short-lease-hides-a-lossy-primary.md#two-more-ways) |
+| 282341462212549 | [A server outside a group never claimed it](short-lease-hides-a-lossy-primary.md#two-more-ways) |
+| 887352383449334 | [A client dialled members too seldom](flapping-server-stops-dials.md) |
+
+`TestSeedsThatMissedTheTenSecondsAreServedInTime` replays two of them.
+
+## A longer hunt
+
+Fresh seeds ran on three builds: 33,675 on 31927c0, 9,311 on f1de3b7, and 34,040 on 2ed633e. None gave a wrong answer or
+lost a command, and two missed the 10 s. Two small changes to the cores have followed. Neither miss was traced to a rule.
+
+- **447854594110807, at 31927c0.** After many blackouts, a bare majority with slow disks restarted, and one client with
+  hundreds of waiting tenants could reach only a standby. It was served from about 5 s on, but too slowly. Later changes
+  have reshuffled that run, which waited 8.8 s at f1de3b7, so it shows nothing about a fix.
+- **700196683168623, which still fails.** The store restarted in 4 s. A client then had a backlog with calls for 65,536
+  values, while operators moved and split its tenant several times a second. It got a few answers between the moves, and
+  one call was late. `TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving` replays it on request.
+
+## The last hunt
+
+Date: 2027-01-07
+
+Fresh seeds ran on three builds: 88,000 on 979942b, 24,000 on 45d684b, and 16,000 on 5e0ab53. None gave a wrong answer or
+lost a command. Three missed the 10 s, and in one a process exited.
+
+| Seed | Build | Cause |
+|---|---|---|
+| 914512058763063 | 979942b | [A restored leader proposed nothing](restored-leader-proposes-nothing.md), which is fixed |
+| 891522344667228 | 979942b | [A standby's wait to claim kept beginning again](claim-wait-begins-again.md) |
+| 914512058764644 | 979942b | [A client kept a second store's route](route-from-a-second-store.md) |
+| 519386701332024 | 45d684b | [A removed member exited](removed-member-exits-beside-another-cluster.md) |

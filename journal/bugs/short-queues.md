@@ -1,0 +1,23 @@
+# Short queues stayed full after an overload
+
+Date: 2027-01-05. Found by the review of e69f4ed.
+
+- **How it showed.** In the simulator, ports that queue 8 packets and are 80% busy still overflowed 10 s after an
+  overload had ended. Queues of 42 packets stayed full after a lost zone in about one run of ten. Before
+  [every request was confirmed](leased-requests.md), they nearly always drained.
+- **Cause.** A busy server began each early round as soon as the last was granted. So grants took all the room that
+  requests left, and the port was full with no overload at all. A lost round then held up every call at that server for
+  longer than a timeout. Their retries lost more grants, and their copies spread the burst to the other servers.
+- **Fix.** Early rounds pause for up to 16 ms while rounds meet a queue of over 4 ms, or of over 1 ms if grants are
+  being lost (`core/lease/pacer.go`). A client's timeout outlasts a few more rounds, up to 100 ms. A wait for slow
+  rounds no longer counts as a slow path, on which the first timeout brings a copy.
+- **Cost.** Up to 16 ms more for a call, where a server's path to the store is that congested or uneven.
+- **Tests.** `TestOverloadOfManyQuietClientsEndsWithItsCause` and `…EndsWhenALostZoneReturns`. All four of their stories
+  again demand that under a quarter of the calls take as long as a full queue; see below for what counts.
+- **Still open.** An independent check found that with 8 packets half of the calls take a full queue's wait and 10 ms
+  more, where 89% did. The pause is part of that. `TestShortQueuesDrainAfterAnOverloadOfManyQuietClients` shows it.
+
+With 42 packets the test is as it was before requests were confirmed. With 8, a call's wait for its round is left out,
+since no design could pass otherwise. A port carries 850 packets a second, of which 600 are requests. A round needs two
+grants, so there is room for one in 8 ms. A call needs its own packet, the next round's start, and two grants. Even with
+no queue, a quarter of the calls would then take about 1.2 + 6 + 2.4 ms, and a full queue takes 9.4.

@@ -1,601 +1,0 @@
-# The promises, checked from outside
-
-Date: 2027-01-05
-
-- **Problem.** The project's own tests share its authors' assumptions, so the promises need a check from outside.
-- **Choice.** An independent check ran real processes under load and faults, with a recorder and a checker of its own.
-- **Deciding figure.** At commit 72196b5, 2.6 million answers held no duplicate or reversal. There were two ways to miss
-  the promised 10 s.
-- **Superseded in part.** Both misses have been mended: see [the detour for TiKV's client](detour.md) and
-  [one handshake for each client](one-handshake.md). [A later run](#the-same-check-on-quiet-machines) still finds
-  TiKV's client late under several faults at once.
-  [A second check](#a-second-check-with-a-new-harness) covers agents, restores and revocation, at commit 6d102bf.
-  It failed the 10 s, and so did [its repeat](#the-second-check-repeated) at commit 3de66b1.
-  [A third check](#a-third-check-before-and-after-the-fixes) ran at commit bbf4a7d, and now lives in
-  [test/outside](../test/outside). [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810, and
-  [all of it](#the-third-check-repeated) at commit c967ba4, and [twice more](#the-third-check-around-the-testers-finds).
-  It ran with [a fifth seed](#the-third-check-with-a-fifth-seed) at commit 31927c0.
-  [The latest run](#the-third-check-with-a-sixth-seed) was at commit d5fd3f4.
-
----
-
-An independent check ran commit 72196b5 as real processes, under load and faults, with a recorder and a checker of its
-own. In 2.6 million answers it found **no duplicate, no reversal and nothing confirmed that was lost**, also with frozen
-clocks. It found **two ways to miss the 10 s**: TiKV's client waits 12 to 15 s when a zone is hidden from it, and a
-crowd of Go clients under TLS waits 12 to 20 s when UDP is first blocked. The machine was busy, so waits are only hints.
-
-## The promises
-
-| the requirements and the documents promise | result |
-|---|---|
-| No duplicate, and real-time order, over every protocol | held |
-| Only a redirect, a retryable refusal or silence when it is unsafe | held |
-| "Unknown tenant" is true of some moment in the call | held |
-| Service within 10 s of a majority and one member of the group being reachable | **missed**, in the two ways below |
-| A confirmed command stays done; later timestamps exceed an advance | held for 218 commands, none of which failed |
-| A member with an empty, old or damaged disk returns by itself | held |
-| One wrong clock drags nothing along; nothing is 7.5 s ahead | held |
-| Members can be changed while the cluster serves; SIGTERM exits with 0 | held |
-| Within 1 s of real time after 15 s; backup and restore; `--strict`; revocation and the threat model | not checked |
-
-## Method
-
-Three members and six servers in three zones each had a network namespace and a clock. Calls were made in an open loop
-by 210 Go clients, about a quarter of them confirmed, and by HTTP, gRPC and TiKV's client. Probes kept asking each
-server, as clients with stale routes would. One tenant had 39% of the calls, and was forwarded (`--forward-above 200`).
-The clock was put under Go's runtime, so a frozen process's timers froze too, which `internal/lab/faulty` does not do.
-
-The faults were kills, power-offs, stalls and restarts; frozen, stepped and drifting clocks; cuts, one-way links, 10%
-loss and blocked UDP; empty, old and damaged disks; 20 s without the store; a zone cut off; transfers and advances during
-failovers; changes of members; and three failures at scale: a server with 120 primaries dies, a primary stalls for 4 s on
-a lease of 3 s, and a merge meets a failover. No delay was added, and no unsynced write was lost.
-
-**The check can fail.** Each run planted eight breaches in its own record, a duplicate, a reversal and a late answer
-among them, and found them all. Three bugs were also planted in the product, and each showed as reversals: a client that
-trusts a frozen clock, a request that is not confirmed, and a transfer that drops its floor.
-
-## The runs
-
-The first four had 720 groups, 7,200 tenants and about 1,200 calls a second. Waits are the longest, in seconds, while
-service was owed. Five shorter runs, for reproductions and random mixtures of faults, gave 327,464 more answers.
-
-| run | episodes | answers | Go | HTTP | gRPC | TiKV's client |
-|---|---|---|---|---|---|---|
-| default lease | 39 | 396,547 | 3.8 | 5.7 | 3.7 | 9.0 |
-| default lease, TLS | 42 | 440,665 | **11.7** | 7.7 | 7.4 | **12.2** |
-| `--lease 3s` | 42 | 555,965 | 4.1 | 6.0 | 6.1 | **15.1** |
-| `--lease 3s`, TLS | 39 | 565,274 | **19.5** | **16.2** | 9.9 | **13.0** |
-| `--lease 3s`, 2,000 groups, 40,000 tenants: the failures at scale, and no store | 5 | 288,550 | 4.8 | 5.3 | 5.0 | 7.6 |
-
-The runs of 39 episodes came before a hidden zone was added. In the three failures at scale, Go clients waited at most
-0.55 s under the default lease, and 3.5 s under `--lease 3s`. After 20 s without the store they waited 2.3 to 4.8 s.
-
-Eight more runs were abandoned, six of them at the full size. The host was withholding half of the CPU, and some calls
-waited for minutes while an echo beside them was up to 49 s late. They say nothing about the 10 s. Their records hold no
-duplicate or reversal either.
-
-## Findings
-
-**TiKV's client misses the 10 s when a zone is hidden from it.** Cut only the clients from one store member and the
-tenant's primary. The client waited 12.1 to 12.3 s, or up to 15.1 s with a standby hidden too, while Go clients waited
-under 2 s and the echo under 0.2 s. It spends two or three timeouts of 3 s on leaving the silent member. The next member
-sees a new connection, and names the hidden primary once more. Dead machines, or a deaf leader, cost it up to 9.5 s.
-This was [mended later](detour.md).
-
-**Under TLS, blocked UDP sets off a storm of handshakes.** Two hundred Go clients, in one process with three cores,
-waited 19.5, 13.1 and 11.7 s in three trials of three. Where it was counted they dialled 4,400 to 5,200 connections; one
-each would do. The clients used up their own CPU: their echo was 1 to 3 s late, an idle process's timer only 0.03 s, and
-eight clients in another process were served in 3.3 s. Without TLS the wait was 2 to 3 s, with 245 connections, except
-for 10.3 s in an abandoned run. The search seems to go on dialling while its earlier handshakes are still under way;
-that is reasoned from the code, and not traced. Clients with CPUs of their own may fare better, and their servers worse.
-Commit ed71a2e does the same: 13.6 s, and 6,317 connections. This too was [mended later](one-handshake.md).
-
-**`--lease 3s` does not fix the lease,** as its help says it does. For 10 s after any failure the lease is at most 1 s.
-So the episodes that need the whole 3 s waited that long first, and many others met the shorter lease.
-
-## Changes to tests that were checked
-
-Each was checked by breaking the product, or undoing the change, and running the scenarios.
-
-| change | verdict |
-|---|---|
-| 1 s more in two scenarios of witnesses | **Stricter.** Without it, the deaf server's scenario passes on old leases, even with its fix taken out |
-| 451e861 and faf1ee6: the excuse for clocks that differ | **Stricter**, since the excuse now ends. But both rules are in the judge, and the earlier end wins. For clocks minutes apart, `tellsTime` would end before the documented wait does; one rule would do |
-| faf1ee6: a tied vote may wait 5 s longer | **Looser**, as the product's new margin needs: the old limit fails at 11.0 s. No margin sends a timestamp back, and one of 12.5% fails three scenarios |
-| 6377e43: a restart takes the slower clock; a restore does not wait | As strict. Each bug is caught |
-| 6377e43: a majority of the listed servers' clocks | **Another bug under the old name.** The new one is caught. The old one, taking out `servers++`, passes the short scenarios of clocks and restarts |
-
-Those scenarios also pass if either `restartIfStuck` or `openEra` alone ignores its doubt. Each of these three lines
-needs a scenario, or is not needed. No seeds were searched for them.
-
-## The same check on quiet machines
-
-We ran the same harness on six VMs of 8 cores, at commit 490ba75, with 2,000 groups. Four went through its 42 episodes:
-with and without TLS, and with the default lease and one of 3 s. Two drew random mixtures of faults. There was no
-duplicate, reversal, illegal refusal or lost command in 7.7 million answers.
-
-| longest wait while service was owed, s | Go | HTTP and gRPC | TiKV's client |
-|---|---|---|---|
-| the episodes | 3.7 to 4.1 | 4.0 to 5.9 | 9.0 to 9.1 |
-| the mixtures | 5.0 to 5.5 | 4.0 to 6.1 | **12.7, 19.0** |
-
-The mixtures' misses were [traced later](pd-slack.md). The harness does not use the agent yet.
-
-## A second check, with a new harness
-
-Another independent check wrote its own load, recorder and checker, and ran commit 6d102bf once. In 303 episodes and
-15.1 million answers it found **no duplicate, reversal, illegal refusal, lost command or revived key**. It **failed the
-10 s in four episodes**, by up to 2.9 s, on a machine whose CPUs it had saturated.
-
-Each member, server and client machine had a network namespace. About 160 Go clients and 9 agents (or 21 and 156) made
-some 3,000 calls a second in an open loop, along with HTTP, gRPC and TiKV's clients, both directly and through agents.
-One tenant was busy enough to be forwarded, and an operator gave commands throughout. The faults were the first check's
-kinds, less drifting clocks, and also delay, repeated datagrams, revoked keys, restarts during a change of members, and
-[stale clocks](stale-clocks.md). Every run ended with a restore. Seven clusters at a time shared 16 cores.
-
-The table gives the longest wait in seconds while service was owed. HTTP and gRPC callers have a timeout of 1 s.
-
-| members, and the run | episodes | answers | Go | HTTP, gRPC | TiKV's client | through an agent |
-|---|---|---|---|---|---|---|
-| 3 | 36 | 1,587,654 | 4.6 | 5.3 | 7.0 | 4.5 |
-| 5, TLS | 38 | 1,771,591 | **10.5** | **10.6** | **10.6** | 6.6 |
-| 5, lease 3 s | 36 | 1,723,787 | 5.2 | 6.9 | 9.6 | 5.1 |
-| 3, TLS, lease 3 s | 38 | 1,841,961 | 8.4 | 8.6 | 8.3 | 7.4 |
-| 5, TLS, lease 3 s, 2,000 groups | 13 | 838,672 | **10.1** | 9.9 | 6.9 | 7.1 |
-| 3, TLS, 156 agents | 22 | 1,128,516 | 8.6 | **12.9** | 8.1 | 6.5 |
-| 3, frozen and wrong clocks | 23 | 1,087,132 | 4.7 | 5.1 | 5.1 | 4.7 |
-| the same, TLS, lease 3 s | 25 | 1,283,261 | 5.9 | 7.0 | 6.4 | 5.7 |
-| 3, stale clocks | 8 | 447,237 | 4.6 | 4.8 | 5.6 | 4.6 |
-| 3, changes of members | 11 | 465,492 | 3.7 | 3.8 | 3.8 | 3.8 |
-| 5, changes of members, TLS | 13 | 585,652 | 3.9 | 3.9 | 4.1 | 3.8 |
-| 5, mixtures | 19 | 1,173,898 | 5.3 | 9.9 | 8.7 | 3.7 |
-| 3, mixtures, TLS, lease 3 s | 21 | 1,214,625 | **12.9** | 11.0, excused | 7.9 | 6.5 |
-
-**The misses** were 332 of 15.0 million calls, all under TLS. Two followed restarts of the store, one came with blocked
-UDP, and one with 52 agents restarting. In each, the load's own calls began up to 1.7 to 4.3 s late, and handshakes
-failed, while the logs show new primaries within 4 s. So the clients probably lacked CPU, which the guarantees exclude.
-To test that, those kinds of episode ran once more with three clusters at a time, and these callers waited 6.7 s at
-most. The random draws differed, so that is no proof, and the verdict stands.
-
-**The checker's excuses.** It makes none for a busy machine.
-
-- No service is owed without a majority, while old disks make the majority, on a partition's minority side, under 35%
-  loss, during a restore, to a caller whose agent is down, or to a probe that keeps asking one server.
-- Three kinds of wait over 10 s are listed but not failed. TiKV's client is excused in mixtures and under 20% loss,
-  which it did not need. HTTP and gRPC are excused in mixtures and when two of a group's servers freeze, which they
-  needed once. Callers with timeouts of 2 or 3 s always are; they took up to 12.3 s, and 12.4 s with CPU to spare.
-- Real time is not judged for the advanced tenant, after a restore, or after all clocks jump. A lag is excused in a time
-  without service and for 10 s after it, and for 1 s after a member's freeze. "Within 1 s" went unjudged in two runs.
-- Old clients may get `ErrWrongCluster` after a restore, and a revoked key has its 10 s. Any error of TiKV's client
-  counts as retryable, unless it denies the tenant. An unconfirmed command may take effect or not.
-
-**The check can fail.** It caught all 163 breaches that it planted in its records, and the stale clocks' reversal at
-commit 32babac. It also caught three bugs that were planted in the product. Two of those, about frozen clocks, escaped
-until the frozen primary was cut from the store at once, and some clients slept through the freeze.
-
-**Earlier runs found four things.** A late grant set a server's time back by 1.4 s, which is mended. The other three
-were met by narrowing the documents, and the harness follows the first two. Callers with a timeout of 3 s took 12.3 s
-when members were silent. A stream's caller that asked only the first server of a route never got round a hidden
-primary. And TiKV's client once took 10.3 s after one member was switched off.
-
-**Not covered:** the peak load, lost unsynced writes, slow or full disks, drifting clocks, memory snapshots, `--strict`,
-upgrades, tenants over their limits, a revoked member or authority, attackers, and hand-written datagrams.
-
-## The second check, repeated
-
-Two mends for safety followed that run. So an independent check, which wrote neither the oracle nor the harness, ran the
-unchanged harness once at commit 3de66b1, on 32 CPUs instead of 16. It again found **no duplicate, reversal, illegal
-refusal, lost command or revived key**. It **failed the 10 s in one episode**.
-
-| | 6d102bf, 16 CPUs | 3de66b1, 32 CPUs |
-|---|---|---|
-| answers, in 303 episodes | 15,149,478 | 13,979,747 |
-| late episodes, and late calls | **4, and 332** | **1, and 37** |
-| longest wait of a Go client, s | **12.9** | 5.1 |
-| of HTTP and gRPC with a timeout of 1 s | **12.9** | 6.4 |
-| of TiKV's client | **10.6** | **12.1** |
-| through an agent | 7.4 | 4.7 |
-| of HTTP and gRPC with a timeout of 2 or 3 s, which is not judged | 12.3 | 11.5 |
-| the most that the load's own timer ran late, s | 3.4 | 0.6 |
-
-**The miss is not for lack of CPU,** since that cluster's load ran at most 0.3 s late. One zone was hidden from the
-clients, with one member of three and two of a group's three servers. One of TiKV's clients lost 6 s before a live
-member named it a server, and that was the hidden standby. Its next lookup, 2.5 s later, named the hidden primary again.
-Only the third named the reachable server. Go clients waited 0.9 s. This is the first check's finding again, so
-[the detour](detour.md) has not wholly mended it. It was not mended at this commit.
-
-**More CPUs make an easier test.** The seeds, the rates of calls, the faults' timing and the checker were the same, but
-fewer processes were starved. So this run does not cancel the earlier failure. The four earlier misses did not recur,
-which fits a lack of CPU and does not prove it.
-
-**The harness's two late changes** match the documents, but both ask less than before. Callers with timeouts of 2 or 3 s
-are no longer judged, and no stream's caller keeps to the first server of a route. The excuse for HTTP and gRPC in every
-mixture is wider than the documents' limit of one hidden server; this run did not need it.
-
-**Reading the two mends found a backward timestamp,** which the harness did not. A member that froze takes a heartbeat
-from before the freeze for fresh, for 0.5 s after it wakes. If one arrives just after that member is elected in a
-restart, it brings back the [stale reading](stale-clocks.md) that `forgetClocks` dropped. The mend's own scenario, with
-one heartbeat delayed by 44 s, sent a timestamp back under 2 seeds of 12 at commit 3de66b1, and under none with that
-heartbeat lost. Those simulations shared the machine with the run's first minute. The other mend showed no fault.
-
-That fault was then mended: [a reading must answer a later message](stale-clocks.md#the-argument-had-a-hole). The check from
-outside has not been repeated since. The guarantees now name a hidden zone among the limits of TiKV's client.
-
-## A third check, before and after the fixes
-
-Date: 2027-01-05
-
-Another independent check listed the promises as they stood at commit e69f4ed, without the documents' exceptions, and
-wrote a new harness. Service is owed whenever a caller, a majority of the store and one server of the group can reach
-one another. Each member, server and client machine is a process with its own network namespace. The load is about 2,700
-calls a second, by every protocol, while an operator gives commands.
-
-An *episode* is one script of faults, and a *run* is an episode on a fresh cluster. A run's *shape* is its number of
-members, with `+tls` for TLS and `+lease` for `--lease 3s`. Stores of three or five had `--trust-clocks`. A run is
-*starved* if the load put off a call by over 1 s. Its waits are then not judged, but its wrong answers count. If it
-showed nothing wrong, the harness makes it once more, with fewer neighbours. No other run was repeated.
-
-The whole check ran twice. **Both times its 32 cores were shared with builds and simulations.** For the first nine
-minutes of the second, the load average was up to 490. The check was then given priority.
-
-| | first | second |
-|---|---|---|
-| code | e69f4ed with drafts of some fixes, never committed | commit bbf4a7d |
-| time | 22 min 4 s | 25 min 11 s |
-| runs | 311 | 311 |
-| answers | 25,607,144 | 25,603,888 |
-| confirmed commands | 41,375 | 44,390 |
-| broken runs | 30 | 19 |
-| starved runs that were repeated | 18 | 37 |
-| runs that stayed invalid | 0 | 4, all among the broken |
-| promises not exercised | none | none |
-
-### Every broken run
-
-**Wrong answers and lost commands.** Both kinds are [known issues](../README.md#known-issues) that no design can fix. A
-star marks a starved run, which is invalid as well as broken.
-
-| episode | broken | first | second | cause |
-|---|---|---|---|---|
-| `old-membership` | no duplicate; no step back; confirmed commands stay done; an old disk catches up | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 3+tls+lease\*, 4+tls+lease\*, 5+lease, 6+tls\* | A majority of disks from before a change of members start, cut off, and form a second store. |
-| the same | within 1 s of real time | 4+tls+lease, 5+lease | 5+lease | Probably the second store, which starts seconds ahead. |
-| `old-majority-clocks` | no step back; an old disk catches up | 3+tls+lease, 5+lease | 3+tls+lease\*, 5+lease | `--trust-clocks`, a bare majority with one old disk, and every clock a minute behind. |
-
-**Waits over 10 s.** A *plain caller* uses HTTP or gRPC without an agent.
-
-| episode | who waited | first | second | cause |
-|---|---|---|---|---|
-| `strict-restart` | all | 3+tls+lease, 5+lease, 6+lease: to 16.4 s | the same: to 15.0 s | A strict store waits for every member. |
-| `clock-doubt` | all | 3+tls+lease, 5+lease: to 14.1 s | the same: to 15.2 s | An odd store waits if the clocks of its bare majority disagree. |
-| `advance-interrupted` | one tenant's callers | 3: 16.3 s | 3: 16.3 s | An odd store suspends a tenant whose advance was under way. |
-| `bare-restart` | one tenant's callers | 3+tls+lease: 13.5 s | held | The same, by chance. It is not mended. |
-| `clock-one-wrong` | plain callers with a timeout of 3 s | 5+tls, 5+lease, 6+lease: to 12.7 s | the same: to 13.2 s | After a blackout they try two silent members twice, since their old streams broke. |
-| `old-majority-control` | the same | held | 6+lease: 10.9 s | They spend three timeouts on silent members. |
-| `advance-interrupted` | the same | held | 5+tls: 10.3 s | The same. |
-| `successors` | TiKV's client | 3, 3+tls+lease, 5+lease: to 12.9 s | held | It was given hidden servers. [Mended](bug-pd-given-hidden-server.md). |
-| `disk-slow` | all | 5+lease: 13.1 s | held | Hasty elections. [Mended in part](bug-hasty-elections.md). |
-| `brief-120` | all | held | **4+tls+lease: to 15.5 s** | **New, and not mended.** See below. |
-
-The misses in `clock-one-wrong` also count against "one wrong clock drags nothing along", though no timestamp was
-dragged. The miss in `brief-120` also counts against "the promises hold when a server with 120 primaries dies".
-
-**Timestamps over 1 s behind real time.** Order was kept.
-
-| episode | first | second | cause |
-|---|---|---|---|
-| `cut-store` | 3+tls+lease, 5+lease | held | Ceilings were raised late after a cut, for a lag of up to 12 s. [Mended](bug-lag-after-a-cut.md). |
-| `deaf-store`, `split-store` | 3, 5+tls | held | The same. |
-| `mute-store` | 3+tls+lease, 5+lease, 6+tls | held | The same. |
-| `off-servers` | 5+tls: 1.07 s | held | Probably a ceiling that a busy machine raised late. Not traced. |
-| `mixture-wild` | held | **6+lease: 1.07 s** | Probably the same: the store had just changed its leader three times in 4 s. Not traced. |
-
-Every other promise held in both. No process crashed or hung. With four or six members there was no wrong answer or lost
-command outside `old-membership`.
-
-**The slow failover.** In `brief-120` a server with 126 of 2,000 groups was switched off. Its failover should have begun
-after 3 s. It began after 8.2 s, and ended after 12.1 s. The load average was about 240, and the followers kept losing
-their leader, but the run was not starved by the harness's measure, so it counts. From 4 s after the fault, the balancer
-proposed 64 to 71 moves a round, and up to 181 transfers were waiting. A server's silence is excused while large changes
-are on their way to it, and while a member is stalled. So those moves probably delayed the suspicion, and then the
-revocation. That is reasoned from the logs and the code, and not traced. One thing to try is to hold the balancer back
-while a server is silent. Neither this miss nor the lag of `mixture-wild` has a test yet.
-
-**The starved runs.** Each was repeated once, and is in the tables above if it then broke a promise.
-
-- First: `crowd-no-udp` 3+tls+lease, 6+tls; `disk-full` 3; `disk-slow` 5+tls; `kill-servers` 5+lease; `kill-store`
-  3+tls+lease, 5+lease, 6+lease; `off-store` 3, 5+tls; `power-cuts` 3+tls+lease, 5+lease, 6+tls; `restart-store`
-  4+tls+lease; `restore-from-disk`, `strict-old-majority` and `successors` 5+tls; `strict-restart` 5+lease.
-- Second: `advance-interrupted` 3, 4+tls+lease; `clients-cut` 5+tls; `clock-doubt` 3+tls+lease; `clock-one-wrong` 3,
-  5+tls; `clock-stale` 5+lease; `clock-stale-frozen` 3+tls+lease, 5+tls, 6+tls; `freeze-both` 3+tls+lease, 4+tls+lease,
-  5+tls, 5+lease; `freeze-members` 3+tls+lease, 5+lease, 6+lease; `freeze-primary` 3+tls+lease, 5+lease, 6+tls;
-  `old-majority` 3+tls+lease, 4+tls+lease, 6+lease; `old-majority-clocks` 4, 6+lease; `old-majority-control` and
-  `old-majority-empty` 3+tls+lease, 5+lease; `old-majority-forced` 3, 4+tls+lease; `old-majority-revoked` 3+tls+lease;
-  `old-majority-witnessed` 3, 5+tls, 6+tls; `slow-primary` 3, 5+tls.
-
-Starved callers waited up to 31 s, so an overloaded machine does miss the 10 s.
-
-### Three added episodes
-
-These cover faults behind the fixes that no episode had. The judge was unchanged. Each also ran at e69f4ed, in shape
-3+tls, to show that it can fail.
-
-| episode | at e69f4ed | at bbf4a7d |
-|---|---|---|
-| Another cluster takes a removed member's address. Go clients, agents, servers and commands start with the old list. | duplicates, steps back, undone commands and false "unknown tenant" | held in 4 and 6+tls |
-| A drained server stalls and restarts, another is drained while stalled, and the store restarts. | a drained server was a primary again | held in 4 and 6+tls |
-| A primary is revoked, unheard by it and by a minority. It runs on through a blackout and an old disk. | it served again | held in 4+tls and 6+tls |
-
-In the first, plain callers and TiKV's client were given the true list, since
-[nothing protects them without an ID](bug-stale-address.md#what-remains-without-an-id). Its run in 6+tls was starved,
-and repeated once. Trials of the scripts in 4+tls showed no wrong answer. Those of the first were all invalid, one for a
-mistake in the script and two starved.
-
-## Part of the third check, repeated
-
-Date: 2027-01-05
-
-More fixes followed, to servers' renewals and claims, the store's restart with an empty disk, forwarding and revocation.
-So an independent check ran part of the third check at commit acef810, with the same judge and seed. It had priority on
-32 cores that it shared with simulations. It found **no new bug**. No run was starved, invalid or repeated.
-
-| | four or six members | shapes 3 and 5+tls |
-|---|---|---|
-| episodes | those of the whole check | the twelve below |
-| runs | 75 | 22 |
-| answers | 6,108,240 | 1,813,516 |
-| confirmed commands | 11,334 | 4,407 |
-| broken runs | 4 | 2 |
-
-The twelve are `brief-120`, `brief-stall`, `brief-merge`, `old-majority`, `old-majority-empty`, `disk-replaced`,
-`members-replaced`, `hidden-zone`, `hidden-most`, `successors` and, under TLS only, `revoke` and `revoke-member`.
-
-| episode | shape | broken | cause |
-|---|---|---|---|
-| `old-membership` | 4+tls+lease, 6+tls | no duplicate; no step back; confirmed commands stay done; an old disk catches up | As before: a majority of old disks form a second store. |
-| the same | 4+tls+lease | within 1 s of real time: 5.3 s ahead | As before, probably the second store. |
-| `strict-restart` | 6+lease | the 10 s, for all callers: 14.1 s | As before: a strict store waits for every member. |
-| `clock-one-wrong` | 6+lease | the 10 s, for plain callers with a timeout of 3 s: 12.8 s; and so "one wrong clock drags nothing along" | As before: they try two silent members twice. |
-| `brief-stall` | 3, 5+tls | no crash and no hang; and so "the promises hold when a primary stalls for 4 s" | A mistake in starting the check. See below. |
-
-The first four rows are [known issues](../README.md#known-issues). The misses at bbf4a7d in `brief-120`,
-`old-majority-control` and `mixture-wild` did not recur, which does not show that they are mended.
-
-**The two runs of `brief-stall`.** In each, the paused server was ended by SIGHUP, and so was not ready at the end. The
-check had been started in the background, and the shell that started it exited in that very second. A paused `sleep`
-that was started in the same way was ended by SIGHUP too, while a running one was not. So the signal came from outside
-the oracle. Both runs kept order and the 10 s, also through their second stall, but they count as broken. The episode
-held in 6+lease.
-
-**Not covered.** The runs with four or six members exercised every promise. Those with three or five did not exercise
-disturbed clocks (two promises), a restore, `--strict`, blocked UDP or a rolling restart. Their other episodes and
-shapes were not run, and nor were the three added episodes.
-
-## The third check, repeated
-
-Date: 2027-01-05
-
-An independent check ran all of the third check once at commit c967ba4, with the same judge and seed. It took 19 minutes,
-with priority on 32 cores that it shared with builds and single tests. Its 311 runs had 25,434,975 answers and 42,366
-confirmed commands. **Sixteen runs broke a promise, all by known issues.** No run stayed invalid, and every promise was
-exercised. The numbers are those of [the list](../test/outside/PROMISES.md).
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 1, 2, 9, 10 | A majority of disks from before a change of members start, cut off. In the even shapes they served as a second store after 3.5 s. |
-| the same | 4+tls+lease | 18: 5.9 s ahead | The second store restarts 6 s ahead. The breaches that were kept are its first answers. |
-| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10 | `--trust-clocks`, a bare majority with one old disk, and every clock a minute behind. |
-| `strict-restart` | 3+tls+lease, 5+lease, 6+lease | 4a to 4e: to 15.5 s | A strict store waits for every member. Service returned 2 s after the last ones started. |
-| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.9 s | An odd store waits if the clocks of its bare majority disagree. |
-| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | An odd store suspends a tenant whose advance was under way. |
-| `bare-restart` | 3 | 4a, 4c, 4d: to 13.3 s | The same, by chance. See below. |
-| `clock-one-wrong` | 5+tls, 5+lease, 6+lease | 4d, and so 16: to 12.6 s | A stream's caller spends 3 s at each of two silent members. Its streams to the live ones broke in the blackout, so it passes those by, and comes round to the silent ones again. |
-
-**A failed advance can still suspend its tenant.** In `bare-restart` the advance was given 0.15 s after a member was
-switched off, and failed 0.4 s later. Its announcement stayed in the catalog, so a restart 1.6 s after that suspended the
-tenant. The risk therefore lasts for as long as the member is down. Such an announcement is
-[now withdrawn](bug-pending-advance.md).
-
-Three runs were starved, and held when the harness made them once more: `brief-stall` 5+tls, `kill-store` 6+lease and
-`mixture-wild` 5+tls. The earlier misses in `brief-120`, `old-majority-control` and `mixture-wild` did not recur. In seven
-runs that held, callers with a timeout of 3 s waited 9.0 to 9.7 s.
-
-## The third check, around the testers' finds
-
-Date: 2027-01-06
-
-An independent check ran all of the third check at commit 10c29a1, with the same judge and seed, in 18 minutes. Its 311
-runs had 25,300,591 answers and 43,611 confirmed commands. **Sixteen runs broke a promise, two of them by a new bug.** No
-run stayed invalid, and every promise was exercised. Four were starved, and held when the harness made them once more.
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `successors` | 6+tls, 5+lease | 4a, 4b: 10.8 s | New: groups passed over a healthy standby that counted as full. Since mended. |
-| `old-membership` | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 1, 2, 9, 10; and 18 in all but the first | As above. |
-| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10: back by 6.2 s | As above. |
-| `strict-restart` | 3+tls+lease, 5+lease, 6+lease | 4a to 4e: to 15.4 s | As above. |
-| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.6 s | As above. |
-| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | As above. |
-| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.6 s | As above. |
-
-Another independent check ran all of it again after the last fix, at commit acc9a99, in 18 minutes, with priority on a
-machine that was also running CI. Its 311 runs had 25,288,931 answers and 42,428 confirmed commands. **Fifteen runs broke
-a promise, all by known issues.** They are the table's rows without `successors`, which now holds, and with
-`clock-one-wrong` also in 6+lease, at 12.8 s. In `old-membership`, promise 18 broke only in 5+lease, and the run of
-4+tls+lease stayed invalid for lack of CPU. Every promise was exercised. `mixture-wild` 5+tls and `strict-restart`
-3+tls+lease were starved, and were made once more; the first then held.
-
-An independent check ran all of it once more at commit b091486, with `-seed 3`, in 22 minutes. Its 312 runs had
-25,537,583 answers and 39,577 confirmed commands, and every promise was exercised. **Seventeen runs broke a promise, all by
-known issues.** Three of those stayed invalid for lack of CPU. Another 21 were starved, and were made once more.
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 4, 3+tls+lease, 5+lease, 6+lease | 1, 2, 9, 10; in 5+lease also 18, and 4d: 12.1 s | As above; and a caller's own timeouts. |
-| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10 | As above. |
-| `strict-restart` | 3+tls+lease, 5+lease, 6+tls | 4a to 4e: to 16.3 s | As above. |
-| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 15.1 s | As above. |
-| `advance-interrupted` | 3; 5+tls | 4a to 4d: to 16.6 s; 4d: 10.8 s | As above; a caller's own timeouts. |
-| `bare-restart` | 5+tls | 4a to 4d: 13.6 s | An advance began 50 ms before the leader was switched off, so the odd store suspended its tenant. |
-| `clock-one-wrong` | 5+tls, 5+lease, 6+tls | 4d, and so 16: to 12.8 s | As above. |
-
-Another ran all 312 again after the last fix, at commit 94ea9c3, with the same judge and seed, in three batches. They had
-25,069,059 answers and 46,325 confirmed commands. No run was starved or invalid, and every promise was exercised.
-**Fifteen runs broke a promise, all by known issues.** They are that table's, without `bare-restart` and without
-`advance-interrupted` in 5+tls, which may have held only by timing. In `old-membership`, promise 18 broke in 4 and
-3+tls+lease, and 4d held.
-
-An independent check ran all of it at commit 44bc41a, with the same judge and `-seed 4`, in 19 minutes. Its 311 runs had
-25,427,767 answers and 36,975 confirmed commands, and every promise was exercised. **Fourteen runs broke a promise, all by
-known causes.** Six were starved, and were made once more: five then held, and none stayed invalid.
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 3, 4, 5+tls, 6+tls | 1, 2, 9, 10; in 3 also 18 | As above. |
-| `old-majority-clocks` | 3, 5+tls | 2, 10 | As above. |
-| `strict-restart` | 3, 4+tls+lease, 5+tls | 4a to 4e: to 16.2 s | As above. |
-| `clock-doubt` | 3, 5+tls | 4a to 4e: to 14.4 s | As above. |
-| `advance-interrupted` | 3+tls+lease | 4a to 4d: to 16.8 s | As above. |
-| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.7 s | As above. |
-
-The README then named only a blackout as the cause of a strict or odd store's wait. `strict-restart` and
-`advance-interrupted` have none: one member is killed and started while a minority is down. In seven runs that held,
-callers with a timeout of 3 s waited 9.1 to 9.8 s.
-
-An independent check began all of it again at commit e0c1519, with the same judge and seed, and was stopped for lack of
-time after 213 of its 311 runs, so it has no summary. Those runs had 19,058,056 answers. **It is no pass: 80 runs were
-invalid, and were not made again,** because simulations and builds took much of the CPU. Their waits are not judged,
-though their wrong answers count. Of the others, 128 held and 5 broke a promise. The only wrong answers are in the
-table.
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 3, 4, 5+tls, 6+tls, all starved | 2, 9, 10; and 1 in all but the last | As above. |
-| `old-majority-clocks` | 3, 5+tls | 2, 10 | As above. |
-| `strict-restart` | 3 | 4a to 4e: to 15.3 s | As above. |
-| `bare-restart` | 5+tls | 4d: 11.9 s | One call spent four timeouts at members, two of them off, while the store restarted. Probably the known issue; the run was nearly starved. |
-| `successors` | 4 | 4c: to 12.5 s | **Not a known issue, and not traced.** Three calls for the busy tenant timed out at every member in turn. Failovers were slow and the store's leader changed three times, so lack of CPU is likely, but the run counts. |
-
-The invalid runs: `advance-interrupted` 5+lease, 3+tls+lease, 6+tls; `brief-stall` 5+lease, 4+tls+lease;
-`client-stranded` 5+tls; `clients-cut` 3, 5+tls, 6+tls, 5+lease, 3+tls+lease; `clock-all-back` 3+tls+lease;
-`clock-doubt` 3, 5+tls, 4+tls+lease; `clock-one-wrong` 3, 5+tls, 5+lease, 3+tls+lease, 4+tls+lease; `clock-stale` 3,
-5+tls, 5+lease, 6+lease, 3+tls+lease; `clock-stale-frozen` 5+tls, 4, 5+lease, 3+tls+lease; `crowd-no-udp` 3+tls+lease,
-4+tls+lease; `disk-full` 6+lease, 3+tls+lease, 5+lease; `disk-hung` 4+tls+lease; `disk-slow` 3+tls+lease;
-`freeze-primary` 5+tls; `hidden-most` 5+tls, 5+lease, 3+tls+lease; `hidden-zone` 5+tls, 3+tls+lease; `jitter`
-4+tls+lease; `member-dead-replaced` 5+tls; `members-replaced` 6+tls, 3+tls+lease; `mixture` 5+tls, 3+tls+lease, 6+tls;
-`mixture-machines` 3, 5+tls, 3+tls+lease; `mixture-wild` 3, 5+tls, 5+lease, 3+tls+lease, 4+tls+lease;
-`old-majority-clocks` 4+tls+lease, 6+lease; `old-majority-revoked` 6+tls, 3+tls+lease, 4+tls+lease; `old-membership` 3,
-4, 5+tls, 6+tls; `power-cuts` 4, 5+tls; `revoke` 5+tls, 3+tls+lease, 4+tls+lease; `revoke-member` 6+tls; `slow-primary`
-3+tls+lease; `strict-old-majority` 3+tls+lease, 6+tls; `strict-restart` 5+tls, 4+tls+lease; `successors` 5+tls,
-3+tls+lease; `successors-staggered` 5+tls.
-
-## The third check, with a fifth seed
-
-Date: 2027-01-06
-
-An independent check ran all of it at commit 31927c0, with the same judge and `-seed 5`. Its summary was "311 runs, 0 of
-them invalid; 25340385 answers and 41546 confirmed commands, in 18m26s". Every promise was exercised. **Fifteen runs
-broke a promise, all by known issues.** `freeze-members` 3+tls+lease and `mixture-wild` 5+tls were starved, and held
-when the harness made them once more.
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 1, 2, 9, 10; in 5+lease also 18, and 4d: 12.0 s | Several old disks start a second store. The late caller spent its timeouts at a silent server and three silent members. |
-| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10 | `--trust-clocks`, one old disk and wrong clocks. |
-| `strict-restart` | 3+tls+lease, 5+lease, 6+lease | 4a to 4e: to 15.5 s | A strict store waits for every member. |
-| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.6 s | An odd store waits if its clocks disagree. |
-| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | An odd store suspends a tenant whose advance was under way. |
-| `clock-one-wrong` | 5+tls, 5+lease, 6+lease | 4d, and so 16: to 12.5 s | A caller's own timeouts, with streams from before a blackout. |
-
-It also traced the two misses at commit e0c1519, and repeated their episodes at commit 31927c0, two at a time on eight
-cores of a busy machine. Neither miss recurred in a valid run, but **the first is a bug that was not known.**
-
-**In `successors`, hidden standbys take the group from its one healthy server.** Eight servers reach only the store, and
-each is paused when it becomes the group's primary. In the late run the ninth served the busy tenant five times, each
-for under a second, with gaps of 2 to 4 s. A caller with a timeout of 1 s asks one member at a time, and not every
-member was served in each of those spells. So three calls missed two or three in a row.
-
-`tso events` shows why the spells end. In each of ten repeats, hidden servers claimed the group from the healthy one
-four to seven times, by both ordinary and [urgent claims](bug-primaries-fail-in-turn.md). Only members can reach those
-servers, so the requests behind the claims must be ones that members forward. Members asked those servers as the busy
-tenant's forwarders, and [no longer do](bug-claims-by-hidden-forwarders.md). Lack of CPU lengthened each cycle, but did
-not cause it.
-
-In shape 4, with seeds 4 to 29, all 26 runs held. Their longest waits were 4.1 to 9.7 s. Seeds 10, 11 and 12 were
-starved at first, and so invalid; in seed 10 a call then waited 11.5 s.
-
-**In `bare-restart`, a caller spent four timeouts of 3 s.** The first was at a live member, which kept the call while
-the store restarted. The second was at the member that had just started, and the last two at members that were off.
-Service returned 4 s after that member's start, and the member answered others a second before the call left it. The
-logs do not show why it did not answer this one, but the load itself was then up to 1 s late. So this is the known issue
-of a caller's own timeouts, probably made worse by lack of CPU.
-
-In 5+tls, with seeds 4 to 13, all ten runs held. In six of them such a caller waited 9.4 to 9.6 s, which leaves no room
-for a fourth timeout. Seeds 4 and 5 were starved at first, with the load 4 to 5 s late and waits of up to 18.2 s.
-
-## The third check, with a sixth seed
-
-Date: 2027-01-06
-
-An independent check ran all of it at commit d5fd3f4, with the same judge and `-seed 6`. Its summary was "312 runs, 0 of
-them invalid; 25704459 answers and 36829 confirmed commands, in 20m55s". Every promise was exercised. **Fourteen runs
-broke a promise, all by known issues.**
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 3, 4+tls+lease, 5+tls, 6+lease | 1, 2, 9, 10; in 5+tls and 6+lease also 18 | Several old disks start a second store. |
-| `old-majority-clocks` | 3, 5+tls | 2, 10: back by 6.3 s | `--trust-clocks`, one old disk and wrong clocks. |
-| `strict-restart` | 3, 4, 5+tls | 4a to 4e: to 16.6 s | A strict store waits for every member. |
-| `clock-doubt` | 3, 5+tls | 4a to 4e: to 14.5 s | An odd store waits if its clocks disagree. |
-| `advance-interrupted` | 3+tls+lease | 4a to 4d: to 16.5 s | An odd store suspends a tenant whose advance was under way. |
-| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.6 s | A caller's own timeouts, with streams from before a blackout. |
-
-Fifteen runs were starved at first, with the load 1.0 to 2.1 s late, and the harness made them once more. None had given
-a wrong answer. `clock-doubt` 5+tls had waited 15.9 s, and then broke as the table says. The others had waited 7.6 s at
-most, and then held: `clock-stale-frozen` 5+tls; `cut-store` 4, 5+tls; `freeze-members` 5+tls; `kill-store` 5+tls;
-`mixture-machines` 5+lease, 3+tls+lease, 6+tls; `mute-zone` 4+tls+lease; `off-store` 3+tls+lease; `pause-store` 5+tls;
-`power-cuts` 5+tls, 4+tls+lease; `slow-both` 4+tls+lease.
-
-## The third check, with a seventh seed
-
-Date: 2027-01-07
-
-An independent check ran all of it at commit 979942b, with the same judge and `-seed 7`. Its summary was "311 runs, 0 of
-them invalid; 25110294 answers and 48062 confirmed commands, in 16m53s". Every promise was exercised, and no run was
-starved or made again. **Thirteen runs broke a promise, all by known issues.**
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 3+tls+lease, 4, 5+lease, 6+lease | 1, 2, 9, 10; in all but the first also 18; in 6+lease also 4d: 12.0 s | Several old disks start a second store. The late caller spent its timeouts at a server during a failover, and at three former members that were cut off. |
-| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10: back by 6.3 s | `--trust-clocks`, one old disk and wrong clocks. |
-| `strict-restart` | 3+tls+lease, 5+lease, 6+tls | 4a to 4e: to 14.7 s | A strict store waits for every member. |
-| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.5 s | An odd store waits if its clocks disagree. |
-| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | An odd store suspends a tenant whose advance was under way. No other tenant was late. |
-| `clock-one-wrong` | 5+lease | 4d, and so 16: 12.6 s | A caller's own timeouts, with streams from before a blackout. |
-
-In `old-membership`, the second store served only HTTP and gRPC callers without an agent, on the machine that was cut
-off with it. Without those answers, the four records have no duplicate and no step back.
-
-In eight runs that held, the longest wait was 9.0 to 9.8 s. In seven it was a caller's with a timeout of 3 s. In
-`member-dead-replaced` 6+tls it was that of TiKV's client, 9.2 s.
-
-## The third check, with an eighth seed
-
-Date: 2027-01-07
-
-An independent check ran all of it at commit 8c4a9bc, with the same judge and `-seed 8`. Its summary was "311 runs, 0 of
-them invalid; 24954021 answers and 46162 confirmed commands, in 16m50s". Every promise was exercised, and no run was
-starved or made again. **Fourteen runs broke a promise, all by known issues.**
-
-| episode | shapes | broken | cause |
-|---|---|---|---|
-| `old-membership` | 3, 4, 5+tls, 6+tls | 1, 2, 9, 10; in all but 4 also 18 | Several old disks start a second store. |
-| `old-majority-clocks` | 3, 5+tls | 2, 10: back by 6.2 s | `--trust-clocks`, one old disk and wrong clocks. TiKV's clients saw the step back, and stopped. |
-| `strict-restart` | 3, 4+tls+lease, 5+tls | 4a to 4e: to 14.6 s | A strict store waits for every member. |
-| `clock-doubt` | 3, 5+tls | 4a to 4e: to 14.4 s | An odd store waits if its clocks disagree. |
-| `advance-interrupted` | 3+tls+lease | 4a to 4d: to 16.2 s | An odd store suspends a tenant whose advance was under way. No other tenant was late. |
-| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.6 s | A caller's own timeouts, with streams from before a blackout. Three calls each went twice to both members that were off. |
-
-In `old-membership`, the second store again served only HTTP and gRPC callers without an agent, on the machine that was
-cut off with it. Without those answers, the four records have no duplicate and no step back.
-
-In five runs that held, the longest wait was 9.0 to 9.6 s. Each was a caller's with a timeout of 3 s.
