@@ -23,9 +23,26 @@ const (
 	// InheritedPin pins a group that is split off from a pinned group. In the first version the new group was never
 	// pinned, so the balancer could move tenants that an operator had told it to leave alone.
 	InheritedPin Cluster = 2
+	// Third is the version of release 0.2.0, and may change until then. Each of its rules has a name below.
+	Third Cluster = 3
 
 	// Newest is the highest version that this build can run.
-	Newest = InheritedPin
+	Newest = Third
+)
+
+// The rules that begin at the third version.
+const (
+	// VacantSeat counts an odd store as the next even one with a dead member, so any two quorums share two members.
+	VacantSeat = Third
+
+	// ClosingCeilings makes a planned change carry a bound on what its source took, and not the running ceiling.
+	ClosingCeilings = Third
+
+	// Witnesses lets processes that remember more than the store stop it.
+	Witnesses = Third
+
+	// CommandOutcomes makes a command say whether its tenants existed, and lets it demand either.
+	CommandOutcomes = Third
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
