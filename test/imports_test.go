@@ -43,7 +43,7 @@ func layerOf(pkg string) int {
 // impure are the packages, with all below them, that reach the world or other goroutines.
 // A core may write to the logger that its shell gives it, since nothing is decided by that.
 var impure = []string{"net", "os", "sync", "syscall", "crypto/rand", "golang.org/x/sys", "google.golang.org/grpc",
-	internal + "base/dial", internal + "base/entropy", internal + "base/logs", internal + "base/share", internal + "base/tunnel"}
+	internal + "base/dial", internal + "base/durable", internal + "base/entropy", internal + "base/logs", internal + "base/share", internal + "base/tunnel"}
 
 func TestCoresTouchNeitherTheWorldNorOtherGoroutines(t *testing.T) {
 	forbid(t, "Imports", internal+"core/...", "leave that to its shell", impure...)

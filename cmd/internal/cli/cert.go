@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
@@ -134,7 +134,7 @@ func (o certOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Clean(o.dir), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Clean(o.dir)); err != nil {
 		return err
 	}
 	return changeRegister(cmd.Context(), o.dir, func() error { return o.issue(cmd, identities) })
@@ -145,16 +145,19 @@ func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) erro
 	if err != nil {
 		return err
 	}
-	for _, id := range identities {
-		var aliases []string
+	requests := make([]trust.Request, len(identities))
+	for i, id := range identities {
+		requests[i].Identity = id
 		if id.Role == trust.Store {
-			aliases = o.aliases
+			requests[i].Aliases = o.aliases
 		}
-		dir, err := authority.Issue(id, aliases...)
-		if err != nil {
-			return err
-		}
+	}
+	dirs, err := authority.IssueAll(requests...)
+	for _, dir := range dirs {
 		fmt.Fprintln(cmd.OutOrStdout(), dir)
+	}
+	if err != nil {
+		return err
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "Give each holder its directory, and keep %s to yourself.\n", filepath.Join(o.dir, trust.AuthorityDir))
 	return nil

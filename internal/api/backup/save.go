@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/ledgerline/tso/internal/base/durable"
 )
 
 // maxLinks is how many symbolic links Save follows, as many as Linux does.
@@ -19,31 +21,19 @@ func Save(path string, file []byte) error {
 	if err != nil {
 		return err
 	}
-	next, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(next.Name())
-	_, err = next.Write(file)
-	if err := errors.Join(err, next.Sync(), next.Close()); err != nil {
-		return err
-	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	// The lock keeps another Save from coming between the check and the rename.
+	// The lock keeps another Save from coming between the check and the write.
 	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
 		return fmt.Errorf("cannot lock %s: %w", dir.Name(), err)
 	}
 	if err := checkReplaces(path, file); err != nil {
 		return err
 	}
-	if err := os.Rename(next.Name(), path); err != nil {
-		return err
-	}
-	return dir.Sync()
+	return durable.WriteFile(path, file, 0o600)
 }
 
 // followLinks returns the name of the file that path leads to, which need not exist. A rename onto a symbolic link would

@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -17,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/ledgerline/tso/internal/base/durable"
 )
 
 const (
@@ -62,8 +63,50 @@ func OpenAuthority(dir string) (a *Authority, err error) {
 // Issue makes or renews the credentials of an identity, and returns their directory.
 // Aliases are further host names that a store member is reached by.
 func (a *Authority) Issue(id Identity, aliases ...string) (dir string, err error) {
+	dirs, err := a.IssueAll(Request{id, aliases})
+	if err != nil {
+		return "", err
+	}
+	return dirs[0], nil
+}
+
+// Request holds the arguments of one Issue.
+type Request struct {
+	Identity
+	Aliases []string
+}
+
+// IssueAll is like an Issue for each request, but writes the register only once.
+func (a *Authority) IssueAll(requests ...Request) (dirs []string, err error) {
+	certificates, secrets := make([][]byte, len(requests)), make([][]byte, len(requests))
+	for i, r := range requests {
+		certificates[i], secrets[i], err = a.sign(r.Identity, r.Aliases)
+		if err != nil {
+			return nil, err
+		}
+	}
+	// The register comes first, so that no key exists that cannot be revoked.
+	if err := addCertificates(a.register.path(IssuedFile), certificates...); err != nil {
+		return nil, err
+	}
+	for i, r := range requests {
+		dir := a.register.dirOf(r.Identity)
+		if err := errors.Join(install(dir, certificates[i], secrets[i]), a.register.copyRevokedTo(r.Identity)); err != nil {
+			return dirs, err
+		}
+		// While one authority replaces another, the file lists both.
+		if err := addCertificates(filepath.Join(dir, AuthorityFile), a.root.Leaf.Raw); err != nil {
+			return dirs, err
+		}
+		dirs = append(dirs, dir)
+	}
+	return dirs, nil
+}
+
+// sign makes a new key for an identity, and its certificate.
+func (a *Authority) sign(id Identity, aliases []string) (certificate, secret []byte, _ error) {
 	if _, err := parseIdentity(id.uri()); err != nil {
-		return "", fmt.Errorf("cannot certify %q: %w", id.Name, err)
+		return nil, nil, fmt.Errorf("cannot certify %q: %w", id.Name, err)
 	}
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: id.String()}, NotAfter: id.Expires,
@@ -81,23 +124,7 @@ func (a *Authority) Issue(id Identity, aliases ...string) (dir string, err error
 			}
 		}
 	}
-	certificate, secret, err := certify(template, a.root.Leaf, a.root.PrivateKey)
-	if err == nil {
-		err = a.register.add(IssuedFile, certificate) // First, so that no key exists that cannot be revoked.
-	}
-	dir = a.register.dirOf(id)
-	if err == nil {
-		err = errors.Join(install(dir, certificate, secret), a.register.copyRevokedTo(id))
-	}
-	if err != nil {
-		return "", err
-	}
-	// Append to an existing file: while one authority replaces another, the file lists both.
-	authorities, _ := os.ReadFile(filepath.Join(dir, AuthorityFile))
-	if own := encode("CERTIFICATE", a.root.Leaf.Raw); !bytes.Contains(authorities, own) {
-		err = replace(dir, AuthorityFile, append(authorities, own...), 0o644)
-	}
-	return dir, err
+	return certify(template, a.root.Leaf, a.root.PrivateKey)
 }
 
 // certify makes a new key and its certificate. With no signer, the certificate is self-signed.
@@ -117,24 +144,15 @@ func certify(template, parent *x509.Certificate, signer crypto.PrivateKey) (cert
 
 // install writes a certificate and its key to a directory, in place of any that it held.
 func install(dir string, certificate, secret []byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
-	if err := replace(dir, KeyFile, encode("PRIVATE KEY", secret), 0o600); err != nil {
+	if err := durable.WriteFile(filepath.Join(dir, KeyFile), encode("PRIVATE KEY", secret), 0o600); err != nil {
 		return err
 	}
-	return replace(dir, CertificateFile, encode("CERTIFICATE", certificate), 0o644)
+	return durable.WriteFile(filepath.Join(dir, CertificateFile), encode("CERTIFICATE", certificate), 0o644)
 }
 
 func encode(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
-}
-
-// replace writes a file atomically, so that a process that is reloading never sees half of it.
-func replace(dir, name string, data []byte, mode fs.FileMode) error {
-	path := filepath.Join(dir, name)
-	if err := os.WriteFile(path+".new", data, mode); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
 }

@@ -1,28 +1,37 @@
 package trust
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 )
 
-func TestRegisterIsReadThoughAnotherCommandIsHalfwayThroughAnAppend(t *testing.T) {
+func TestAReaderOfTheRegisterSeesNoPartOfAnotherCommandsWrite(t *testing.T) {
+	dir := t.TempDir()
+	authority, path := assert.Must(OpenAuthority(dir)), filepath.Join(dir, IssuedFile)
+	issue(authority, Identity{Role: Client, Name: "first"})
+	before, reader := assert.Must(os.ReadFile(path)), assert.Must(os.Open(path))
+	defer reader.Close()
+
+	issue(authority, Identity{Role: Client, Name: "second"})
+	if read := assert.Must(io.ReadAll(reader)); string(read) != string(before) {
+		t.Errorf("the file grew under its reader, from %d bytes to %d", len(before), len(read))
+	}
+	if issued, err := Register(dir).Issued(); err != nil || len(issued) != 2 {
+		t.Errorf("got %d certificates and %v; want two", len(issued), err)
+	}
+}
+
+func TestADamagedRegisterIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	issue(assert.Must(OpenAuthority(dir)), Identity{Role: Client, Name: "app"})
 	path := filepath.Join(dir, IssuedFile)
 	whole := assert.Must(os.ReadFile(path))
 	assert.NoError(os.WriteFile(path, whole[:len(whole)/2], 0o644))
-	synctest.Test(t, func(t *testing.T) {
-		if _, err := Register(dir).Issued(); err == nil {
-			t.Error("a list that stays damaged was accepted")
-		}
-		time.AfterFunc(time.Millisecond, func() { assert.NoError(os.WriteFile(path, whole, 0o644)) })
-		if issued, err := Register(dir).Issued(); err != nil || len(issued) != 1 {
-			t.Errorf("got %d certificates and %v; want one", len(issued), err)
-		}
-	})
+	if _, err := Register(dir).Issued(); err == nil {
+		t.Error("half a certificate was accepted")
+	}
 }

@@ -21,19 +21,19 @@ var testedBugs = []bug{
 		"\treturn file.Sync()\n", "\treturn nil\n").
 		caughtBy("internal/node/disk", everySync).caughtBy("test", "TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere"),
 	plant("a new log's name is not synced", "node/disk/disk.go",
-		"\treturn syncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
-	plant("a new data directory's name is not synced", "node/disk/disk.go",
-		"return syncDir(parent)", "return nil").caughtBy("internal/node/disk", everySync),
+		"\treturn durable.SyncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
+	plant("a new data directory's name is not synced", "base/durable/durable.go",
+		"return SyncDir(parent)", "return nil").caughtBy("internal/node/disk", everySync),
 	plant("a killed member's last write is used but not synced", "node/disk/disk.go",
 		"d.file.Truncate(d.size), d.file.Sync(),", "d.file.Truncate(d.size),").caughtBy("internal/node/disk", killedMidSave),
 	plant("a killed member's last rename is used but not synced", "node/disk/disk.go",
-		"d.file.Sync(), syncDir(d.dir))", "d.file.Sync())").caughtBy("internal/node/disk", killedMidSave),
+		"d.file.Sync(), durable.SyncDir(d.dir))", "d.file.Sync())").caughtBy("internal/node/disk", killedMidSave),
 	plant("a failed sync counts as a save", "node/disk/disk.go",
 		"\treturn file.Sync()\n", "\tfile.Sync()\n\treturn nil\n").caughtBy("internal/node/disk", failedSync),
-	plant("a backup is not synced", "api/backup/save.go",
+	plant("a backup is not synced", "base/durable/durable.go",
 		"next.Sync(), ", "").caughtBy("internal/api/backup", backupSyncs),
-	plant("a backup's name is not synced", "api/backup/save.go",
-		"return dir.Sync()", "return nil").caughtBy("internal/api/backup", backupSyncs),
+	plant("a backup's name is not synced", "base/durable/durable.go",
+		"return SyncDir(filepath.Dir(path))", "return nil").caughtBy("internal/api/backup", backupSyncs),
 	plant("a member's shell reports a save before it makes it", "node/member.go",
 		"\t\t}\n\t\tn.do(n.member.Saved)\n\t}\n", "\t\t}\n\t}\n").
 		and("node/member.go", "\t\tfor err := d.Save(", "\t\tn.do(n.member.Saved)\n\t\tfor err := d.Save(").
@@ -294,8 +294,8 @@ var testedBugs = []bug{
 		"if err := writeSynced(d.file, record, d.size); err != nil {", "if err := writeSynced(d.file, record, d.size); err != nil { d.size += int64(len(record))").
 		caughtBy("internal/node/disk", "TestASaveAfterAFullDiskLeavesNoGapInTheLog"),
 	plant("the directory is synced before the rename", "node/disk/disk.go",
-		"err = writeSynced(next, record, 0)", "err = errors.Join(writeSynced(next, record, 0), syncDir(d.dir))").
-		and("node/disk/disk.go", "\treturn syncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
+		"err = writeSynced(next, record, 0)", "err = errors.Join(writeSynced(next, record, 0), durable.SyncDir(d.dir))").
+		and("node/disk/disk.go", "\treturn durable.SyncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
 	plant("a deposed leader confirms the commands that it holds", "node/member.go",
 		"n.conclude(request, submission{err: m.NotLeader()})", "n.conclude(request, submission{err: m.Err()})").
 		caughtBy("test", "TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone"),
@@ -306,8 +306,8 @@ var testedBugs = []bug{
 		"return backup.Encode(b), nil", "b.Time = stamp.At(time.Now()); return backup.Encode(b), nil").
 		and("../cmd/internal/cli/backup.go", "import (", `import ("`+module+`/internal/base/stamp"`).
 		caughtBy("test", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
-	plant("a backup that was cut short replaces the last", "api/backup/save.go",
-		"_, err = next.Write(file)", "next.Write(file)").caughtBy("internal/api/backup", "TestAFullDiskFailsTheBackupAndLeavesTheOldOne"),
+	plant("a backup that was cut short replaces the last", "base/durable/durable.go",
+		"_, err = next.Write(data)", "next.Write(data)").caughtBy("internal/api/backup", "TestAFullDiskFailsTheBackupAndLeavesTheOldOne"),
 	plant("--strict does not reach the core", "../cmd/internal/cli/store.go",
 		"return node.RunMember(", "config.Strict = false; return node.RunMember(").caughtBy("test", "TestStrictStoreRestartsOnlyWithEveryMember"),
 	plant("a server's certificate is good at any port of its host", "auth/trust/credentials.go",
