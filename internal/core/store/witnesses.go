@@ -40,10 +40,15 @@ func (w Witness) String() string { return fmt.Sprintf("%s remembers %s", w.Addre
 // hearsay is what this member has been told, and does not act on. Heartbeats and renewals carry the rest of the evidence.
 type hearsay struct {
 	testimony  map[ids.Address]testimony
+	believed   map[ids.Address]Witness       // See halt.go.
 	overruled  map[ids.Address]clock.Instant // When an operator overruled each address.
 	disowned   ids.Position                  // Updated, of the membership that an operator has made this member forget.
 	disownedAt clock.Instant
 	asked      clock.Instant // When this member last asked the servers that its catalog names.
+}
+
+func newHearsay() hearsay {
+	return hearsay{testimony: map[ids.Address]testimony{}, believed: map[ids.Address]Witness{}, overruled: map[ids.Address]clock.Instant{}}
 }
 
 // testimony is the cluster that a process remembers and, if it has said so, that cluster's membership.
@@ -80,6 +85,7 @@ func (m *Member) hear(from ids.Address, t testimony) {
 func (m *Member) tickHearsay() {
 	h := &m.hearsay
 	maps.DeleteFunc(h.testimony, func(_ ids.Address, t testimony) bool { return !t.heard.Within(witnessTime, m.now) })
+	m.tickHalt()
 	mayRestart := !m.serving() && !m.Outsider() && len(m.committingPeers()) == 0
 	if (mayRestart || m.Leading()) && h.asked.TryReset(joinInterval, m.now) {
 		m.tellSilentServers()
@@ -122,6 +128,7 @@ func (m *Member) credible(p *peer) bool {
 
 // witnessesAgainst returns the processes that remember what a log which ends at last lacks, by address.
 func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
+	found = slices.Collect(maps.Values(m.hearsay.believed))
 	if last.Before(m.latest.Updated) { // The member that said so may be gone, which leaves this one as the only witness.
 		found = append(found, Witness{m.self.address, fmt.Sprintf("hearing of revision %d", m.latest.Updated.Revision)})
 	}
@@ -180,6 +187,7 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 	for _, address := range addresses {
 		h.overruled[address] = now
 		delete(h.testimony, address)
+		delete(h.believed, address)
 	}
 	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peerAt(a) != nil })
 	holdsIt := func(p *peer) bool { return m.hasDisk(p) && !p.heartbeat.Last.Before(m.latest.Updated) }
