@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // Status is the output of `tso status --json`, as any outside tool would read it.
@@ -44,15 +46,29 @@ type Group struct {
 	Primary string   `json:"primary"`
 	Members []string `json:"members"`
 	Ceiling uint64   `json:"ceiling,string"`
-	Tenants []uint64 `json:"tenants"`
+	Tenants Tenants  `json:"tenants"`
 	Epoch   uint64   `json:"epoch"`
+}
+
+// Tenants is a list of IDs, each of which JSON gives as a number or as a string.
+type Tenants []uint64
+
+// UnmarshalJSON reads both forms.
+func (t *Tenants) UnmarshalJSON(text []byte) error {
+	var tenants []ids.TenantID
+	err := json.Unmarshal(text, &tenants)
+	*t = make(Tenants, len(tenants))
+	for i, tenant := range tenants {
+		(*t)[i] = uint64(tenant)
+	}
+	return err
 }
 
 // Offset is the offset of an advanced tenant in a Status.
 type Offset struct {
-	Tenant    uint64 `json:"tenant"`
-	OffsetMS  uint64 `json:"offset_ms"`
-	Advancing bool   `json:"advancing"`
+	Tenant    ids.TenantID `json:"tenant"`
+	OffsetMS  uint64       `json:"offset_ms"`
+	Advancing bool         `json:"advancing"`
 }
 
 // Transfer is an unfinished move, merge, split or handover in a Status.

@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/lab/bench"
 )
 
@@ -34,10 +35,10 @@ type Row struct {
 
 // Wait is a request that waited longer than any other of its machine and second.
 type Wait struct {
-	Tenant uint64  `json:"tenant"`
-	Millis float64 `json:"wait_ms"`
-	Second int     `json:"due_s"`
-	Share  int     `json:"share"`
+	Tenant ids.TenantID `json:"tenant"`
+	Millis float64      `json:"wait_ms"`
+	Second int          `json:"due_s"`
+	Share  int          `json:"share"`
 }
 
 // Summary returns the figures of the whole run, and of each window.
@@ -147,7 +148,7 @@ func (run *Run) longest() (longest []Wait) {
 	var all []Wait
 	for _, r := range run.reports {
 		for second, s := range r.Timeline {
-			all = append(all, Wait{s.Tenant, millis(s.Longest), second, r.Index})
+			all = append(all, Wait{ids.TenantID(s.Tenant), millis(s.Longest), second, r.Index})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Wait) int { return cmp.Compare(b.Millis, a.Millis) })

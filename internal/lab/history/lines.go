@@ -19,8 +19,8 @@ import (
 // unknown fields are errors: a misspelt time would let any history pass.
 type line struct {
 	Client   uint32         `json:"client"`
-	Tenant   *uint64        `json:"tenant"`
-	First    json.Number    `json:"first"` // A decimal string, or a number.
+	Tenant   json.Number    `json:"tenant"` // A decimal string, or a number.
+	First    json.Number    `json:"first"`  // Likewise.
 	Count    uint32         `json:"count"`
 	Due      *time.Duration `json:"due_ns"`
 	Sent     *time.Duration `json:"sent_ns"`
@@ -55,8 +55,12 @@ func parseLine(text []byte) (Call, error) {
 	if decoder.InputOffset() < int64(len(text)) {
 		return Call{}, errors.New("put each call on a line of its own")
 	}
-	if l.Tenant == nil || l.Sent == nil || l.Received == nil {
+	if l.Tenant == "" || l.Sent == nil || l.Received == nil {
 		return Call{}, errors.New(`a call needs "tenant", "sent_ns" and "received_ns"`)
+	}
+	tenant, err := strconv.ParseUint(l.Tenant.String(), 10, 64)
+	if err != nil {
+		return Call{}, fmt.Errorf(`a call needs a decimal ID as "tenant", not %q`, l.Tenant)
 	}
 	first, err := strconv.ParseUint(l.First.String(), 10, 64)
 	if err != nil && l.Outcome == Issued {
@@ -66,7 +70,7 @@ func parseLine(text []byte) (Call, error) {
 		l.Due = l.Sent
 	}
 	return Call{
-		Client: l.Client, Tenant: *l.Tenant, First: first, Count: l.Count,
+		Client: l.Client, Tenant: tenant, First: first, Count: l.Count,
 		Due: *l.Due, Sent: *l.Sent, Received: *l.Received, Outcome: l.Outcome,
 	}, nil
 }
