@@ -1,6 +1,9 @@
 package ticket
 
 import (
+	"encoding/json"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +67,16 @@ func TestFullListKeepsAServerWhoseCertificateHasJustExpired(t *testing.T) {
 	revoked.Add(now, keys)
 	if !revoked.Has(7) {
 		t.Error("the server's key was dropped")
+	}
+}
+
+func TestLongestListOfRevokedKeysFitsInAnAnswer(t *testing.T) {
+	longest := ids.RevokedKey{Key: math.MaxUint64, Until: time.Now().AddDate(7000, 0, 0).UnixMilli(), KnewSecrets: true}
+	secret := Secret{ID: math.MaxUint64, Expires: time.Now(), Servers: make([]byte, keyBytes), Store: make([]byte, keyBytes)}
+	answer, err := json.Marshal(Shared{
+		Revoked: slices.Repeat([]ids.RevokedKey{longest}, ids.KeptRevokedKeys), Secrets: slices.Repeat([]Secret{secret}, maxSecrets),
+	})
+	if err != nil || len(answer) > maxAnswerBytes {
+		t.Errorf("the answer has %d bytes: %v", len(answer), err)
 	}
 }

@@ -41,16 +41,30 @@ func TestRevocationThatArrivesWhileTheClockIsFastIsKept(t *testing.T) {
 	}
 }
 
+// A restore can bring twice as many keys as commands can revoke, and a member's file then adds another.
+func TestFullListLosesNothingToAFastClock(t *testing.T) {
+	var live []ids.RevokedKey
+	for key := range ids.KeyID(2*ids.MaxRevokedKeys + 1) {
+		live = append(live, ids.RevokedKey{Key: key, Until: time.Now().AddDate(0, 0, 5).UnixMilli()})
+	}
+	var r Revocations
+	r.Add(time.Now(), live[1:])
+	r.Add(time.Now().AddDate(10, 0, 0), live[:1])
+	if len(r.List()) != len(live) {
+		t.Errorf("%d keys of %d are refused", len(r.List()), len(live))
+	}
+}
+
 // Members pass their lists on at every change, and so would never stop.
 func TestFullListTakesNoDroppedEntryForNews(t *testing.T) {
 	now, expired := time.Now(), []ids.RevokedKey(nil)
-	for key := range ids.KeyID(ids.MaxRevokedKeys + 10) {
+	for key := range ids.KeyID(ids.KeptRevokedKeys + 10) {
 		expired = append(expired, ids.RevokedKey{Key: 100 + key, Until: now.UnixMilli() - 1 - int64(key%3)})
 	}
 	var r Revocations
 	r.Add(now, expired)
 	r.Add(now, []ids.RevokedKey{{Key: 7, Until: now.Add(time.Hour).UnixMilli()}})
-	if news := r.Add(now, expired); news != nil || !r.Has(7) || len(r.List()) != ids.MaxRevokedKeys {
+	if news := r.Add(now, expired); news != nil || !r.Has(7) || len(r.List()) != ids.KeptRevokedKeys {
 		t.Errorf("%d entries were news, the list has %d, and the live key is in it: %v", len(news), len(r.List()), r.Has(7))
 	}
 }

@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
@@ -66,7 +65,9 @@ func (r *Revocations) Add(now time.Time, entries []ids.RevokedKey) (changed []id
 	for _, k := range entries {
 		keys[k.Key] = k.Union(keys[k.Key])
 	}
-	makeRoom(now, keys)
+	for key := range ids.SurplusKeys(slices.Collect(maps.Values(keys)), now.UnixMilli()) {
+		delete(keys, key)
+	}
 	for key, k := range keys {
 		if k != old[key] {
 			changed = append(changed, k)
@@ -78,22 +79,6 @@ func (r *Revocations) Add(now time.Time, entries []ids.RevokedKey) (changed []id
 	r.keys.Store(&keys)
 	go r.endWatches() // There may be thousands of connections to close, and the caller may hold up a lease.
 	return changed
-}
-
-// makeRoom drops expired entries while there are too many, the oldest first. So processes that pass their lists around
-// come to agree, and one that is offered a dropped entry again does not take it for news.
-func makeRoom(now time.Time, keys map[ids.KeyID]ids.RevokedKey) {
-	if len(keys) <= ids.MaxRevokedKeys {
-		return
-	}
-	byExpiry := slices.SortedFunc(maps.Values(keys), func(a, b ids.RevokedKey) int {
-		return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.Key, b.Key))
-	})
-	for _, k := range byExpiry[:len(keys)-ids.MaxRevokedKeys] {
-		if k.Until <= now.UnixMilli() {
-			delete(keys, k.Key)
-		}
-	}
 }
 
 // AfterRevoked calls end, perhaps more than once, when an identity is revoked or if it already is. Calling stop cancels that.

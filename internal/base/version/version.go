@@ -43,6 +43,12 @@ const (
 
 	// CommandOutcomes makes a command say whether its tenants existed, and lets it demand either.
 	CommandOutcomes = Third
+
+	// KeptRevocations drops a revoked key only from a list so long that the key has expired, whatever the store's time is.
+	KeptRevocations = Third
+
+	// EarlyMilestones makes a change of members a milestone when it is committed, and not only when it has settled.
+	EarlyMilestones = Third
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // KeyList holds the keys of the certificates that operators have revoked. The list is part of the view, so a server
@@ -42,7 +43,7 @@ func (cmd *Command) KeysToRevoke() (keys []ids.RevokedKey) {
 // withKeys returns the list as it would be with more keys. The entries that have expired stay while there is room, because
 // the store's time may be wrong, and be set back later.
 func (c *Catalog) withKeys(more []ids.RevokedKey) (keys []ids.RevokedKey) {
-	all, now := slices.Concat(c.RevokedKeys.Keys, more), c.Time.Time().UnixMilli()
+	all := slices.Concat(c.RevokedKeys.Keys, more)
 	slices.SortFunc(all, func(a, b ids.RevokedKey) int { return cmp.Compare(a.Key, b.Key) })
 	for _, k := range all {
 		if last := len(keys) - 1; last >= 0 && keys[last].Key == k.Key {
@@ -51,10 +52,19 @@ func (c *Catalog) withKeys(more []ids.RevokedKey) (keys []ids.RevokedKey) {
 			keys = append(keys, k)
 		}
 	}
-	if len(keys) > ids.MaxRevokedKeys {
-		keys = slices.DeleteFunc(keys, func(k ids.RevokedKey) bool { return k.Until <= now })
+	switch {
+	case c.Version >= version.KeptRevocations:
+		surplus := ids.SurplusKeys(keys, c.Time.Time().UnixMilli())
+		return slices.DeleteFunc(keys, func(k ids.RevokedKey) bool { return surplus[k.Key] })
+	case len(keys) > ids.MaxRevokedKeys:
+		return c.dropExpired(keys)
 	}
 	return keys
+}
+
+func (c *Catalog) dropExpired(keys []ids.RevokedKey) []ids.RevokedKey {
+	now := c.Time.Time().UnixMilli()
+	return slices.DeleteFunc(keys, func(k ids.RevokedKey) bool { return k.Until <= now })
 }
 
 func (c *Catalog) checkKeys(op Operation) *Error {
@@ -62,7 +72,7 @@ func (c *Catalog) checkKeys(op Operation) *Error {
 	if op.Kind == Restore { // It brings the keys that operators have put in files, because the list was full.
 		limit *= 2
 	}
-	if len(more) > 0 && len(c.withKeys(more)) > limit {
+	if len(more) > 0 && len(c.dropExpired(c.withKeys(more))) > limit {
 		return refuse("wait for one to expire, or replace the authority", "a cluster can have %d revoked certificates at most", limit)
 	}
 	return nil

@@ -52,8 +52,26 @@ func TestFullListOfRevokedKeysTakesMoreOnlyOnceSomeExpire(t *testing.T) {
 	}
 	s.wait(61 * stamp.Second)
 	s.do(s.revokeFor(time.Hour, 2))
-	if keys := s.RevokedKeys.Keys; len(keys) != 2 || keys[0].Key != 1 {
-		t.Errorf("the list has %d keys; want the two that have not expired", len(keys))
+	if keys := s.RevokedKeys.Keys; len(keys) != ids.MaxRevokedKeys+1 {
+		t.Errorf("the list has %d keys; want every one, since the store's time may be ahead", len(keys))
+	}
+}
+
+// The list fills time and again. The store cannot tell whether the minutes really pass, or its clocks run fast.
+func TestListOfRevokedKeysDropsOnlyItsOldestSurplus(t *testing.T) {
+	s := small(t)
+	const rounds = ids.KeptRevokedKeys/ids.MaxRevokedKeys + 1
+	for round := range ids.KeyID(rounds) {
+		var many []ids.KeyID
+		for key := range ids.KeyID(ids.MaxRevokedKeys) {
+			many = append(many, round*ids.MaxRevokedKeys+key+1)
+		}
+		s.do(s.revokeFor(time.Minute, many...))
+		s.wait(61 * stamp.Second)
+	}
+	keys := assert.Must(Load(s.Snapshot())).RevokedKeys.Keys
+	if len(keys) != ids.KeptRevokedKeys || keys[0].Key != ids.MaxRevokedKeys+1 {
+		t.Errorf("the list has %d keys, from key %d; want all but the first round's", len(keys), keys[0].Key)
 	}
 }
 
