@@ -13,8 +13,6 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	"golang.org/x/sys/cpu"
-
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -72,8 +70,8 @@ func TestRequestsSayWhichZoneTheClientIsIn(t *testing.T) {
 
 // A restore from a snapshot brings back all of a process's memory, and only the kernel's generator is new, or the processor's.
 func TestOnlyTheKernelDecidesARequestID(t *testing.T) {
-	defer func(has bool) { cpu.X86.HasRDRAND = has }(cpu.X86.HasRDRAND)
-	cpu.X86.HasRDRAND = false // Its numbers would hide any that came from memory.
+	defer func(fresh func() uint64) { entropy.Fresh = fresh }(entropy.Fresh)
+	entropy.Fresh = func() uint64 { return 0 } // Its numbers would hide any that came from memory.
 	idWith := func(kernelSeed uint64) wire.RequestID {
 		c, nextRequest := dialSilentStore(t)
 		defer c.Close()

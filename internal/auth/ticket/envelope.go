@@ -3,11 +3,11 @@ package ticket
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/rand"
 	"errors"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/entropy"
 )
 
 // An envelope holds one plain datagram, encrypted with AES-256-GCM. Everything before the nonce is associated data:
@@ -42,11 +42,11 @@ func newCipher(key []byte) cipher.AEAD {
 
 // encrypt appends a nonce and the encrypted datagram to head.
 //
-// Each nonce is 96 bits from the kernel. A counter would repeat after a restore from a snapshot (see
-// package entropy). Nor can a reply reuse its request's nonce, because a replayed request is answered anew.
+// Each nonce is 96 bits from package entropy, since a counter would repeat after a restore from a snapshot.
+// Nor can a reply reuse its request's nonce, because a replayed request is answered anew.
 func encrypt(key cipher.AEAD, head, datagram []byte) []byte {
 	b := slices.Grow(head, nonceBytes)[:len(head)+nonceBytes]
-	rand.Read(b[len(head):])
+	entropy.Read(b[len(head):])
 	return key.Seal(b, b[len(head):], datagram, b[:len(head)])
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
@@ -197,8 +198,29 @@ func TestAReplayedRequestIsAnsweredUnderAFreshNonce(t *testing.T) {
 	}
 }
 
+// The kernel is not told of a restore from a snapshot, and gives the same numbers again.
+func TestNonceIsNewThoughTheKernelRepeatsItself(t *testing.T) {
+	s := newFixture()
+	encrypt := func() []byte {
+		cryptotest.SetGlobalRandom(t, 1)
+		return s.client.Seal(nil, request, false)
+	}
+	before, after := encrypt(), encrypt()
+	if bytes.Equal(before, after) {
+		t.Error("the nonce was used twice")
+	}
+}
+
+// useOnlyTheKernel keeps the processor and the clock out of this test's random numbers.
+func useOnlyTheKernel(t *testing.T) {
+	fresh := entropy.Fresh
+	entropy.Fresh = func() uint64 { return 0 }
+	t.Cleanup(func() { entropy.Fresh = fresh })
+}
+
 // A restore from a snapshot brings back all of a process's memory, and only the kernel's generator is new.
 func TestOnlyTheKernelDecidesANonce(t *testing.T) {
+	useOnlyTheKernel(t)
 	s := newFixture()
 	_, session, _ := s.server.Open(s.now, s.client.Seal(nil, request, false))
 	for what, encrypt := range map[string]func() []byte{
@@ -305,6 +327,7 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), holder: 0xc1c2c3c4c5c6c7c8, tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
 	key := deriveKey(secret, ticket)
 	client, server := holding(Issued{Ticket: ticket, ServersKey: key, StoreKey: key, LifeMillis: 60_000}), NewVerifier(NewKeyring(trust.Server, 0, new(trust.Revocations)))
+	useOnlyTheKernel(t)
 	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
 	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
 	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), verifier: server}

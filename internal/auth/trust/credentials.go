@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
@@ -117,7 +118,7 @@ func read(dir string) (*contents, error) {
 	// By default, crypto/tls withholds a certificate whose authority the other side does not list. The holder would
 	// then be told that it has no certificate, which is misleading, so always send it.
 	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
-	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}
+	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show, Rand: entropy.Reader}
 	return &contents{config: config, expires: own.Leaf.NotAfter, authorityExpires: slices.MinFunc(expiries, time.Time.Compare), tenants: self.Tenants}, nil
 }
 

@@ -1,5 +1,7 @@
-//go:build !amd64
+//go:build !amd64 && !(linux && arm64)
 
 package entropy
 
-func fromProcessor() uint64 { return 0 }
+var hasGenerator = false
+
+func generate() (n uint64, ok bool) { return 0, false }

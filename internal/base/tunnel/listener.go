@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"net"
@@ -36,7 +35,7 @@ type connKey struct {
 // the end. Neither function may block.
 func NewListener(local net.Addr, send func(datagram []byte, to netip.AddrPort), accept func(*Conn)) *Listener {
 	l := &Listener{local: local, send: send, accept: accept, began: time.Now()}
-	rand.Read(l.secret[:])
+	entropy.Read(l.secret[:])
 	return l
 }
 

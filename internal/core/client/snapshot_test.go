@@ -2,7 +2,9 @@ package client
 
 import (
 	"testing"
+	"testing/cryptotest"
 
+	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
@@ -23,12 +25,12 @@ func TestCallUnderWayAtASnapshotGetsNoRepeat(t *testing.T) {
 
 // The kernel has not been told of the restore, so it gives the restored client the same random numbers again.
 func TestClientRestoredWithoutNewRandomNumbersTakesNoRecordedReply(t *testing.T) {
-	if knownbug.Expect(t, `took the recorded reply`) {
-		return
-	}
 	original, restored := begin(t), begin(t)
+	original.core.config.Rand, restored.core.config.Rand = entropy.NewRand(), entropy.NewRand() // As in every shell.
+	cryptotest.SetGlobalRandom(t, 1)
 	original.call(1)
 	recorded := original.sentTo("primary")
+	cryptotest.SetGlobalRandom(t, 1)
 	call := restored.call(1)
 	restored.issue(recorded, 200)
 	if call.First != 0 {
