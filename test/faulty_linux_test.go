@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -16,10 +15,9 @@ import (
 var faultyBinary, faultyAsker = buildFaulty("../cmd/tso"), buildFaulty("./asker")
 
 func buildFaulty(pkg string) func() (string, error) {
-	return sync.OnceValues(func() (string, error) {
-		path := filepath.Join(filepath.Dir(binary), "faulty-"+filepath.Base(pkg))
-		return path, faulty.Build(pkg, path)
-	})
+	return func() (string, error) {
+		return buildOnce("faulty-"+filepath.Base(pkg), func(path string) error { return faulty.Build(pkg, path) })
+	}
 }
 
 // faultyRig is a rig in which each process has a machine of its own, with a clock and a disk.

@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -23,10 +22,7 @@ import (
 func TestBulkDeleteLeavesOtherTenantsServed(t *testing.T) {
 	longTest(t)
 	const tenants = 400_000
-	plain := filepath.Join(t.TempDir(), "tso")
-	if err := buildBinary(plain, false); err != nil {
-		t.Fatal(err)
-	}
+	plain := withoutRaceDetector(t)
 	r := &rig{Cluster: startCluster(t, cluster.Config{Binary: plain}), t: t}
 	r.run("init --groups %d --tenants %d", catalog.MaxGroups, tenants)
 	change := func(request *tsov1.ChangeRequest) error {

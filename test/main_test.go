@@ -7,8 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -17,6 +15,7 @@ import (
 
 	// The tests run cmd/tso, which `go test` cannot see. This import stands in
 	// for it, so that a change to the product is not answered from the test cache.
+	"github.com/ledgerline/tso/internal/lab/built"
 	_ "github.com/ledgerline/tso/internal/node"
 )
 
@@ -26,15 +25,18 @@ const coresPerProcess = 4
 // binary is the tso under test, built once.
 var binary string
 
+// buildDir holds what this process builds for itself alone.
+var buildDir string
+
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "tso-test-")
 	if err == nil {
 		defer os.RemoveAll(dir)
-		binary = filepath.Join(dir, "tso")
-		err = buildBinary(binary, raceDetector())
+		buildDir = dir
+		binary, err = built.TSO(dir, raceDetector())
 	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "build tso:", err)
+		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 	if raceDetector() {
@@ -68,8 +70,17 @@ func raceDetector() bool {
 	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-func buildBinary(path string, race bool) error {
-	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", path, "../cmd/tso")
-	cmd.Stderr = os.Stderr
-	return cmd.Run()
+// buildOnce returns the path of another program that tests need: see built.Once.
+func buildOnce(name string, build func(path string) error) (string, error) {
+	return built.Once(buildDir, fmt.Sprintf("race-%t/%s", raceDetector(), name), build)
+}
+
+// withoutRaceDetector returns a tso for a test that the detector would make too slow.
+func withoutRaceDetector(t *testing.T) string {
+	t.Helper()
+	plain, err := built.TSO(buildDir, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return plain
 }

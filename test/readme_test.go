@@ -56,10 +56,10 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 }
 
 func notInCI(t *testing.T, script string) (rest string) {
-	ci := readFile(t, "../.ci/run")
+	ci := readFile(t, "../internal/lab/suite/checks.go")
 	for line := range strings.Lines(script) {
 		command, _, _ := strings.Cut(line, "#")
-		if !strings.HasPrefix(command, "./test.sh") && !strings.Contains(ci, strings.TrimSpace(command)+"\n") {
+		if !strings.HasPrefix(command, "./test.sh") && !strings.Contains(ci, `"`+strings.TrimSpace(command)+`"`) {
 			rest += line
 		}
 	}

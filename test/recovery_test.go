@@ -176,10 +176,7 @@ func TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken(t *testing.T) {
 // A backup of this many tenants is larger than one gRPC message may be.
 func TestLargeCatalogIsRestoredWhole(t *testing.T) {
 	longTest(t)
-	plain := filepath.Join(t.TempDir(), "tso") // Under the race detector, one step at this size outlasts an election timeout.
-	if err := buildBinary(plain, false); err != nil {
-		t.Fatal(err)
-	}
+	plain := withoutRaceDetector(t) // Under the race detector, one step at this size outlasts an election timeout.
 	t.Parallel()
 	const tenants = 300_000
 	file := filepath.Join(t.TempDir(), "tso.backup")

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/api/backup"
@@ -107,15 +106,11 @@ func TestReleasedBackupRestoresEveryTenantAboveItsPast(t *testing.T) {
 	})
 }
 
-// builtReleases holds the result of buildRelease for each directory.
-var builtReleases sync.Map
-
 // buildRelease returns a release's tso, and its test/asker. Call it before t.Parallel, like olderBuild.
 func buildRelease(t *testing.T, dir string) (tso, asker string) {
 	t.Helper()
 	longTest(t)
-	into := filepath.Join(filepath.Dir(binary), filepath.Base(dir))
-	build, _ := builtReleases.LoadOrStore(dir, sync.OnceValue(func() error {
+	into, err := buildOnce(filepath.Base(dir), func(into string) error {
 		source, err := zip.OpenReader(filepath.Join(dir, sourceFile))
 		if err != nil {
 			return err
@@ -125,8 +120,8 @@ func buildRelease(t *testing.T, dir string) (tso, asker string) {
 			return err
 		}
 		return goBuild(into, "-buildvcs=false", "-ldflags", nameFlag(filepath.Base(dir)), "-o", "bin/", "./cmd/tso", "./test/asker")
-	}))
-	if err := build.(func() error)(); err != nil {
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return filepath.Join(into, "bin", "tso"), filepath.Join(into, "bin", "asker")

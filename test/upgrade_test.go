@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -42,31 +41,31 @@ var withoutVersion2 = map[string][]string{
 }
 
 // buildOlder compiles the edited source. The edits reach the compiler as an overlay, so the product has no switch for them.
-var buildOlder = sync.OnceValues(func() (string, error) {
-	dir, replace := filepath.Dir(binary), map[string]string{}
+func buildOlder(older string) error {
+	dir, replace := buildDir, map[string]string{}
 	for file, edits := range withoutVersion2 {
 		source, err := os.ReadFile("../" + file)
 		if err != nil {
-			return "", err
+			return err
 		}
 		for edit := range slices.Chunk(edits, 2) {
 			if bytes.Count(source, []byte(edit[0])) != 1 {
-				return "", fmt.Errorf("%s does not hold %q exactly once", file, edit[0])
+				return fmt.Errorf("%s does not hold %q exactly once", file, edit[0])
 			}
 			source = bytes.Replace(source, []byte(edit[0]), []byte(edit[1]), 1)
 		}
 		replace["../"+file] = filepath.Join(dir, filepath.Base(file))
 		if err := os.WriteFile(replace["../"+file], source, 0o600); err != nil {
-			return "", err
+			return err
 		}
 	}
-	overlay, older := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tso-older")
+	overlay := filepath.Join(dir, "overlay.json")
 	text, _ := json.Marshal(map[string]any{"Replace": replace})
 	if err := os.WriteFile(overlay, text, 0o600); err != nil {
-		return "", err
+		return err
 	}
-	return older, goBuild(".", "-overlay", overlay, "-ldflags", nameFlag(olderName), "-o", older, "../cmd/tso")
-})
+	return goBuild(".", "-overlay", overlay, "-ldflags", nameFlag(olderName), "-o", older, "../cmd/tso")
+}
 
 func nameFlag(name string) string { return "-X " + internal + "base/version.release=" + name }
 
@@ -84,7 +83,7 @@ func goBuild(dir string, args ...string) error {
 func olderBuild(t *testing.T) string {
 	t.Helper()
 	longTest(t)
-	older, err := buildOlder()
+	older, err := buildOnce("tso-older", buildOlder)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/dgraph-io/badger/v4"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -120,10 +121,8 @@ func TestAnAuditFailsIfTimestampsAreFetchedAhead(t *testing.T) {
 }
 
 func startCluster(t *testing.T) (context.Context, *cluster.Cluster) {
-	binary := filepath.Join(t.TempDir(), "tso")
-	if out, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/tso").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	binary, err := built.TSO(t.TempDir(), false)
+	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	c, err := cluster.Start(ctx, cluster.Config{Binary: binary})

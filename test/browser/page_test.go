@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
@@ -62,10 +62,10 @@ func TestThePageFollowsAnOutageWithoutBeingReloaded(t *testing.T) {
 	tab.await("the page owns up to being stale", `!document.getElementById("lost").hidden`)
 }
 
-func build(t *testing.T) (binary string) {
-	binary = filepath.Join(t.TempDir(), "tso")
-	if out, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/tso").CombinedOutput(); err != nil {
-		t.Fatalf("build tso: %v\n%s", err, out)
+func build(t *testing.T) string {
+	binary, err := built.TSO(t.TempDir(), false)
+	if err != nil {
+		t.Fatal(err)
 	}
 	return binary
 }

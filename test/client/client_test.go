@@ -4,17 +4,15 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -36,9 +34,9 @@ func runAgainstCluster(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "tso")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/tso").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
+	binary, err = built.TSO(dir, false)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/faulty"
 	"github.com/ledgerline/tso/internal/lab/lacking"
@@ -71,10 +71,11 @@ func start(t *testing.T, s shape) *rig {
 	s.groups, s.tenants = cmp.Or(s.groups, 3), cmp.Or(s.tenants, 30)
 	r := &rig{T: t, shape: s, members: []host{11, 12, 13, 14}, servers: []host{21, 22, 23}, processes: map[host]*cluster.Process{}}
 	dir := t.TempDir()
-	if r.binary = os.Getenv("PREBUILT_TSO"); r.binary == "" {
-		r.binary = filepath.Join(dir, "tso")
-		r.run("go", "build", "-buildvcs=false", "-o", r.binary, "../../cmd/tso")
+	binary, err := built.TSO(t.TempDir(), false)
+	if err != nil {
+		t.Fatal(err)
 	}
+	r.binary = binary
 	t.Chdir(dir)
 	r.set(weather{})
 	r.relay()

@@ -6,8 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +18,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
@@ -44,20 +43,13 @@ var (
 
 func TestMain(m *testing.M) {
 	log.SetLevel(zapcore.PanicLevel)
-	binary = os.Getenv("PREBUILT_TSO")
-	if binary != "" {
-		os.Exit(m.Run())
-	}
 	dir, err := os.MkdirTemp("", "tso-test-")
 	if err == nil {
 		defer os.RemoveAll(dir)
-		binary = filepath.Join(dir, "tso")
-		build := exec.Command("go", "build", "-o", binary, "./cmd/tso")
-		build.Dir, build.Stderr = "../..", os.Stderr
-		err = build.Run()
+		binary, err = built.TSO(dir, false)
 	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "build tso:", err)
+		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 	m.Run()

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/faulty"
 	"github.com/ledgerline/tso/internal/lab/lacking"
@@ -70,8 +70,11 @@ func start(t *testing.T, secure bool) *rig {
 		T: t, dir: t.TempDir(), secure: secure, pods: map[string]*cluster.Process{}, ips: map[string]netip.Addr{},
 		lastIP: netip.MustParseAddr(faulty.BridgeHost), latest: map[tso.TenantID]tso.Timestamp{},
 	}
-	r.binary = filepath.Join(r.dir, "tso")
-	r.run("go", "build", "-buildvcs=false", "-o", r.binary, "../../cmd/tso")
+	binary, err := built.TSO(t.TempDir(), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.binary = binary
 	t.Chdir(r.dir)
 	r.serveDNS()
 	r.run(r.binary, "cert", "--members", strings.Join(addresses(members), ","), "--servers", strings.Join(addresses(servers), ","), "--operator", "alice")

@@ -44,7 +44,9 @@ var (
 	// off because it plants nothing, and you need not turn it on. See journal/decisions/siblings.md.
 	hunt = flag.Bool("hunt", false, "run the seeds given as arguments on the cores as they were built, and print the first failure")
 
-	by = flag.String("by", "", `plant only the bugs that the simulator's "seeds" must catch, or its "scenarios", or other "tests"`)
+	by   = flag.String("by", "", `plant only the bugs that the simulator's "seeds" must catch, or its "scenarios", or other "tests"`)
+	only = flag.String("name", "", "plant only the bug of exactly this name")
+	list = flag.Bool("list", false, "plant nothing, and print what must catch each bug, a tab, and its name")
 	// -v shows that a test fails for the right reason; there is nothing to measure. It is off because it is long. Turn
 	// it on after you plant a bug. See journal/decisions/shell-bugs.md.
 	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
@@ -67,10 +69,16 @@ func allBugs() []bug { return slices.Concat(bugs, testedBugs, storeBugs, copyBug
 func plantAll() error {
 	chosen := slices.DeleteFunc(allBugs(), func(b bug) bool {
 		named := flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), func(word string) bool { return strings.Contains(b.name, word) })
-		return !named || *by != "" && *by != b.catcher()
+		return !named || *only != "" && *only != b.name || *by != "" && *by != b.catcher()
 	})
 	if len(chosen) == 0 {
 		return fmt.Errorf("no bug matches %q", os.Args[1:])
+	}
+	if *list {
+		for _, b := range chosen {
+			fmt.Printf("%s\t%s\n", b.catcher(), b.name)
+		}
+		return nil
 	}
 	var tested, seeded errgroup.Group
 	tested.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerTest))

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -69,7 +70,7 @@ func expect(ending string, tests []test, env ...string) (output string, err erro
 	}
 	cmd := exec.Command("go", slices.Concat(args, packages)...)
 	var events, printed bytes.Buffer
-	env = append(env, fmt.Sprint("GOMAXPROCS=", coresPerTest)) // Several bugs share the machine, and idle threads cost CPU.
+	env = append(env, fmt.Sprint("GOMAXPROCS=", min(coresPerTest, runtime.GOMAXPROCS(0)))) // Several bugs share the machine, and idle threads cost CPU.
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), &events, &printed
 	if err := cmd.Run(); cmd.ProcessState == nil { // Otherwise the events say more than the exit status.
 		return "", err

@@ -1,0 +1,40 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// execute runs a job. It changes the goroutine's thread for good, so the goroutine must end afterwards.
+func execute(ctx context.Context, job Job, cores []int) Result {
+	runtime.LockOSThread()
+	if err := confineThread(cores, job.OwnNetwork); err != nil {
+		return Result{Err: err}
+	}
+	// A pipe would keep us waiting for any process that the job left behind.
+	output, err := os.CreateTemp("", "job-")
+	if err != nil {
+		return Result{Err: err}
+	}
+	defer os.Remove(output.Name())
+	defer output.Close()
+
+	cmd := exec.CommandContext(ctx, job.Args[0], job.Args[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = job.Dir, output, output
+	cmd.Env = append(cmd.Environ(), job.Env...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	began := time.Now()
+	runErr := cmd.Run()
+	printed, readErr := os.ReadFile(output.Name())
+	result := Result{Err: errors.Join(runErr, readErr), Output: string(printed), Cores: len(cores), Took: time.Since(began)}
+	if cmd.ProcessState != nil {
+		result.CPU = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+	return result
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/queue"
+)
+
+const (
+	// quietBelow keeps thousands of short jobs that passed out of the log.
+	quietBelow   = 2 * time.Second
+	longestShown = 5
+	// A failure's excerpt has at most this many lines, of this many characters.
+	excerptLines, excerptWidth = 30, 400
+)
+
+// entry is a job that has ended, with the verdicts on its tests or on itself.
+type entry struct {
+	name string
+	queue.Result
+	passed          int
+	skipped, failed []string
+}
+
+func (e entry) stage() string {
+	stage, _, _ := strings.Cut(e.name, " ")
+	return stage
+}
+
+// checked judges a job by its exit status.
+func checked(name string, r queue.Result) entry {
+	if r.Err != nil {
+		return entry{name: name, Result: r, failed: []string{name}}
+	}
+	return entry{name: name, Result: r, passed: 1}
+}
+
+// report prints jobs as they end, and then a summary.
+type report struct {
+	out     io.Writer
+	verbose bool
+	began   time.Time
+	entries []entry
+}
+
+func newReport(out io.Writer, verbose bool) *report {
+	return &report{out: out, verbose: verbose, began: time.Now()}
+}
+
+func (r *report) add(e entry) {
+	verdict, inFull := "ok", r.verbose
+	if len(e.failed) > 0 {
+		verdict, inFull = "FAIL", true
+	}
+	if e.Err != nil {
+		e.Output += fmt.Sprintln(e.Err)
+	}
+	if !inFull {
+		e.Output = ""
+	}
+	if inFull || e.Took >= quietBelow {
+		fmt.Fprintf(r.out, "%4.0f s  %-4s %6.1f s on %2d cores, %6.1f s of CPU  %s\n%s",
+			time.Since(r.began).Seconds(), verdict, e.Took.Seconds(), e.Cores, e.CPU.Seconds(), e.name, e.Output)
+	}
+	r.entries = append(r.entries, e)
+}
+
+// summarize repeats what matters, since some systems keep only the end of a log. A run of nothing has not passed.
+func (r *report) summarize() (ok bool) {
+	var passed int
+	var skipped, failed []string
+	for _, e := range r.entries {
+		passed, skipped, failed = passed+e.passed, append(skipped, e.skipped...), append(failed, e.failed...)
+	}
+	r.list("skipped", skipped)
+	for _, e := range r.entries {
+		if len(e.failed) > 0 {
+			fmt.Fprintf(r.out, "\n== from the output of %s\n%s", e.name, excerpt(e.Output))
+		}
+	}
+	r.printCosts()
+	r.list("failed", failed)
+	fmt.Fprintf(r.out, "\n%.0f s in all; %d skipped\n%d passed, %d failed\n", time.Since(r.began).Seconds(), len(skipped), passed, len(failed))
+	return passed > 0 && len(failed) == 0
+}
+
+func (r *report) list(title string, names []string) {
+	if len(names) > 0 {
+		slices.Sort(names)
+		fmt.Fprintf(r.out, "\n== %s\n%s\n", title, strings.Join(names, "\n"))
+	}
+}
+
+func (r *report) printCosts() {
+	fmt.Fprintln(r.out, "\n== the longest jobs")
+	byTime := slices.SortedFunc(slices.Values(r.entries), func(a, b entry) int { return cmp.Compare(b.Took, a.Took) })
+	for _, e := range byTime[:min(longestShown, len(byTime))] {
+		fmt.Fprintf(r.out, "%4.0f s  %s\n", e.Took.Seconds(), e.name)
+	}
+	stages := map[string][]entry{}
+	for _, e := range r.entries {
+		stages[e.stage()] = append(stages[e.stage()], e)
+	}
+	fmt.Fprintf(r.out, "\n%-20s %6s %8s %8s\n", "== core-seconds", "jobs", "held", "used")
+	for _, stage := range slices.Sorted(maps.Keys(stages)) {
+		r.printCost(stage, stages[stage])
+	}
+	r.printCost("total", r.entries)
+}
+
+func (r *report) printCost(title string, entries []entry) {
+	var held, used float64
+	for _, e := range entries {
+		held += e.Took.Seconds() * float64(e.Cores)
+		used += e.CPU.Seconds()
+	}
+	fmt.Fprintf(r.out, "%-20s %6d %8.0f %8.0f\n", title, len(entries), held, used)
+}
+
+// routine matches the lines of a test's output that tell of no failure, and the logs of its processes.
+var routine = regexp.MustCompile(`^\s*(=== |--- (PASS|SKIP)|time=|caught |$)|: the log of .* ends:`)
+
+// excerpt returns the first and the last lines that say something.
+func excerpt(output string) string {
+	var lines []string
+	for line := range strings.SplitSeq(output, "\n") {
+		if !routine.MatchString(line) {
+			lines = append(lines, fmt.Sprintf("%.*s\n", excerptWidth, line))
+		}
+	}
+	if len(lines) > excerptLines {
+		lines = slices.Replace(lines, excerptLines/2, len(lines)-excerptLines/2, "...\n")
+	}
+	return strings.Join(lines, "")
+}
