@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -110,6 +108,8 @@ type draft struct {
 	tsov1.ChangeRequest
 	before   func() (report.Status, error) // Fetches the status, for a command whose sentence depends on it. It may be Unconfirmed.
 	overrule bool                          // First overrule the store's witnesses.
+	// outcome, if set, words the store's answer, in place of the command's sentence.
+	outcome func(*tsov1.ChangeResponse) result
 }
 
 // change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
@@ -134,16 +134,14 @@ func change(cmd *cobra.Command, describe func(req *draft, args []string) (string
 			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)
 		case err != nil:
 			return result{}, err
+		case req.outcome != nil && req.DryRun:
+			return planned(req.outcome(done).text, done.Plan)
+		case req.outcome != nil:
+			return req.outcome(done), nil
 		case req.DryRun:
 			return planned(effect, done.Plan)
 		case done.Group != 0:
-			return result{fmt.Sprintf("%s: group %d", effect, done.Group), map[string]any{"group": done.Group}}, nil
-		case done.Bound != 0:
-			when := stamp.Timestamp(done.Bound).Time().UTC().Format(millisecondLayout)
-			return result{
-				fmt.Sprintf("%s; no timestamp exceeded %d (%s)", effect, done.Bound, when),
-				map[string]any{"done": true, "bound": strconv.FormatUint(done.Bound, 10)},
-			}, nil
+			return result{fmt.Sprintf("%s: group %d", effect, done.Group), map[string]any{"group": ids.GroupID(done.Group)}}, nil
 		}
 		return result{effect, map[string]any{"done": true}}, nil
 	})

@@ -40,7 +40,8 @@ type Ledger struct {
 	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
 	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.
 
-	Creations map[ids.TenantID]Creation `cbor:"26,keyasint,omitempty"` // See creations.go.
+	Creations map[ids.TenantID]Creation `cbor:"26,keyasint,omitempty"`           // See creations.go.
+	Deletions []Deletion                `cbor:"80,keyasint,omitempty" since:"3"` // The latest maxDeletions, oldest first.
 
 	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"` // Zero unless the cluster began with a Restore.
 

@@ -137,6 +137,10 @@ func Largest(t testing.TB) *Catalog {
 	for _, g := range s.Groups {
 		g.Epoch, g.SplitFrom = math.MaxUint64, math.MaxUint64 // No test can run for long enough to make these so long.
 	}
+	s.recordDeletions(span(newTenant, maxDeletions))
+	for i := range s.Accepted {
+		s.Accepted[i].Unchanged = s.Accepted[i].Tenants
+	}
 	text := string(longName(0)) + string(longName(0))
 	for kind := range eventKinds {
 		for range MaxEvents {
@@ -172,7 +176,7 @@ func (s *fixture) clone(t testing.TB) *fixture {
 	for address, groups := range c.led {
 		c.led[address] = maps.Clone(groups)
 	}
-	c.Accepted = slices.Clone(c.Accepted)
+	c.Accepted, c.Deletions = slices.Clone(c.Accepted), slices.Clone(c.Deletions)
 	for kind, list := range c.History.ByKind {
 		c.History.ByKind[kind] = slices.Clone(list)
 	}

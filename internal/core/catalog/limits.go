@@ -23,6 +23,8 @@ const (
 	// maxAccepted is how many commands are remembered, and maxAcceptedNames how many tenants and groups they may name in all.
 	maxAccepted      = 4096
 	maxAcceptedNames = maxTransferTenants
+	// maxDeletions is how many deleted tenants are remembered, so that a repeated delete is told from one in the wrong cluster.
+	maxDeletions = maxTransferTenants
 )
 
 // These limits keep the work of one entry far below a lease. While an entry is applied, a store member can

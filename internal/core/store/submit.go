@@ -52,6 +52,9 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
+	if err := m.catalog.CheckVersionOf(op); err != nil {
+		return err
+	}
 	if m.catalog.MustWait(op) {
 		return m.deferRestore(op)
 	}

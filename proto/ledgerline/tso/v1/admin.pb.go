@@ -21,6 +21,105 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SupersedeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster that has been replaced. A member of any other ignores the call.
+	Replaced uint64 `protobuf:"fixed64,1,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// The caller's cluster.
+	Successor uint64 `protobuf:"fixed64,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The caller's address. Under TLS it must be the name in the caller's certificate.
+	Member        string `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersedeRequest) Reset() {
+	*x = SupersedeRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersedeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersedeRequest) ProtoMessage() {}
+
+func (x *SupersedeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersedeRequest.ProtoReflect.Descriptor instead.
+func (*SupersedeRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SupersedeRequest) GetReplaced() uint64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
+}
+
+func (x *SupersedeRequest) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *SupersedeRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+type SupersedeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersedeResponse) Reset() {
+	*x = SupersedeResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersedeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersedeResponse) ProtoMessage() {}
+
+func (x *SupersedeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersedeResponse.ProtoReflect.Descriptor instead.
+func (*SupersedeResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
 type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -30,7 +129,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +141,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +154,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OverruleRequest) GetAddresses() []string {
@@ -73,7 +172,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -85,7 +184,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -98,7 +197,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 // NotLeader is the detail of a refusal that only the store's leader could avoid.
@@ -112,7 +211,7 @@ type NotLeader struct {
 
 func (x *NotLeader) Reset() {
 	*x = NotLeader{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +223,7 @@ func (x *NotLeader) String() string {
 func (*NotLeader) ProtoMessage() {}
 
 func (x *NotLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +236,7 @@ func (x *NotLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
 func (*NotLeader) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NotLeader) GetLeader() string {
@@ -156,7 +255,7 @@ type Unconfirmed struct {
 
 func (x *Unconfirmed) Reset() {
 	*x = Unconfirmed{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +267,7 @@ func (x *Unconfirmed) String() string {
 func (*Unconfirmed) ProtoMessage() {}
 
 func (x *Unconfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +280,7 @@ func (x *Unconfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unconfirmed.ProtoReflect.Descriptor instead.
 func (*Unconfirmed) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type PositionRequest struct {
@@ -192,7 +291,7 @@ type PositionRequest struct {
 
 func (x *PositionRequest) Reset() {
 	*x = PositionRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +303,7 @@ func (x *PositionRequest) String() string {
 func (*PositionRequest) ProtoMessage() {}
 
 func (x *PositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +316,7 @@ func (x *PositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRequest.ProtoReflect.Descriptor instead.
 func (*PositionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type PositionResponse struct {
@@ -229,7 +328,7 @@ type PositionResponse struct {
 
 func (x *PositionResponse) Reset() {
 	*x = PositionResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +340,7 @@ func (x *PositionResponse) String() string {
 func (*PositionResponse) ProtoMessage() {}
 
 func (x *PositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +353,7 @@ func (x *PositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionResponse.ProtoReflect.Descriptor instead.
 func (*PositionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PositionResponse) GetPosition() *Position {
@@ -272,7 +371,7 @@ type RevokedRequest struct {
 
 func (x *RevokedRequest) Reset() {
 	*x = RevokedRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +383,7 @@ func (x *RevokedRequest) String() string {
 func (*RevokedRequest) ProtoMessage() {}
 
 func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +396,7 @@ func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedRequest.ProtoReflect.Descriptor instead.
 func (*RevokedRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type RevokedResponse struct {
@@ -309,7 +408,7 @@ type RevokedResponse struct {
 
 func (x *RevokedResponse) Reset() {
 	*x = RevokedResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +420,7 @@ func (x *RevokedResponse) String() string {
 func (*RevokedResponse) ProtoMessage() {}
 
 func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +433,7 @@ func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedResponse.ProtoReflect.Descriptor instead.
 func (*RevokedResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RevokedResponse) GetRevocations() *Revocations {
@@ -361,6 +460,8 @@ type ChangeRequest struct {
 	//	*ChangeRequest_Init
 	//	*ChangeRequest_CreateTenants
 	//	*ChangeRequest_DeleteTenants
+	//	*ChangeRequest_CreateNewTenants
+	//	*ChangeRequest_DeleteExistingTenants
 	//	*ChangeRequest_MoveTenants
 	//	*ChangeRequest_AdvanceTenant
 	//	*ChangeRequest_LimitTenants
@@ -386,7 +487,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +499,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +512,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeRequest) GetDryRun() bool {
@@ -464,6 +565,24 @@ func (x *ChangeRequest) GetDeleteTenants() *DeleteTenants {
 	if x != nil {
 		if x, ok := x.Operation.(*ChangeRequest_DeleteTenants); ok {
 			return x.DeleteTenants
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetCreateNewTenants() *CreateTenants {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_CreateNewTenants); ok {
+			return x.CreateNewTenants
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetDeleteExistingTenants() *DeleteTenants {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_DeleteExistingTenants); ok {
+			return x.DeleteExistingTenants
 		}
 	}
 	return nil
@@ -647,6 +766,16 @@ type ChangeRequest_DeleteTenants struct {
 	DeleteTenants *DeleteTenants `protobuf:"bytes,4,opt,name=delete_tenants,json=deleteTenants,proto3,oneof"`
 }
 
+type ChangeRequest_CreateNewTenants struct {
+	// Like create_tenants, but fails and changes nothing if one of the tenants exists. It needs cluster version 3.
+	CreateNewTenants *CreateTenants `protobuf:"bytes,80,opt,name=create_new_tenants,json=createNewTenants,proto3,oneof"`
+}
+
+type ChangeRequest_DeleteExistingTenants struct {
+	// Like delete_tenants, but fails and changes nothing if one of the tenants does not exist. It needs cluster version 3.
+	DeleteExistingTenants *DeleteTenants `protobuf:"bytes,81,opt,name=delete_existing_tenants,json=deleteExistingTenants,proto3,oneof"`
+}
+
 type ChangeRequest_MoveTenants struct {
 	MoveTenants *MoveTenants `protobuf:"bytes,5,opt,name=move_tenants,json=moveTenants,proto3,oneof"`
 }
@@ -725,6 +854,10 @@ func (*ChangeRequest_CreateTenants) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_DeleteTenants) isChangeRequest_Operation() {}
 
+func (*ChangeRequest_CreateNewTenants) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_DeleteExistingTenants) isChangeRequest_Operation() {}
+
 func (*ChangeRequest_MoveTenants) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_AdvanceTenant) isChangeRequest_Operation() {}
@@ -769,15 +902,23 @@ type ChangeResponse struct {
 	// no tenant a new issuer. For a Rebalance, the transfers that were made. A JSON list, like a status's "transfers".
 	Plan string `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	// For a DeleteTenants, a value that no timestamp of those tenants exceeds. It is zero if one of them has been created
-	// again meanwhile.
-	Bound         uint64 `protobuf:"varint,70,opt,name=bound,proto3" json:"bound,omitempty"`
+	// again meanwhile, or is unknown.
+	Bound uint64 `protobuf:"varint,70,opt,name=bound,proto3" json:"bound,omitempty"`
+	// The tenants that a CreateTenants found made, or a DeleteTenants found gone, in order. Every attempt with one id
+	// gets the same answer. This field and the next two are empty below cluster version 3.
+	Unchanged []uint64 `protobuf:"varint,80,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// The tenants of a DeleteTenants that the cluster has no record of, in order. It remembers the last 200,000 that it
+	// has deleted.
+	Unknown []uint64 `protobuf:"varint,81,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
+	// When the first of the other tenants was deleted, as a timestamp.
+	DeletedAt     uint64 `protobuf:"varint,82,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +930,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +943,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeResponse) GetGroup() uint64 {
@@ -826,6 +967,27 @@ func (x *ChangeResponse) GetBound() uint64 {
 	return 0
 }
 
+func (x *ChangeResponse) GetUnchanged() []uint64 {
+	if x != nil {
+		return x.Unchanged
+	}
+	return nil
+}
+
+func (x *ChangeResponse) GetUnknown() []uint64 {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
+func (x *ChangeResponse) GetDeletedAt() uint64 {
+	if x != nil {
+		return x.DeletedAt
+	}
+	return 0
+}
+
 // Init makes groups 1 to `groups` on the registered servers, and tenants 1 to `tenants`.
 // Tenant t goes in group (t-1) % groups + 1.
 type Init struct {
@@ -838,7 +1000,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1012,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1025,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Init) GetGroups() uint64 {
@@ -896,7 +1058,7 @@ type CreateTenants struct {
 
 func (x *CreateTenants) Reset() {
 	*x = CreateTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1070,7 @@ func (x *CreateTenants) String() string {
 func (*CreateTenants) ProtoMessage() {}
 
 func (x *CreateTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1083,7 @@ func (x *CreateTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenants.ProtoReflect.Descriptor instead.
 func (*CreateTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateTenants) GetTenants() []uint64 {
@@ -962,7 +1124,7 @@ type DeleteTenants struct {
 
 func (x *DeleteTenants) Reset() {
 	*x = DeleteTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1136,7 @@ func (x *DeleteTenants) String() string {
 func (*DeleteTenants) ProtoMessage() {}
 
 func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1149,7 @@ func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenants.ProtoReflect.Descriptor instead.
 func (*DeleteTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteTenants) GetTenants() []uint64 {
@@ -1008,7 +1170,7 @@ type MoveTenants struct {
 
 func (x *MoveTenants) Reset() {
 	*x = MoveTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1182,7 @@ func (x *MoveTenants) String() string {
 func (*MoveTenants) ProtoMessage() {}
 
 func (x *MoveTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1195,7 @@ func (x *MoveTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTenants.ProtoReflect.Descriptor instead.
 func (*MoveTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveTenants) GetTenants() []uint64 {
@@ -1064,7 +1226,7 @@ type AdvanceTenant struct {
 
 func (x *AdvanceTenant) Reset() {
 	*x = AdvanceTenant{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1238,7 @@ func (x *AdvanceTenant) String() string {
 func (*AdvanceTenant) ProtoMessage() {}
 
 func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1251,7 @@ func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceTenant.ProtoReflect.Descriptor instead.
 func (*AdvanceTenant) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdvanceTenant) GetTenant() uint64 {
@@ -1126,7 +1288,7 @@ type LimitTenants struct {
 
 func (x *LimitTenants) Reset() {
 	*x = LimitTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1300,7 @@ func (x *LimitTenants) String() string {
 func (*LimitTenants) ProtoMessage() {}
 
 func (x *LimitTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1313,7 @@ func (x *LimitTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTenants.ProtoReflect.Descriptor instead.
 func (*LimitTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LimitTenants) GetTenants() []uint64 {
@@ -1186,7 +1348,7 @@ type MergeGroups struct {
 
 func (x *MergeGroups) Reset() {
 	*x = MergeGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1360,7 @@ func (x *MergeGroups) String() string {
 func (*MergeGroups) ProtoMessage() {}
 
 func (x *MergeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1373,7 @@ func (x *MergeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeGroups.ProtoReflect.Descriptor instead.
 func (*MergeGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeGroups) GetSources() []uint64 {
@@ -1239,7 +1401,7 @@ type SplitGroup struct {
 
 func (x *SplitGroup) Reset() {
 	*x = SplitGroup{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1413,7 @@ func (x *SplitGroup) String() string {
 func (*SplitGroup) ProtoMessage() {}
 
 func (x *SplitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1426,7 @@ func (x *SplitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitGroup.ProtoReflect.Descriptor instead.
 func (*SplitGroup) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitGroup) GetGroup() uint64 {
@@ -1293,7 +1455,7 @@ type HandOverGroups struct {
 
 func (x *HandOverGroups) Reset() {
 	*x = HandOverGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1467,7 @@ func (x *HandOverGroups) String() string {
 func (*HandOverGroups) ProtoMessage() {}
 
 func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1480,7 @@ func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverGroups.ProtoReflect.Descriptor instead.
 func (*HandOverGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HandOverGroups) GetGroups() []uint64 {
@@ -1346,7 +1508,7 @@ type RevokeCertificate struct {
 
 func (x *RevokeCertificate) Reset() {
 	*x = RevokeCertificate{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1520,7 @@ func (x *RevokeCertificate) String() string {
 func (*RevokeCertificate) ProtoMessage() {}
 
 func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1533,7 @@ func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificate.ProtoReflect.Descriptor instead.
 func (*RevokeCertificate) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeCertificate) GetDer() []byte {
@@ -1391,7 +1553,7 @@ type PinGroups struct {
 
 func (x *PinGroups) Reset() {
 	*x = PinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1565,7 @@ func (x *PinGroups) String() string {
 func (*PinGroups) ProtoMessage() {}
 
 func (x *PinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1578,7 @@ func (x *PinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinGroups.ProtoReflect.Descriptor instead.
 func (*PinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PinGroups) GetGroups() []uint64 {
@@ -1436,7 +1598,7 @@ type UnpinGroups struct {
 
 func (x *UnpinGroups) Reset() {
 	*x = UnpinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1610,7 @@ func (x *UnpinGroups) String() string {
 func (*UnpinGroups) ProtoMessage() {}
 
 func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1623,7 @@ func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinGroups.ProtoReflect.Descriptor instead.
 func (*UnpinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnpinGroups) GetGroups() []uint64 {
@@ -1481,7 +1643,7 @@ type DrainServer struct {
 
 func (x *DrainServer) Reset() {
 	*x = DrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1655,7 @@ func (x *DrainServer) String() string {
 func (*DrainServer) ProtoMessage() {}
 
 func (x *DrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1668,7 @@ func (x *DrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServer.ProtoReflect.Descriptor instead.
 func (*DrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DrainServer) GetAddress() string {
@@ -1526,7 +1688,7 @@ type UndrainServer struct {
 
 func (x *UndrainServer) Reset() {
 	*x = UndrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1700,7 @@ func (x *UndrainServer) String() string {
 func (*UndrainServer) ProtoMessage() {}
 
 func (x *UndrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1713,7 @@ func (x *UndrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainServer.ProtoReflect.Descriptor instead.
 func (*UndrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UndrainServer) GetAddress() string {
@@ -1570,7 +1732,7 @@ type PauseBalancer struct {
 
 func (x *PauseBalancer) Reset() {
 	*x = PauseBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1744,7 @@ func (x *PauseBalancer) String() string {
 func (*PauseBalancer) ProtoMessage() {}
 
 func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1757,7 @@ func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseBalancer.ProtoReflect.Descriptor instead.
 func (*PauseBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 // ResumeBalancer starts automatic placement again.
@@ -1607,7 +1769,7 @@ type ResumeBalancer struct {
 
 func (x *ResumeBalancer) Reset() {
 	*x = ResumeBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1781,7 @@ func (x *ResumeBalancer) String() string {
 func (*ResumeBalancer) ProtoMessage() {}
 
 func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1794,7 @@ func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeBalancer.ProtoReflect.Descriptor instead.
 func (*ResumeBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 // Rebalance runs the balancer until it has nothing left to do, even while it is paused,
@@ -1645,7 +1807,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1819,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1832,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 // FinalizeUpgrade raises the cluster's version to the newest that its processes can run. It fails if some cannot, or if a
@@ -1683,7 +1845,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1857,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1870,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type StatusRequest struct {
@@ -1721,7 +1883,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1895,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1908,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -1766,7 +1928,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1940,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1953,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusResponse) GetJson() string {
@@ -1809,7 +1971,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1983,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1996,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type BackupResponse struct {
@@ -1846,7 +2008,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2020,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2033,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -1899,7 +2061,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2073,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2086,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -1963,7 +2125,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2137,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2150,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type ActivityRequest struct {
@@ -2006,7 +2168,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2180,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2193,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ActivityRequest) GetLeaderOnly() bool {
@@ -2073,7 +2235,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2247,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2260,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ActivityResponse) GetJson() string {
@@ -2120,7 +2282,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2294,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2307,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddMember) GetAddress() string {
@@ -2174,7 +2336,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2348,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2361,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveMember) GetAddress() string {
@@ -2226,7 +2388,7 @@ type RemoveServer struct {
 
 func (x *RemoveServer) Reset() {
 	*x = RemoveServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2400,7 @@ func (x *RemoveServer) String() string {
 func (*RemoveServer) ProtoMessage() {}
 
 func (x *RemoveServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2413,7 @@ func (x *RemoveServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
 func (*RemoveServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveServer) GetAddress() string {
@@ -2265,7 +2427,12 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"/\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"d\n" +
+	"\x10SupersedeRequest\x12\x1a\n" +
+	"\breplaced\x18\x01 \x01(\x06R\breplaced\x12\x1c\n" +
+	"\tsuccessor\x18\x02 \x01(\x06R\tsuccessor\x12\x16\n" +
+	"\x06member\x18\x03 \x01(\tR\x06member\"\x13\n" +
+	"\x11SupersedeResponse\"/\n" +
 	"\x0fOverruleRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x12\n" +
 	"\x10OverruleResponse\"#\n" +
@@ -2277,14 +2444,16 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\bposition\"\x10\n" +
 	"\x0eRevokedRequest\"S\n" +
 	"\x0fRevokedResponse\x12@\n" +
-	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xd2\f\n" +
+	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\x80\x0e\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
 	"\x02id\x18\x11 \x01(\x06R\x02id\x126\n" +
 	"\bbased_on\x18\x13 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\abasedOn\x12-\n" +
 	"\x04init\x18\x02 \x01(\v2\x17.ledgerline.tso.v1.InitH\x00R\x04init\x12I\n" +
 	"\x0ecreate_tenants\x18\x03 \x01(\v2 .ledgerline.tso.v1.CreateTenantsH\x00R\rcreateTenants\x12I\n" +
-	"\x0edelete_tenants\x18\x04 \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\rdeleteTenants\x12C\n" +
+	"\x0edelete_tenants\x18\x04 \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\rdeleteTenants\x12P\n" +
+	"\x12create_new_tenants\x18P \x01(\v2 .ledgerline.tso.v1.CreateTenantsH\x00R\x10createNewTenants\x12Z\n" +
+	"\x17delete_existing_tenants\x18Q \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\x15deleteExistingTenants\x12C\n" +
 	"\fmove_tenants\x18\x05 \x01(\v2\x1e.ledgerline.tso.v1.MoveTenantsH\x00R\vmoveTenants\x12I\n" +
 	"\x0eadvance_tenant\x18\x06 \x01(\v2 .ledgerline.tso.v1.AdvanceTenantH\x00R\radvanceTenant\x12F\n" +
 	"\rlimit_tenants\x18\x1e \x01(\v2\x1f.ledgerline.tso.v1.LimitTenantsH\x00R\flimitTenants\x12C\n" +
@@ -2307,11 +2476,15 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\rremove_member\x18= \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\fremoveMember\x12F\n" +
 	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
-	"\toperation\"P\n" +
+	"\toperation\"\xa7\x01\n" +
 	"\x0eChangeResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x14\n" +
-	"\x05bound\x18F \x01(\x04R\x05bound\"8\n" +
+	"\x05bound\x18F \x01(\x04R\x05bound\x12\x1c\n" +
+	"\tunchanged\x18P \x03(\x04R\tunchanged\x12\x18\n" +
+	"\aunknown\x18Q \x03(\x04R\aunknown\x12\x1d\n" +
+	"\n" +
+	"deleted_at\x18R \x01(\x04R\tdeletedAt\"8\n" +
 	"\x04Init\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\x04R\x06groups\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\"k\n" +
@@ -2387,7 +2560,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"(\n" +
 	"\fRemoveServer\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress2\x99\x05\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress2\xf1\x05\n" +
 	"\x05Admin\x12M\n" +
 	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12S\n" +
 	"\bActivity\x12\".ledgerline.tso.v1.ActivityRequest\x1a#.ledgerline.tso.v1.ActivityResponse\x12S\n" +
@@ -2396,7 +2569,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x06Change\x12 .ledgerline.tso.v1.ChangeRequest\x1a!.ledgerline.tso.v1.ChangeResponse\x12M\n" +
 	"\x06Backup\x12 .ledgerline.tso.v1.BackupRequest\x1a!.ledgerline.tso.v1.BackupResponse\x12R\n" +
 	"\aRestore\x12!.ledgerline.tso.v1.RestoreRequest\x1a\".ledgerline.tso.v1.RestoreResponse(\x01\x12S\n" +
-	"\bOverrule\x12\".ledgerline.tso.v1.OverruleRequest\x1a#.ledgerline.tso.v1.OverruleResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
+	"\bOverrule\x12\".ledgerline.tso.v1.OverruleRequest\x1a#.ledgerline.tso.v1.OverruleResponse\x12V\n" +
+	"\tSupersede\x12#.ledgerline.tso.v1.SupersedeRequest\x1a$.ledgerline.tso.v1.SupersedeResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
 
 var (
 	file_ledgerline_tso_v1_admin_proto_rawDescOnce sync.Once
@@ -2410,96 +2584,102 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
-	(*OverruleRequest)(nil),   // 0: ledgerline.tso.v1.OverruleRequest
-	(*OverruleResponse)(nil),  // 1: ledgerline.tso.v1.OverruleResponse
-	(*NotLeader)(nil),         // 2: ledgerline.tso.v1.NotLeader
-	(*Unconfirmed)(nil),       // 3: ledgerline.tso.v1.Unconfirmed
-	(*PositionRequest)(nil),   // 4: ledgerline.tso.v1.PositionRequest
-	(*PositionResponse)(nil),  // 5: ledgerline.tso.v1.PositionResponse
-	(*RevokedRequest)(nil),    // 6: ledgerline.tso.v1.RevokedRequest
-	(*RevokedResponse)(nil),   // 7: ledgerline.tso.v1.RevokedResponse
-	(*ChangeRequest)(nil),     // 8: ledgerline.tso.v1.ChangeRequest
-	(*ChangeResponse)(nil),    // 9: ledgerline.tso.v1.ChangeResponse
-	(*Init)(nil),              // 10: ledgerline.tso.v1.Init
-	(*CreateTenants)(nil),     // 11: ledgerline.tso.v1.CreateTenants
-	(*DeleteTenants)(nil),     // 12: ledgerline.tso.v1.DeleteTenants
-	(*MoveTenants)(nil),       // 13: ledgerline.tso.v1.MoveTenants
-	(*AdvanceTenant)(nil),     // 14: ledgerline.tso.v1.AdvanceTenant
-	(*LimitTenants)(nil),      // 15: ledgerline.tso.v1.LimitTenants
-	(*MergeGroups)(nil),       // 16: ledgerline.tso.v1.MergeGroups
-	(*SplitGroup)(nil),        // 17: ledgerline.tso.v1.SplitGroup
-	(*HandOverGroups)(nil),    // 18: ledgerline.tso.v1.HandOverGroups
-	(*RevokeCertificate)(nil), // 19: ledgerline.tso.v1.RevokeCertificate
-	(*PinGroups)(nil),         // 20: ledgerline.tso.v1.PinGroups
-	(*UnpinGroups)(nil),       // 21: ledgerline.tso.v1.UnpinGroups
-	(*DrainServer)(nil),       // 22: ledgerline.tso.v1.DrainServer
-	(*UndrainServer)(nil),     // 23: ledgerline.tso.v1.UndrainServer
-	(*PauseBalancer)(nil),     // 24: ledgerline.tso.v1.PauseBalancer
-	(*ResumeBalancer)(nil),    // 25: ledgerline.tso.v1.ResumeBalancer
-	(*Rebalance)(nil),         // 26: ledgerline.tso.v1.Rebalance
-	(*FinalizeUpgrade)(nil),   // 27: ledgerline.tso.v1.FinalizeUpgrade
-	(*StatusRequest)(nil),     // 28: ledgerline.tso.v1.StatusRequest
-	(*StatusResponse)(nil),    // 29: ledgerline.tso.v1.StatusResponse
-	(*BackupRequest)(nil),     // 30: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),    // 31: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 32: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 33: ledgerline.tso.v1.RestoreResponse
-	(*ActivityRequest)(nil),   // 34: ledgerline.tso.v1.ActivityRequest
-	(*ActivityResponse)(nil),  // 35: ledgerline.tso.v1.ActivityResponse
-	(*AddMember)(nil),         // 36: ledgerline.tso.v1.AddMember
-	(*RemoveMember)(nil),      // 37: ledgerline.tso.v1.RemoveMember
-	(*RemoveServer)(nil),      // 38: ledgerline.tso.v1.RemoveServer
-	(*Position)(nil),          // 39: ledgerline.tso.v1.Position
-	(*Revocations)(nil),       // 40: ledgerline.tso.v1.Revocations
+	(*SupersedeRequest)(nil),  // 0: ledgerline.tso.v1.SupersedeRequest
+	(*SupersedeResponse)(nil), // 1: ledgerline.tso.v1.SupersedeResponse
+	(*OverruleRequest)(nil),   // 2: ledgerline.tso.v1.OverruleRequest
+	(*OverruleResponse)(nil),  // 3: ledgerline.tso.v1.OverruleResponse
+	(*NotLeader)(nil),         // 4: ledgerline.tso.v1.NotLeader
+	(*Unconfirmed)(nil),       // 5: ledgerline.tso.v1.Unconfirmed
+	(*PositionRequest)(nil),   // 6: ledgerline.tso.v1.PositionRequest
+	(*PositionResponse)(nil),  // 7: ledgerline.tso.v1.PositionResponse
+	(*RevokedRequest)(nil),    // 8: ledgerline.tso.v1.RevokedRequest
+	(*RevokedResponse)(nil),   // 9: ledgerline.tso.v1.RevokedResponse
+	(*ChangeRequest)(nil),     // 10: ledgerline.tso.v1.ChangeRequest
+	(*ChangeResponse)(nil),    // 11: ledgerline.tso.v1.ChangeResponse
+	(*Init)(nil),              // 12: ledgerline.tso.v1.Init
+	(*CreateTenants)(nil),     // 13: ledgerline.tso.v1.CreateTenants
+	(*DeleteTenants)(nil),     // 14: ledgerline.tso.v1.DeleteTenants
+	(*MoveTenants)(nil),       // 15: ledgerline.tso.v1.MoveTenants
+	(*AdvanceTenant)(nil),     // 16: ledgerline.tso.v1.AdvanceTenant
+	(*LimitTenants)(nil),      // 17: ledgerline.tso.v1.LimitTenants
+	(*MergeGroups)(nil),       // 18: ledgerline.tso.v1.MergeGroups
+	(*SplitGroup)(nil),        // 19: ledgerline.tso.v1.SplitGroup
+	(*HandOverGroups)(nil),    // 20: ledgerline.tso.v1.HandOverGroups
+	(*RevokeCertificate)(nil), // 21: ledgerline.tso.v1.RevokeCertificate
+	(*PinGroups)(nil),         // 22: ledgerline.tso.v1.PinGroups
+	(*UnpinGroups)(nil),       // 23: ledgerline.tso.v1.UnpinGroups
+	(*DrainServer)(nil),       // 24: ledgerline.tso.v1.DrainServer
+	(*UndrainServer)(nil),     // 25: ledgerline.tso.v1.UndrainServer
+	(*PauseBalancer)(nil),     // 26: ledgerline.tso.v1.PauseBalancer
+	(*ResumeBalancer)(nil),    // 27: ledgerline.tso.v1.ResumeBalancer
+	(*Rebalance)(nil),         // 28: ledgerline.tso.v1.Rebalance
+	(*FinalizeUpgrade)(nil),   // 29: ledgerline.tso.v1.FinalizeUpgrade
+	(*StatusRequest)(nil),     // 30: ledgerline.tso.v1.StatusRequest
+	(*StatusResponse)(nil),    // 31: ledgerline.tso.v1.StatusResponse
+	(*BackupRequest)(nil),     // 32: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),    // 33: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),    // 34: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),   // 35: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),   // 36: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),  // 37: ledgerline.tso.v1.ActivityResponse
+	(*AddMember)(nil),         // 38: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),      // 39: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),      // 40: ledgerline.tso.v1.RemoveServer
+	(*Position)(nil),          // 41: ledgerline.tso.v1.Position
+	(*Revocations)(nil),       // 42: ledgerline.tso.v1.Revocations
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
-	39, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
-	40, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	39, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
-	10, // 3: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
-	11, // 4: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	12, // 5: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	13, // 6: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
-	14, // 7: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
-	15, // 8: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
-	16, // 9: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
-	17, // 10: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
-	18, // 11: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
-	20, // 12: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
-	21, // 13: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
-	22, // 14: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
-	23, // 15: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
-	24, // 16: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
-	25, // 17: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	26, // 18: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	27, // 19: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	36, // 20: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	37, // 21: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	38, // 22: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
-	19, // 23: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	28, // 24: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	34, // 25: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
-	4,  // 26: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	6,  // 27: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
-	8,  // 28: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	30, // 29: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	32, // 30: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	0,  // 31: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
-	29, // 32: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	35, // 33: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	5,  // 34: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	7,  // 35: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
-	9,  // 36: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	31, // 37: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	33, // 38: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	1,  // 39: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
-	32, // [32:40] is the sub-list for method output_type
-	24, // [24:32] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	41, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
+	42, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	41, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
+	12, // 3: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
+	13, // 4: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	14, // 5: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	13, // 6: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	14, // 7: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	15, // 8: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
+	16, // 9: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
+	17, // 10: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
+	18, // 11: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
+	19, // 12: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
+	20, // 13: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
+	22, // 14: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
+	23, // 15: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
+	24, // 16: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
+	25, // 17: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
+	26, // 18: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
+	27, // 19: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
+	28, // 20: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	29, // 21: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	38, // 22: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	39, // 23: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	40, // 24: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	21, // 25: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	30, // 26: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	36, // 27: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	6,  // 28: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
+	8,  // 29: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
+	10, // 30: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	32, // 31: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	34, // 32: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	2,  // 33: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
+	0,  // 34: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
+	31, // 35: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	37, // 36: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	7,  // 37: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
+	9,  // 38: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
+	11, // 39: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	33, // 40: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	35, // 41: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	3,  // 42: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
+	1,  // 43: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
+	35, // [35:44] is the sub-list for method output_type
+	26, // [26:35] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -2508,10 +2688,12 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		return
 	}
 	file_ledgerline_tso_v1_oracle_proto_init()
-	file_ledgerline_tso_v1_admin_proto_msgTypes[8].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[10].OneofWrappers = []any{
 		(*ChangeRequest_Init)(nil),
 		(*ChangeRequest_CreateTenants)(nil),
 		(*ChangeRequest_DeleteTenants)(nil),
+		(*ChangeRequest_CreateNewTenants)(nil),
+		(*ChangeRequest_DeleteExistingTenants)(nil),
 		(*ChangeRequest_MoveTenants)(nil),
 		(*ChangeRequest_AdvanceTenant)(nil),
 		(*ChangeRequest_LimitTenants)(nil),
@@ -2537,7 +2719,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

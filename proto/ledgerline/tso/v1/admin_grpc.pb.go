@@ -19,14 +19,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName   = "/ledgerline.tso.v1.Admin/Status"
-	Admin_Activity_FullMethodName = "/ledgerline.tso.v1.Admin/Activity"
-	Admin_Position_FullMethodName = "/ledgerline.tso.v1.Admin/Position"
-	Admin_Revoked_FullMethodName  = "/ledgerline.tso.v1.Admin/Revoked"
-	Admin_Change_FullMethodName   = "/ledgerline.tso.v1.Admin/Change"
-	Admin_Backup_FullMethodName   = "/ledgerline.tso.v1.Admin/Backup"
-	Admin_Restore_FullMethodName  = "/ledgerline.tso.v1.Admin/Restore"
-	Admin_Overrule_FullMethodName = "/ledgerline.tso.v1.Admin/Overrule"
+	Admin_Status_FullMethodName    = "/ledgerline.tso.v1.Admin/Status"
+	Admin_Activity_FullMethodName  = "/ledgerline.tso.v1.Admin/Activity"
+	Admin_Position_FullMethodName  = "/ledgerline.tso.v1.Admin/Position"
+	Admin_Revoked_FullMethodName   = "/ledgerline.tso.v1.Admin/Revoked"
+	Admin_Change_FullMethodName    = "/ledgerline.tso.v1.Admin/Change"
+	Admin_Backup_FullMethodName    = "/ledgerline.tso.v1.Admin/Backup"
+	Admin_Restore_FullMethodName   = "/ledgerline.tso.v1.Admin/Restore"
+	Admin_Overrule_FullMethodName  = "/ledgerline.tso.v1.Admin/Overrule"
+	Admin_Supersede_FullMethodName = "/ledgerline.tso.v1.Admin/Supersede"
 )
 
 // AdminClient is the client API for Admin service.
@@ -76,6 +77,9 @@ type AdminClient interface {
 	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,
 	// restart, or take Init or Restore while it hears one.
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
+	// Supersede is called by the members of a restored cluster, on those of the cluster that it has replaced. A member that
+	// hears it from two of them halts, until an operator overrules them. See docs/recovery.md.
+	Supersede(ctx context.Context, in *SupersedeRequest, opts ...grpc.CallOption) (*SupersedeResponse, error)
 }
 
 type adminClient struct {
@@ -169,6 +173,16 @@ func (c *adminClient) Overrule(ctx context.Context, in *OverruleRequest, opts ..
 	return out, nil
 }
 
+func (c *adminClient) Supersede(ctx context.Context, in *SupersedeRequest, opts ...grpc.CallOption) (*SupersedeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SupersedeResponse)
+	err := c.cc.Invoke(ctx, Admin_Supersede_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -216,6 +230,9 @@ type AdminServer interface {
 	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,
 	// restart, or take Init or Restore while it hears one.
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
+	// Supersede is called by the members of a restored cluster, on those of the cluster that it has replaced. A member that
+	// hears it from two of them halts, until an operator overrules them. See docs/recovery.md.
+	Supersede(context.Context, *SupersedeRequest) (*SupersedeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -249,6 +266,9 @@ func (UnimplementedAdminServer) Restore(grpc.ClientStreamingServer[RestoreReques
 }
 func (UnimplementedAdminServer) Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Overrule not implemented")
+}
+func (UnimplementedAdminServer) Supersede(context.Context, *SupersedeRequest) (*SupersedeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Supersede not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -404,6 +424,24 @@ func _Admin_Overrule_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Supersede_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SupersedeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Supersede(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Supersede_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Supersede(ctx, req.(*SupersedeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -438,6 +476,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Overrule",
 			Handler:    _Admin_Overrule_Handler,
+		},
+		{
+			MethodName: "Supersede",
+			Handler:    _Admin_Supersede_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
+)
+
+// A Create or a Delete describes a wanted state, so it succeeds whether or not its tenants existed. But its operator may
+// have taken an ID that is in use, or be talking to the wrong cluster. So the outcome says which tenants were as wanted
+// already, MustChange refuses a command that has any, and the catalog remembers which tenants it has deleted.
+
+// Deletion is the record of a deleted tenant.
+type Deletion struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant ids.TenantID
+	At     stamp.Timestamp
+}
+
+// Absence is what a catalog can say of some tenants that it does not have.
+type Absence struct {
+	Unknown []ids.TenantID  // Those that it has no record of. Another cluster may be serving them.
+	Since   stamp.Timestamp // When the first of the others was deleted.
+	Bound   stamp.Timestamp // As BoundOfDeleted returns it, but zero if any tenant is Unknown.
+}
+
+// AbsenceOf describes those of some tenants that do not exist.
+func (c *Catalog) AbsenceOf(tenants []ids.TenantID) (a Absence) {
+	if c.Version >= version.CommandOutcomes {
+		absent := sortedSet(slices.DeleteFunc(slices.Clone(tenants), func(t ids.TenantID) bool { return c.Owners[t] != 0 }))
+		found := map[ids.TenantID]bool{}
+		for i := len(c.Deletions) - 1; i >= 0 && len(found) < len(absent); i-- {
+			if d := c.Deletions[i]; contains(absent, d.Tenant) && !found[d.Tenant] {
+				found[d.Tenant], a.Since = true, d.At
+			}
+		}
+		a.Unknown = slices.DeleteFunc(absent, func(t ids.TenantID) bool { return found[t] })
+	}
+	if len(a.Unknown) == 0 {
+		a.Bound = c.BoundOfDeleted(tenants)
+	}
+	return a
+}
+
+// recordDeletions remembers that some tenants have just been deleted, and drops the oldest records if there is no room.
+func (c *Catalog) recordDeletions(tenants []ids.TenantID) {
+	if c.Version < version.CommandOutcomes {
+		return
+	}
+	for _, tenant := range tenants {
+		c.Deletions = append(c.Deletions, Deletion{Tenant: tenant, At: c.Time})
+	}
+	c.Deletions = c.Deletions[max(0, len(c.Deletions)-maxDeletions):]
+}
+
+// Unchanged returns, in order, the tenants that a Create finds made or a Delete finds gone, unless an earlier attempt at
+// the same command has seen to that. A tenant that only waits for its offset counts as made.
+func (c *Catalog) Unchanged(op Operation) (unchanged []ids.TenantID) {
+	if c.Version < version.CommandOutcomes || !op.is(Create, Delete) {
+		return nil
+	}
+	own := c.changedBy(op.ID)
+	for _, tenant := range op.Tenants {
+		_, pending := c.Creations[tenant]
+		exists := c.Owners[tenant] != 0 || pending
+		if exists == (op.Kind == Create) && !contains(own, tenant) {
+			unchanged = append(unchanged, tenant)
+		}
+	}
+	return sortedSet(unchanged)
+}
+
+// changedBy returns the tenants that earlier attempts at a command set out to change, and no other command has since.
+func (c *Catalog) changedBy(id uint64) []ids.TenantID {
+	earlier := c.acceptedAs(id)
+	if earlier == nil {
+		return nil
+	}
+	own := difference(earlier.Tenants, earlier.Unchanged)
+	for _, later := range c.Accepted {
+		if earlier.At.Before(later.At) && later.Kind == earlier.Kind && overlap(later.Tenants, own) {
+			own = slices.DeleteFunc(own, func(t ids.TenantID) bool { return contains(later.Tenants, t) && !contains(later.Unchanged, t) })
+		}
+	}
+	return own
+}
+
+// CheckVersionOf refuses an operation that has a field which the cluster's version lacks. The leader must call it before it
+// proposes one, because a member of an older build would stop at the entry.
+func (c *Catalog) CheckVersionOf(op Operation) *Error {
+	if op.MustChange && c.Version < version.CommandOutcomes {
+		return refuse("run `tso upgrade finalize` first", "a cluster at version %d cannot demand that tenants be new, or exist", c.Version)
+	}
+	return nil
+}
+
+func (c *Catalog) checkMustChange(op Operation) *Error {
+	if !op.MustChange {
+		return nil
+	}
+	unchanged := c.Unchanged(op)
+	if err := c.CheckVersionOf(op); err != nil || len(unchanged) == 0 {
+		return err
+	}
+	if op.Kind == Create {
+		return refuse("choose another ID, or leave out --must-be-new if an interrupted command made it",
+			"nothing was created: tenant %d exists already", unchanged[0])
+	}
+	if since := c.AbsenceOf(unchanged[:1]).Since; since != 0 {
+		return refuse("if that was your own command, leave out --must-exist to read its bound; if not, check --store",
+			"nothing was deleted: tenant %d left cluster %s at %s", unchanged[0], c.Cluster.Hex(), since.Time().UTC().Format(time.RFC3339))
+	}
+	return refuse("check the ID, and --store", "nothing was deleted: cluster %s has no tenant %d", c.Cluster.Hex(), unchanged[0])
+}

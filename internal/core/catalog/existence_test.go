@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+)
+
+func withID(id uint64, op Operation) Operation {
+	op.ID = id
+	return op
+}
+
+func mustChange(id uint64, op Operation) Operation {
+	op.MustChange = true
+	return withID(id, op)
+}
+
+// leavesUnchanged sees an operation through, and demands that it reports just some tenants as unchanged.
+func (s *fixture) leavesUnchanged(op Operation, want ...ids.TenantID) {
+	s.t.Helper()
+	if got := s.do(op).Unchanged; !slices.Equal(got, want) {
+		s.t.Errorf("%s left %v unchanged; want %v", show(op), got, want)
+	}
+}
+
+func TestEveryAttemptAtACommandSaysWhichTenantsExistedBeforeIt(t *testing.T) {
+	s := small(t)
+	imported := create(0, 3, 30)
+	imported.To = dawn + hour // The tenant is made between two attempts.
+	for range 2 {
+		s.leavesUnchanged(withID(1, create(0, 20, 2)), 2)
+		s.leavesUnchanged(withID(2, imported), 3)
+		s.leavesUnchanged(withID(3, remove(4, 40)), 40)
+		s.Catalog = assert.Must(Load(s.Snapshot()))
+	}
+	s.leavesUnchanged(withID(4, create(0, 20)), 20)
+	s.leavesUnchanged(withID(5, remove(4)), 4)
+}
+
+func TestACommandThatMustChangeItsTenantsChangesAllOrNone(t *testing.T) {
+	s := small(t)
+	imported := create(0, 2, 20)
+	imported.To = dawn + hour
+	s.refuses(mustChange(1, imported), "tenant 2 exists already")
+	s.refuses(mustChange(2, remove(2, 20)), "has no tenant 20")
+
+	imported.Tenants = []ids.TenantID{20}
+	for range 2 { // The second is a retry, after a lost answer.
+		s.leavesUnchanged(mustChange(3, imported))
+		s.leavesUnchanged(mustChange(4, remove(2)))
+	}
+	s.refuses(mustChange(5, remove(2)), "tenant 2 left cluster")
+}
+
+func TestOnlyOneOfTwoImportsOfATenantIsToldThatItIsNew(t *testing.T) {
+	s := small(t)
+	imported := create(0, 20)
+	imported.To = dawn + hour
+	s.ask(mustChange(1, imported))
+	s.refuses(mustChange(2, imported), "exists already")
+
+	s.do(withID(3, remove(20)))
+	s.leavesUnchanged(mustChange(2, imported))
+	s.refuses(mustChange(1, imported), "exists already")
+}
+
+func TestABoundIsGivenOnlyForTenantsThatTheClusterHasDeleted(t *testing.T) {
+	s := small(t)
+	issued := s.least(1) + 1
+	s.ask(withID(1, remove(1))) // Its operator is interrupted.
+	s.settle()
+	s.wait(hour)
+	s.newEra()
+	s.Catalog = assert.Must(Load(s.Snapshot()))
+
+	if a := s.AbsenceOf([]ids.TenantID{1, 1}); a.Bound < issued || a.Since != dawn || len(a.Unknown) > 0 {
+		t.Errorf("of a deleted tenant that had %d, the catalog says %+v", issued, a)
+	}
+	for id := range uint64(2) { // To delete a stranger is not to have had it.
+		s.do(withID(2+id, remove(1, 500)))
+		if a := s.AbsenceOf([]ids.TenantID{500, 1}); a.Bound != 0 || !slices.Equal(a.Unknown, []ids.TenantID{500}) {
+			t.Errorf("of a tenant that it never had, the catalog says %+v", a)
+		}
+	}
+}
+
+func TestTheOldestDeletionsAreForgotten(t *testing.T) {
+	s := small(t)
+	s.kept = nil
+	s.recordDeletions(span[ids.TenantID](100, maxDeletions+1))
+	if a := s.AbsenceOf([]ids.TenantID{100, 101}); len(s.Deletions) != maxDeletions || !slices.Equal(a.Unknown, []ids.TenantID{100}) {
+		t.Errorf("the catalog has %d records, and says %+v", len(s.Deletions), a)
+	}
+}
+
+func TestAClusterThatKeepsNoDeletionsGivesEveryBoundAndTakesNoDemand(t *testing.T) {
+	s := smallAt(t, version.CommandOutcomes-1)
+	s.leavesUnchanged(withID(1, remove(1, 500)))
+	if a := s.AbsenceOf([]ids.TenantID{1}); a.Bound == 0 || s.Deletions != nil {
+		t.Errorf("the catalog says %+v, and has the records %v", a, s.Deletions)
+	}
+	s.refuses(mustChange(2, remove(2)), "finalize")
+}
