@@ -21,15 +21,11 @@ func Save(path string, file []byte) error {
 	if err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	unlock, err := lock(filepath.Dir(path)) // So that no other Save comes between the check and the write.
 	if err != nil {
 		return err
 	}
-	defer dir.Close()
-	// The lock keeps another Save from coming between the check and the write.
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("cannot lock %s: %w", dir.Name(), err)
-	}
+	defer unlock()
 	if err := checkReplaces(path, file); err != nil {
 		return err
 	}
