@@ -32,7 +32,7 @@ import (
 const denialInterval = 10 * time.Second
 
 const (
-	// noteLimit is how long a command waits for its record to be saved. A backup must work even if the store's disks are full.
+	// noteLimit is how long a backup waits for its record to be saved. It must work even if the store's disks are full.
 	noteLimit = 2 * time.Second
 	notePause = 5 * time.Millisecond
 )
@@ -73,17 +73,29 @@ func (s *adminService) note(ctx context.Context, what string, err error) error {
 	return s.awaitEvent(ctx, e.ID)
 }
 
-// awaitEvent waits until the history has the event of a command, for noteLimit at most.
-func (s *adminService) awaitEvent(ctx context.Context, id uint64) error {
+// noteBackup is note, except that the backup succeeds though its record is not saved within noteLimit.
+func (s *adminService) noteBackup(ctx context.Context, err error) error {
 	ctx, cancel := context.WithTimeout(ctx, noteLimit)
 	defer cancel()
+	noted := s.note(ctx, "backup", err)
+	if errors.Is(noted, context.DeadlineExceeded) {
+		return err
+	}
+	return noted
+}
+
+// awaitEvent waits until the history has the event of a command.
+func (s *adminService) awaitEvent(ctx context.Context, id uint64) error {
 	for recorded := false; ; {
 		err := s.store.Read(func(c *catalog.Catalog) *catalog.Error {
 			recorded = slices.ContainsFunc(c.History.ByKind[catalog.CommandEvent], func(e *catalog.Event) bool { return e.ID == id })
 			return nil
 		})
-		if err != nil || recorded || !dial.Sleep(ctx, notePause) {
+		if err != nil || recorded {
 			return err
+		}
+		if !dial.Sleep(ctx, notePause) {
+			return ctx.Err()
 		}
 	}
 }

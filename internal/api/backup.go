@@ -28,9 +28,9 @@ func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tso
 	})
 	if _, unconfirmed := errors.AsType[*store.NotLeaderError](err); unconfirmed {
 		b, err = s.store.BackupOfLog()
-		_ = s.note(ctx, "backup", err) // The event may be stuck behind a command, and the backup matters more.
+		_ = s.noteBackup(ctx, err) // The event may be stuck behind a command, and the backup matters more.
 	} else {
-		err = s.note(ctx, "backup", err)
+		err = s.noteBackup(ctx, err)
 	}
 	if err != nil {
 		return nil, adminError(err)

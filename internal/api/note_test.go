@@ -43,24 +43,34 @@ func (s *notingStore) Rebalance(context.Context, *ids.Position, bool) ([]catalog
 }
 
 func TestBackupOrRebalanceThatSucceedsIsInTheHistory(t *testing.T) {
-	check := func(t *testing.T, leader notingStore) {
-		leader.catalog = catalog.New()
-		leader.catalog.Groups[1] = &catalog.Group{ID: 1}
-		forBackup, forRebalance, log := leader, leader, slog.New(slog.DiscardHandler)
-		_, backup := (&adminService{store: &forBackup, log: log}).Backup(operatorContext(t), &tsov1.BackupRequest{})
-		_, rebalance := (&adminService{store: &forRebalance, log: log}).rebalance(operatorContext(t), &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_Rebalance{Rebalance: &tsov1.Rebalance{}}})
-		if (backup == nil) != leader.saves || (rebalance == nil) != leader.saves {
-			t.Errorf("the history has %d events, and the commands returned %v and %v", len(leader.catalog.History.Events()), backup, rebalance)
+	commands := map[string]func(context.Context, *adminService) error{
+		"backup": func(ctx context.Context, s *adminService) error {
+			_, err := s.Backup(ctx, &tsov1.BackupRequest{})
+			return err
+		},
+		"rebalance": func(ctx context.Context, s *adminService) error {
+			_, err := s.rebalance(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_Rebalance{Rebalance: &tsov1.Rebalance{}}})
+			return err
+		},
+	}
+	leaders := map[string]notingStore{"the note is saved": {saves: true}, "the leader is deposed": {deposed: true}, "the store cannot save": {}}
+	for command, run := range commands {
+		for fate, leader := range leaders {
+			t.Run(command+", and "+fate, func(t *testing.T) {
+				if command == "backup" && fate == "the store cannot save" && knownbug.Expect(t, `the history has 0 events`) {
+					return
+				}
+				leader.catalog = catalog.New()
+				leader.catalog.Groups[1] = &catalog.Group{ID: 1}
+				ctx, cancel := context.WithTimeout(operatorContext(t), 2*noteLimit)
+				defer cancel()
+				err := run(ctx, &adminService{store: &leader, log: slog.New(slog.DiscardHandler)})
+				if (err == nil) != leader.saves {
+					t.Errorf("the history has %d events, and the command returned %v", len(leader.catalog.History.Events()), err)
+				}
+			})
 		}
 	}
-	t.Run("the note is saved", func(t *testing.T) { check(t, notingStore{saves: true}) })
-	t.Run("the leader is deposed", func(t *testing.T) { check(t, notingStore{deposed: true}) })
-	t.Run("the store cannot save", func(t *testing.T) {
-		if knownbug.Expect(t, `the history has 0 events`) {
-			return
-		}
-		check(t, notingStore{})
-	})
 }
 
 // localConn is a connection that has only an address.
