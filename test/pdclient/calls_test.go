@@ -13,6 +13,7 @@ import (
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
+	"github.com/tikv/pd/client/opt"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
@@ -87,11 +88,6 @@ func TestOnlyATenantThatExistsIsLoadedAsAKeyspace(t *testing.T) {
 func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 	r := startIdle(t, cluster.Config{})
 	r.run("tenant create %d", math.MaxUint32) // A client without a keyspace sends this ID.
-	byName := func(name string) constructor {
-		return func(ctx context.Context) (pd.Client, error) {
-			return pd.NewClientWithAPIContext(ctx, pd.NewAPIContextV2(name), r.Store(), pd.SecurityOption{})
-		}
-	}
 	byID := func(id uint32) constructor {
 		return func(ctx context.Context) (pd.Client, error) {
 			return pd.NewClientWithKeyspace(ctx, id, r.Store(), pd.SecurityOption{})
@@ -104,13 +100,9 @@ func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 		construct constructor
 		reason    string
 	}{
-		"no keyspace":              {withNone, "needs a keyspace"},
-		"keyspace 0":               {byID(0), "needs a keyspace"},
-		"the default name":         {byName(""), "needs a keyspace"},
-		"a name that is no number": {byName("billing"), "needs a keyspace"},
-		"a number over 32 bits":    {byName("4294967297"), "needs a keyspace"},
-		"an unknown ID":            {byID(99), "there is no tenant 99"},
-		"an unknown name":          {byName("99"), "there is no tenant 99"},
+		"no keyspace":   {withNone, "needs a keyspace"},
+		"keyspace 0":    {byID(0), "needs a keyspace"},
+		"an unknown ID": {byID(99), "there is no tenant 99"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx := r.within(promise)
@@ -129,6 +121,21 @@ func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 			}
 			r.failsAllBut(t, client, "GetAllMembers", "Get", "LoadResourceGroups")
 		})
+	}
+}
+
+// A client asks for a name in its constructor, which has the two tries that docs/api.md gives it.
+func TestAClientWithAnUnknownNameIsToldWhyAtOnce(t *testing.T) {
+	r := startIdle(t, cluster.Config{})
+	r.run("tenant create %d", math.MaxUint32) // A client without a keyspace sends this ID.
+	for name, reason := range map[string]string{
+		"": "needs a keyspace", "billing": "needs a keyspace", "4294967297": "needs a keyspace", "99": "there is no tenant 99",
+	} {
+		ctx := r.within(promise)
+		_, err := pd.NewClientWithAPIContext(ctx, pd.NewAPIContextV2(name), r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(2))
+		if err == nil || !strings.Contains(err.Error(), reason) || ctx.Err() != nil {
+			t.Errorf("for %q the constructor returned %v, and its context %v; want an error that says %q", name, err, ctx.Err(), reason)
+		}
 	}
 }
 

@@ -99,15 +99,9 @@ func (d *discovery) GetMinTS(context.Context, *pdpb.GetMinTSRequest) (*pdpb.GetM
 	return nil, status.Error(codes.FailedPrecondition, "there is no minimum timestamp, because each tenant has its own timeline; ask each tenant for a timestamp instead")
 }
 
-// startedWithin is how soon a running client shows itself on a new connection, since it checks health once a second.
-// Only a connection that stays without such a check for longer is a constructor's.
-const startedWithin = 1500 * time.Millisecond
-
 // LoadKeyspace serves clients that know their keyspace by name. A tenant's name is its ID in decimal.
 //
-// An unknown name is an error, except in the client's constructor, which would retry any error for 100 s. The
-// constructor is given a tombstone, PD's record of a keyspace that does not exist, and the client's first request
-// for a timestamp then fails with the reason.
+// An unknown name is an error, as it is with PD. The client's constructor retries that for as long as its options allow.
 func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspaceRequest) (*keyspacepb.LoadKeyspaceResponse, error) {
 	_, header, err := d.header()
 	if err != nil {
@@ -117,13 +111,7 @@ func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspace
 	keyspace := &keyspacepb.KeyspaceMeta{Id: uint32(id), Name: p.Name}
 	req := wire.Request{Tenant: tenantOf(keyspace.Id), Count: 1, Mode: wire.Direct}
 	reply, err := d.Ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
-	conn := d.Connection(ctx)
-	conn.firstLoad.CompareAndSwap(nil, new(time.Now()))
-	switch {
-	case err == nil || reply.Verdict == wire.Redirected:
-	case lasting(req, reply) && !conn.Started.Load() && time.Since(*conn.firstLoad.Load()) > startedWithin:
-		keyspace.State = keyspacepb.KeyspaceState_TOMBSTONE
-	default:
+	if err != nil && reply.Verdict != wire.Redirected {
 		return nil, refusal(req, err)
 	}
 	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: keyspace}, nil

@@ -2,6 +2,7 @@ package pd_test
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -27,7 +28,7 @@ func (tenantless) Ask(_ wire.Request, reply func(wire.Reply)) {
 	reply(wire.Reply{Verdict: wire.UnknownTenant})
 }
 
-// A running client's new connection has had no health check yet, just as a constructor's has not.
+// A running client's new connection looks like a constructor's, for as long as its health checks are held up.
 func TestUnknownKeyspaceIsAnErrorOnANewConnection(t *testing.T) {
 	address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: tenantless{}, Member: tenantless{}})
 	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -35,7 +36,10 @@ func TestUnknownKeyspaceIsAnErrorOnANewConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if got, err := keyspacepb.NewKeyspaceClient(conn).LoadKeyspace(t.Context(), &keyspacepb.LoadKeyspaceRequest{Name: "7"}); err == nil {
-		t.Errorf("there is no tenant 7, and LoadKeyspace found %v", got)
+	for range 3 {
+		if got, err := keyspacepb.NewKeyspaceClient(conn).LoadKeyspace(t.Context(), &keyspacepb.LoadKeyspaceRequest{Name: "7"}); err == nil {
+			t.Errorf("there is no tenant 7, and LoadKeyspace found %v", got)
+		}
+		time.Sleep(time.Second)
 	}
 }

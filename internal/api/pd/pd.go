@@ -11,7 +11,6 @@ import (
 	"context"
 	"math"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -80,8 +79,6 @@ type Connection struct {
 	polls      polls
 	// Started is set by a health check or by GetClusterInfo, which a client first calls at the end of its constructor.
 	Started atomic.Bool
-	// firstLoad is when LoadKeyspace was first called, or nil.
-	firstLoad atomic.Pointer[time.Time]
 	// members are the store's members at the last GetClusterInfo, or nil before the first.
 	members atomic.Pointer[[]ids.Address]
 }
