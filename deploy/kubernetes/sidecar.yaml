@@ -17,8 +17,8 @@ spec:
       image: tso
       args: [agent]
       env:
-        # For TiKV's client, which cannot use a socket, or to read /metrics by a port, listen at 127.0.0.1:7000 instead.
-        # Any container of this pod can then pose as the agent while it is down. With hostNetwork, anything on the node can.
+        # Keep the socket if you can. TiKV's client cannot use one, and needs a loopback port. Any container of this pod can
+        # take that while the agent is down, and pose as it. With hostNetwork anything on the node can, so never use both.
         # Anyone can write to an emptyDir, so the agent makes a directory of its own in it.
         - {name: TSO_LISTEN, value: "unix:/run/tso/agent/agent.sock"}
         - name: TSO_STORE
