@@ -271,14 +271,26 @@ func TestRevokedMemberCannotLieToAnOperator(t *testing.T) {
 }
 
 func TestBackupIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
-	if knownbug.Expect(t, `the thief's backup`) {
-		return
-	}
+	t.Parallel()
 	operator, hideOthers := lieToOperator(t)
 	hideOthers()
 	if _, err := operator.Backup(deadline(t, 3*time.Second)); err == nil {
 		t.Error("the operator took the thief's backup")
 	}
+}
+
+func TestOperatorWhoReachesOneMemberIsToldHowToGetABackup(t *testing.T) {
+	t.Parallel()
+	config := secure
+	config.Network = true
+	r := &rig{Cluster: startCluster(t, config), t: t}
+	r.run("init --groups 1 --tenants 1")
+	for _, p := range without(r.Members(), r.leader()) {
+		r.Network().Cut([]string{cluster.Clients}, []string{p.Address})
+	}
+	file := filepath.Join(t.TempDir(), "tso.backup")
+	rejects(t, r.Cluster, "backup "+file+" --timeout 2s", "--one-member")
+	r.run("backup %s --one-member", file)
 }
 
 // lastMember passes every revocation check, and sends every call to one server.
@@ -309,6 +321,31 @@ func TestRevokedMemberCannotClearARevokedServer(t *testing.T) {
 	if knownbug.Expect(t, `from a revoked server`) {
 		return
 	}
+	_, thief, dir := stealMemberAndServer(t)
+	expectNoFalseValue(t, []string{thief}, dir)
+}
+
+// The honest members are within reach, but a new client may hear the thief first.
+func TestRevokedMemberCannotClearARevokedServerWhileOthersAnswer(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	r, _, dir := stealMemberAndServer(t)
+	for range 30 { // Each client picks a member at random for its check.
+		expectNoFalseValue(t, r.Store(), dir)
+	}
+}
+
+func expectNoFalseValue(t *testing.T, store []string, dir string) {
+	client := assert.Must(tso.Dial(t.Context(), store, tso.WithCertificates(dir), tso.WithStreamsOnly()))
+	defer client.Close()
+	if got, _ := client.Next(deadline(t, promise), 1); got == tso.Timestamp(falseValue.First) {
+		t.Fatalf("the client got %d from a revoked server", got)
+	}
+}
+
+// stealMemberAndServer puts a thief with their revoked keys at the addresses of a member and a server. It returns the first
+// address, and the certificates of a client that has not heard of the revocations.
+func stealMemberAndServer(t *testing.T) (_ *rig, address, dir string) {
 	r, member, key, dir := stealMember(t)
 	server := r.Servers()[0]
 	serversKey := r.steal(certificatesOf(server))
@@ -319,13 +356,9 @@ func TestRevokedMemberCannotClearARevokedServer(t *testing.T) {
 	thief := grpc.NewServer(grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: key.Accepting().Certificates})))
 	tsov1.RegisterOracleServer(thief, lastMember{server: server.Address})
 	go thief.Serve(assert.Must(net.Listen("tcp", member.Address)))
-	defer thief.Stop()
+	t.Cleanup(thief.Stop)
 	time.Sleep(promise)
-	client := assert.Must(tso.Dial(t.Context(), []string{member.Address}, tso.WithCertificates(dir), tso.WithStreamsOnly()))
-	defer client.Close()
-	if got, err := client.Next(deadline(t, promise), 1); err == nil {
-		t.Errorf("the client got %d from a revoked server", got)
-	}
+	return r, member.Address, dir
 }
 
 // Asking a second member takes four round trips.

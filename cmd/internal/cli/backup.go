@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 
 func init() {
 	var dir string
+	var oneMember bool
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save the groups and tenants, for tso restore",
@@ -30,12 +32,21 @@ is the way out when most of the store's disks are lost.`,
   tso backup disk.backup --from-data /var/lib/tso`,
 	}
 	cmd.Flags().StringVar(&dir, "from-data", "", "read this stopped member's data directory, and not the live cluster")
+	// --one-member gets a backup for an operator who reaches only one member. It is off because a thief with a revoked member's
+	// key could then give a false one. Turn it on only with the latest revoked.crt. See journal/decisions/safer-defaults.md.
+	cmd.Flags().BoolVar(&oneMember, "one-member", false, "under TLS, need no second member to confirm that the first is not revoked")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (_ result, err error) {
 		var file []byte
-		if dir != "" {
+		switch {
+		case dir != "":
 			file, err = backupOfDirectory(dir)
-		} else {
+		case oneMember:
+			file, err = store.BackupFromOneMember(ctx)
+		default:
 			file, err = store.Backup(ctx)
+			if errors.Is(err, context.DeadlineExceeded) && store.Credentials != nil {
+				err = fmt.Errorf("%w\nif you can reach only one member, get the latest revoked.crt and add --one-member", err)
+			}
 		}
 		if err != nil {
 			return result{}, err

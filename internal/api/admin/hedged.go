@@ -113,7 +113,7 @@ func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func
 	for {
 		value, err := call(ctx, tsov1.NewAdminClient(conn))
 		if s := status.Convert(err); err == nil || isPermanent(s) || isUnconfirmed(s) {
-			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && isChange(value)), err)
+			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && needsSecondMember(value)), err)
 		}
 		if ctx.Err() != nil {
 			return
@@ -126,10 +126,10 @@ func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func
 	}
 }
 
-// isChange reports whether a response says that the cluster has been changed.
-func isChange(response any) bool {
+// needsSecondMember reports whether a response is too harmful, if false, to be taken on one member's word.
+func needsSecondMember(response any) bool {
 	switch response.(type) {
-	case *tsov1.ChangeResponse, *tsov1.RestoreResponse:
+	case *tsov1.ChangeResponse, *tsov1.RestoreResponse, *tsov1.BackupResponse:
 		return true
 	}
 	return false

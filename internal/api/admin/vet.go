@@ -21,23 +21,23 @@ import (
 // Whoever answers a call may be a thief with a revoked member's key. So under TLS the client asks the other members which
 // keys are revoked. One that is current and lacks the key clears it: either that member is honest, or the first is.
 //
-// A change counts as made only on the word of a member that is cleared. Any other answer also counts if no other member is
-// current, since operators need the status and the backup most when the store is broken.
+// A change or a backup counts only on the word of a member that is cleared. Any other answer also counts if no other member is
+// current, since operators need the status most when the store is broken.
 
 const (
-	// vetTimeout is how long the other members have to answer. A change cannot do without them, and they may be far away.
-	vetTimeout, changeVetTimeout = time.Second, 10 * time.Second
+	// vetTimeout is how long the other members have to answer. An answer that cannot do without them waits longer.
+	vetTimeout, patientVetTimeout = time.Second, 10 * time.Second
 	// maxVetters bounds the addresses that are asked, since a thief can name any number.
 	maxVetters = 32
 )
 
 var (
 	errAccused  = status.Error(codes.Unavailable, "it has answered, but another member says that its key is revoked")
-	errUnbacked = status.Error(codes.Unavailable, "it says that the change is made, but no other member has confirmed that its key is not revoked")
+	errUnbacked = status.Error(codes.Unavailable, "it says that it has succeeded, but no other member has confirmed that its key is not revoked")
 )
 
 // vet returns the error to put in place of an answer from a member, or nil if the answer can be believed.
-func (c Client) vet(ctx context.Context, member string, from *peer.Peer, changed bool) error {
+func (c Client) vet(ctx context.Context, member string, from *peer.Peer, needsSecond bool) error {
 	secured, isTLS := from.AuthInfo.(credentials.TLSInfo)
 	if !isTLS {
 		return nil
@@ -50,15 +50,15 @@ func (c Client) vet(ctx context.Context, member string, from *peer.Peer, changed
 		return nil
 	}
 	timeout := vetTimeout
-	if changed {
-		timeout = changeVetTimeout
+	if needsSecond {
+		timeout = patientVetTimeout
 	}
 	switch cleared, accused := c.askOthersAbout(ctx, member, who, timeout); {
 	case cleared:
 		c.target.cleared.Store(who.Key, nil)
 	case accused:
 		return errAccused
-	case changed:
+	case needsSecond:
 		return errUnbacked
 	}
 	return nil

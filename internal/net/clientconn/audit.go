@@ -1,6 +1,7 @@
 package clientconn
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,7 @@ type audit struct {
 	open   atomic.Bool  // There are words.
 	used   atomic.Int64 // When the client last sent something, while there were.
 	urgent atomic.Int64 // When a call last waited for a second member.
+	second secondOpinion
 
 	mu    sync.Mutex
 	words []word
@@ -46,6 +48,12 @@ type audit struct {
 func (a *audit) need() {
 	a.used.Store(int64(clock.Now()))
 	a.due.Raise()
+}
+
+// hurry says that a call waits for a second member.
+func (a *audit) hurry(now clock.Instant) {
+	a.urgent.Store(int64(now))
+	a.need()
 }
 
 // NoteWord says that the client is about to act on what has come from a member at some address.
@@ -76,7 +84,7 @@ func (w *witness) accuses(from Source) bool {
 	if t := from.Ticket; t != nil {
 		return !list.passes(t) || list.lists(&t.Issuer)
 	}
-	return list.lists(from.Member)
+	return list.lists(cmp.Or(from.Member, from.Server))
 }
 
 // verdict is what some members say of one source.
@@ -115,8 +123,7 @@ func (c *Conn) judgeMember(from Source) (believed, final bool) {
 	if c.vouching.weigh(from, now.Add(-ticket.CheckLife)).cleared {
 		return true, true
 	}
-	c.audit.urgent.Store(int64(now))
-	c.audit.need()
+	c.audit.hurry(now)
 	return false, false
 }
 

@@ -156,6 +156,7 @@ func (c *Conn) judge(from Source) (believed, final bool) {
 		c.checks.need(now)
 	}
 	believed = (from.Ticket == nil || c.isVouched(from.Ticket, now)) && list.checked.Within(ticket.CheckLife, now)
+	believed = believed && (from.Server == nil || !c.seekSecondOpinion(from, now))
 	return believed, believed
 }
 
