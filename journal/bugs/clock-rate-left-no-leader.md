@@ -1,14 +1,28 @@
-# A dead member and one whose clock crawls or races leave no leader, and timestamps fall behind
+# A dead member and one whose clock crawled or raced left no leader, and timestamps fell behind
 
-Date: 2027-01-07. Found by an independent tester. **Open.**
+Date: 2027-01-07. Found by an independent tester. Fixed on 2027-01-08.
 
-- **How it shows.** Of three or four members, one is dead. Another's clocks run at a fiftieth of their speed, or 400 times
-  too fast. After 16 s, timestamps were 10 to 14 s behind real time. Order was kept. Either fault alone does no harm, and
-  nor did a twentieth, or 40 times.
-- **Cause,** from reading the code. A member sends heartbeats, and judges their age, by its own clock. So it and the others
-  take each other for unreachable, and no leader lasts. Grants go on, but no ceiling rises, so servers
-  [serve late values](lag-after-a-cut.md).
-- **Left to try.** A member could pace itself by the heartbeats of the others. The rules that refuse stale messages rest on
-  that same clock, and order rests on them, so this needs a model first. It has not been tried.
-- **Tests.** `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockCrawls` and
-  `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockRaces`, in `internal/lab/sim`, are expected to fail.
+- **How it showed.** Of four members, one was dead. Another's monotonic clock ran at a fiftieth of its speed, or 400
+  times too fast. After 16 s, timestamps were 10 to 14 s behind real time. Order was kept.
+- **Cause.** A member sent heartbeats, and gave up a leader, by its own clock alone. So it and the others took each other
+  for unreachable, and no leader lasted. Grants went on, but no ceiling rose, so servers
+  [served late values](lag-after-a-cut.md).
+- **Fix.** Both timers also run by the clocks in the others' heartbeats (`core/store/pace.go`, `spec/pace.pml`). Sending
+  a heartbeat that is overdue by any member's clock ended the lag at rates from a thousandth to 1,000 times, in 19 of 21
+  simulated cases. In the other two the dead member had led, and the slow one refused its vote until its own timeout.
+  Giving up a leader by the clocks of the rest of a majority mended those.
+- **A wrong guess.** We had thought that the fix must change which heartbeats count as fresh, on which a restart's
+  bound on the time rests. It need not. Once its heartbeats are answered, a racing member sees the others as merely
+  far away, and it already allows for distance.
+- **Not built.** A member could steer its whole clock by the majority's rate. That would also keep failovers quick: with
+  one member dead and another's clock at a tenth, one takes ten times as long. But every reading that passes between the
+  core and the grant path would need converting, and members that steer by each other can lock in a wrong rate. The
+  10 s are promised only for clocks within 4%.
+- **Cost.** None while clocks are sound, since a member's own timer fires first. A racing member draws one heartbeat from
+  each of the others for every three of its own.
+- **What is left,** by reading. A clock so fast that a round trip seems to take over 3 s makes its member count as
+  dead, as such a path would. With two of four dead the store cannot save.
+- **Tests.** In `internal/lab/sim`: `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockCrawls`,
+  `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockRaces`,
+  `TestTimestampsStayNearRealTimeThoughTheLeaderDiesAndAnothersClockCrawls` and
+  `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndTheLeadersClockCrawls`.

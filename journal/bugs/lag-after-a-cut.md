@@ -79,3 +79,16 @@ A raise in this design reaches 5 s ahead at most, so with syncs of 6 s it is lat
 The argument does not cover syncs between those and the ones that work. A design could gain some of that range with a
 further horizon, at the price of a longer jump or wait at each restart and failover. It could also let each member save
 ceilings with no leader, so that an election delays none. Either is a new protocol, and would move the limit again.
+
+## Two more attempts, and the verdict
+
+Both were sketches on commit bb304fd4, run in the simulator on 2027-01-08.
+
+| attempt | result |
+|---|---|
+| Put ceilings 30 s ahead, and not 3 s. | Timestamps still lagged: after 115 s of 2.5 s syncs, and after 33 s of 4 s syncs. The jump after a blackout grew from 6 s to 33 s, where 7.5 s are promised. |
+| Refuse late values, and never serve them. | The four scenarios of stuck ceilings failed as not served. |
+
+So on slow enough disks one of three promises must give: the lag, the jump after a blackout, or the 10 s. Each attempt
+moves the sync time at which that happens, and pays with one of the other two. The lag harms least, since order is kept
+and it ends with its cause. It stays as a limit.

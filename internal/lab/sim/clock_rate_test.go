@@ -17,12 +17,9 @@ func (s scenario) expectNoLagFor(span time.Duration, step func()) {
 	}
 }
 
-// The slow member's heartbeats come less often than reachTimeout, so the others drop its Raft messages and lose their
-// leader. It still grants leases. Every wall clock is right, and every disk is quick.
+// By its own clock alone, the slow member would send heartbeats so seldom that the others dropped its Raft messages and
+// lost their leader. It still grants leases. Every wall clock is right, and every disk is quick.
 func TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockCrawls(t *testing.T) {
-	if knownbug.Expect(t, `behind real time`) {
-		return
-	}
 	s := newScenario(t)
 	s.Run(2 * maxLead)
 	followers := s.followers()
@@ -31,11 +28,25 @@ func TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockCrawls(t *
 	s.expectNoLagFor(30*time.Second, func() {})
 }
 
-// By the racing member's clock, every heartbeat is older than reachTimeout, so it drops the others' Raft messages.
+// The new leader needs the slow member's vote, which it gives only once it has given up the old leader.
+func TestTimestampsStayNearRealTimeThoughTheLeaderDiesAndAnothersClockCrawls(t *testing.T) {
+	s := newScenario(t)
+	s.Run(2 * maxLead)
+	s.followers()[0].changeClock(0.001, 0)
+	s.Leader().Kill()
+	s.expectNoLagFor(30*time.Second, func() {})
+}
+
+func TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndTheLeadersClockCrawls(t *testing.T) {
+	s := newScenario(t)
+	s.Run(2 * maxLead)
+	s.followers()[0].Kill()
+	s.Leader().changeClock(0.001, 0)
+	s.expectNoLagFor(30*time.Second, func() {})
+}
+
+// At their usual pace, the others' heartbeats would all be stale by the racing member's clock.
 func TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockRaces(t *testing.T) {
-	if knownbug.Expect(t, `behind real time`) {
-		return
-	}
 	s := newScenario(t)
 	s.Run(2 * maxLead)
 	followers := s.followers()

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // expectNoLeadWhileRacing makes a member's clocks run 40 times too fast, and demands prompt timestamps near real time.
@@ -37,9 +35,6 @@ func TestRacingMemberOfThreeSetsNoTimestampAhead(t *testing.T) {
 
 // So few rounds fit in a dispute that all may miss the moments at which the two members agree.
 func TestRacingMemberOfThreeSetsNoTimestampAheadAtAFarServerThoughAnotherIsDead(t *testing.T) {
-	if knownbug.Expect(t, `ahead of real time`) {
-		return
-	}
 	s := newScenario(t, trusting(3), withLease(3*time.Second)) // Its routine rounds are rare.
 	followers := s.followers()
 	followers[1].Kill()

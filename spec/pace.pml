@@ -1,0 +1,36 @@
+/* One member of four dies, which may be the leader, so every commit needs a member whose own timers may never fire.
+ * A tick is a heartbeat's interval on the sound clocks. This model judges how far timestamps fall behind real time. */
+
+#include "judge.pml"
+
+mtype = {
+	answers, /* A member sends its heartbeat when that is overdue by another member's clock. */
+	gives_up /* It gives up a leader whose silence is too long by the clocks of the rest of a majority. */
+};
+
+#define REACH 10   /* The others drop the Raft messages of a member that has sent no heartbeat for this long. */
+#define ELECTION 4 /* The silence after which a member gives up its leader. */
+#define LEAD 20    /* How far ahead a commit puts the ceiling. */
+
+byte now, ceiling = LEAD;
+byte unheard, leaderless; /* Ticks since the slow member's last heartbeat, and since the leader's death. */
+bool died, led = true, loyal = true; /* While loyal to a leader, the slow member votes for nobody. */
+
+init {
+end:
+	do
+	:: atomic { !died -> died = true; led = false }
+	:: unheard = 0
+	:: atomic { leaderless >= ELECTION -> loyal = false }
+	:: atomic {
+		now < 3 * LEAD -> now++; unheard++;
+		leaderless = (led -> 0 : leaderless + 1);
+		unheard = (kept(answers) && unheard > 2 -> 0 : unheard);
+		loyal = (kept(gives_up) && leaderless > 2 * ELECTION -> false : loyal);
+		led = led || (!loyal && unheard < REACH);
+		ceiling = (led && unheard < REACH -> now + LEAD : ceiling);
+		highest = min(now, ceiling);
+		assert(highest == now)
+	}
+	od
+}
