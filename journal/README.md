@@ -1,7 +1,7 @@
 # The journal
 
 The journal records why the oracle is built as it is: one entry for each decision, with what was tried and what failed.
-It also has one entry for each [bug](#bugs) that the last checks before the release found.
+It also has one entry for each [bug](#bugs). They are in `decisions/` and `bugs/`, and are indexed here by mechanism.
 
 A decision's entry opens with its date, the problem, the choice and the figure that decided it. Entries keep the figures
 and the words of their day, and say when they have been superseded. Most are of builds with three or five store members,
@@ -164,48 +164,131 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 Each entry says who found the bug, how it showed, its cause, the fix and its cost, and the test. *The review* is the
 independent search for bugs in commit e69f4ed, which also gathered those that the documents admitted. Each list is
 roughly worst first. A bug is fixed unless it is marked. **Open** means that all or part of it is not fixed yet, and
-**limit** that what is left of it no design can fix. Both kinds, tests aside, are among the README's
-[known issues](../README.md#known-issues).
+**limit** that what is left of it no design can fix. Both kinds, tests aside, are among the
+[known issues](../docs/known-issues.md).
 
-### Wrong answers and lost data
+### Leases, failovers and claims
 
-- [A fast clock dropped a revocation](bugs/fast-clock-dropped-a-revocation.md)
-- [A restore was refused when the list of revoked keys was full](bugs/restore-with-a-full-list.md)
-- [A revoked client was served while no server reached the store by TCP](bugs/revocation-without-tcp.md)
-- [A running client followed a server to a second store](bugs/client-follows-a-second-store.md)
-- [A client that missed a change went over to a second store](bugs/client-missed-a-change.md) (**limit**)
-- [A revocation drew a client over to a second store](bugs/revocation-undid-a-milestone.md) (**limit**)
-- [A client that had returned no value forgot its milestone](bugs/unserved-client-forgot-its-milestone.md)
-- [A member that was revoked earlier can strand new clients](bugs/revoked-member-stranded-new-clients.md) (**open**)
-- [A routine revocation made a new client drop a true milestone](bugs/new-client-dropped-a-true-milestone.md)
-- [Each false milestone cost a client a round trip](bugs/false-milestones-dropped-one-by-one.md)
-- [The guide chose between a disk and a backup by their dates](bugs/guide-chose-a-backup-by-date.md)
-- [Many changes of members hid that a store was a second one](bugs/many-changes-hid-a-second-store.md)
-- [A restore missed an old cluster that was far away](bugs/far-old-cluster.md)
-- [A member that missed an advance never logged it](bugs/advance-missing-from-a-log.md)
-- [`--log-level warn` hid the advances that a restore must be told of](bugs/advance-hidden-by-log-level.md)
-- [A create was refused after it had taken effect](bugs/refused-create-took-effect.md)
-- [A stale status denied a tenant that exists](bugs/stale-status-denied-a-tenant.md)
-- [`tso upgrade finalize` raised the version, and said that it had not](bugs/change-worded-from-a-stale-status.md)
-- [`tso events` passed off an empty member's history as the cluster's](bugs/events-of-an-empty-member.md)
 - [A paused host sent a Go client's timestamps back](bugs/leased-requests.md)
-- [One stale address chose the cluster](bugs/stale-address.md) (**limit**)
-- [Another cluster's disk led servers and commands to that cluster](bugs/foreign-disk.md)
-- [Plain callers followed a retired server's address to another cluster](bugs/retired-server.md)
-- [A refusal made a new server choose another cluster](bugs/refusal-chose-a-cluster.md)
-- [A forbidden call chose a starting client's cluster](bugs/forbidden-call-chose-the-cluster.md)
+- [Servers that were all far from the store were revoked in turn](bugs/far-servers-revoked-in-turn.md) (**open** in part)
+- [A primary that was deaf to the store was never replaced, if all servers were far](bugs/deaf-far-primary.md)
+- [Servers that were a second from the store forwarded nothing](bugs/servers-a-second-away.md)
+- [A group never reached its one healthy server while other primaries failed in turn](bugs/primaries-fail-in-turn.md)
+- [A group stayed without a primary for as long as other servers kept starting](bugs/vacant-while-the-fleet-starts.md)
+- [A failover was late while starved members moved groups](bugs/failover-amid-moves.md)
+- [A lost era with a higher number stopped every failover](bugs/lost-era-stopped-failovers.md)
+- [Uneven grants kept a primary that could not raise its ceilings](bugs/uneven-grants-hid-a-useless-primary.md)
+- [A restart and two failing primaries took over 10 s](bugs/claim-behind-a-stuck-view.md)
+- [A standby claimed a group too late after a restart and two failing primaries](bugs/late-claims.md)
+- [A claim waited for a primary that completed no round](bugs/claim-waits-for-a-leaseless-primary.md)
+- [A lease too short for the network hid a lossy primary](bugs/short-lease-hides-a-lossy-primary.md)
+- [One member's broken link held back a standby's claim for a whole lease](bugs/claim-held-by-one-member.md)
+- [A standby that kept registering anew never finished its wait to claim a group](bugs/claim-wait-begins-again.md) (**open**)
+- [Overloaded servers were revoked by the hundred, and one server got their groups](bugs/revocation-storm.md)
+- [A server that was too slow for its share kept it, unless it failed twice](bugs/slow-server-kept-its-share.md)
+- [A lossy server was now and then replaced late, or given groups again](bugs/lossy-server-kept.md)
+- [The only server in reach was revoked again and again for its poor link](bugs/poor-server-never-claims.md)
+- [A few lost packets let a standby claim from a busy primary](bugs/claims-against-a-busy-server.md)
+- [Members' brief stalls added up, and put off a failover](bugs/stalls-added-up.md)
+- [A long lease does not ride out every stall](bugs/long-lease-is-cut.md) (**limit**)
+- [A standby that nobody heard took groups from a working primary](bugs/claim-by-a-mute-standby.md)
+- [Hidden forwarders claimed a very busy tenant's group from the one healthy primary](bugs/claims-by-hidden-forwarders.md) (**open** in part)
+- [A quiet server's repeated requests excused its bad link](bugs/quiet-lossy-server.md)
+- [Two failovers under a long lease were slower than they had to be](bugs/slow-long-lease.md)
+- [Clients on many islands starved, because claims were not fair](bugs/unfair-claims.md) (**open** for very many or far ones)
+- [A client was late if a second process answered at its primary's address](bugs/second-process-at-a-primarys-address.md)
+- [A primary whose grants all came too late was never replaced, if all servers were far](bugs/far-primary-with-late-grants.md)
+
+### Elections, restarts and the members of the store
+
 - [One old disk undid commands and sent timestamps back](bugs/old-disk-lost-entries.md) (**limit**)
-- [An empty disk completed a second store](bugs/empty-disk-completed-a-second-store.md) (**limit**)
-- [A restored machine drew the same random numbers again](bugs/restored-random-numbers.md) (**limit**)
-- [A forced advance was lost with one old disk](bugs/forced-advance-lost.md)
 - [Removing a member declared its disk destroyed](bugs/removal-assumed-a-disk-destroyed.md)
 - [A restart counted members whose logs it had not compared](bugs/restart-compared-too-little.md)
 - [A late call for votes added up two forgotten votes](bugs/vote-from-an-earlier-life.md)
 - [Two restarts took one era, and a member kept another catalog](bugs/two-restarts-in-one-era.md)
 - [A server's incarnation outlived a restart that lost entries](bugs/incarnation-outlived-its-era.md)
-- [The first rule for confirming commands hung, and once lied](bugs/confirmation-never-came.md)
+- [A far member did not join after a blackout](bugs/far-member-never-joins.md)
+- [No read ended while disks were slow or full](bugs/reads-behind-uncommitted-entries.md)
+- [A command that could not be saved stopped clients under TLS](bugs/reads-behind-a-stuck-command.md)
+- [A large entry stopped reads while disks were full](bugs/reads-behind-a-large-entry.md)
+- [Overruling an empty member could lock it out for ten minutes](bugs/overruled-member-locked-out.md)
+- [A leader that gets no entry across was never replaced](bugs/stalled-leader.md)
+- [A slow snapshot deposed one leader after another](bugs/endless-elections.md)
+- [Nothing was committed while the leader's snapshots were lost](bugs/lost-snapshots.md)
+- [A member that had missed the forming of the cluster kept a wiped one from restarting the
+  store](bugs/missed-forming.md)
+- [A store never restarted if only a wiped member knew of the last restart](bugs/only-the-wiped-member-knew.md)
+- [A server that ran in a lost era never served again](bugs/server-in-a-lost-era.md)
+- [One empty disk stopped an even store](bugs/empty-disk-stopped-an-even-store.md) (**limit**)
+- [An odd store waited though a majority had never stopped](bugs/needless-wait-of-an-odd-store.md)
+- [A member that could not reach its own address served no HTTP or gRPC caller](bugs/member-without-its-own-address.md)
+- [A repeat of a change of members ignored a further destroyed disk](bugs/destroyed-in-a-repeat.md)
+- [A member that kept stalling kept a restart from beginning](bugs/stalls-put-off-a-restart.md)
+- [A member that kept restarting hid a primary that could confirm nothing](bugs/restarting-member-hid-a-forgotten-primary.md)
+- [A deaf member passed for a far one, and slowed a restart](bugs/deaf-member-passed-for-a-far-one.md)
+- [Adding a removed member again cost every server its groups](bugs/returning-member.md)
+- [Nothing failed over if the store's members were far apart](bugs/far-members.md) (**open**)
+- [A far member did not stand in for a near one that was of no use](bugs/useless-near-member.md)
+- [A member that had followed a second store refused the same append for ever](bugs/endless-appends.md)
+- [A client stayed at a dead member that its list named twice](bugs/member-named-twice.md)
+- [A member with an old command line could not rejoin a store of two](bugs/old-peers-in-a-store-of-two.md) (**limit**)
+- [`tso member overrule` missed the member that it named](bugs/overrule-missed-its-member.md)
+
+### Full, slow and failing disks
+
+- [A record whose sync had failed could be read by the next process](bugs/failed-sync-left-its-record.md)
+- [`tso status` said "All is well" while a member could not save](bugs/status-hid-a-full-disk.md)
+- [Restarting a member while disks were full stopped all service](bugs/restart-on-full-disks.md)
+- [While half of the disks were full, a member that started counted as dead](bugs/starts-on-full-disks.md) (**open** in part)
+- [A member with a full disk granted to no server that registered later](bugs/full-disk-and-later-servers.md) (**open** in part)
+- [A moment's room on a full disk kept its member behind for hours](bugs/moment-of-room-on-a-full-disk.md)
+- [A member that had withdrawn suspected no server](bugs/provisional-member-suspected-nobody.md)
+- [A member withdrew for its disk though one server needed it](bugs/withdrawal-miscounted-servers.md)
+- [A member with a full disk suspected no server that registered later](bugs/full-member-suspected-no-later-server.md)
+- [A provisional member's grants never count for a later server that is cut off](bugs/provisional-grants-never-count.md) (**open**)
+- [A transfer that is under way when the store stops saving leaves its tenants unserved](bugs/transfer-sealed-when-saves-stop.md) (**open**)
+- [An odd store's restart waits for a member that has started on a full disk](bugs/odd-restart-awaits-a-full-member.md) (**open**)
+- [A little room on a provisional member's disk stops all service](bugs/provisional-member-falls-back.md) (**open**)
+- [A death just as a member withdraws for its disk stops all service](bugs/death-during-a-withdrawal.md) (**open**)
+- [A member that started on a nearly full disk stopped all service](bugs/disk-filled-in-a-restart.md)
+- [A second disk that hangs during a restart stops all service](bugs/second-disk-hangs-in-a-restart.md) (**open**)
+- [So did a removal that could not be saved, if another member was dead](bugs/stuck-removal-and-a-dead-member.md) (**open** in part)
+- [A slow path to the store stopped service for good](bugs/slow-store.md)
+- [A new store waited for a member with a hung disk](bugs/name-on-a-hung-disk.md)
+- [On slow disks, hasty elections kept a failover from ending](bugs/hasty-elections.md) (**open**)
+- [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
+- [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
+- [A member does not start on a disk that has become read-only](bugs/read-only-disk.md) (**open**)
+- [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
+
+### Real time
+
+- [The first servers to answer decided the time of a restart](bugs/first-clocks-decide.md)
+- [Two clocks that were fast in turn dragged timestamps ahead](bugs/fast-clocks-in-turn.md)
+- [Two fast clocks of six dragged a restart ahead](bugs/two-fast-clocks-of-six.md)
+- [The leader's monotonic clock moved the horizon](bugs/monotonic-clock-moved-the-horizon.md)
+- [One slow wall clock held back a bare majority](bugs/slow-clock-held-back-a-bare-majority.md) (**limit**)
+- [One member's grant could set timestamps behind real time](bugs/time-from-one-grant.md)
+- [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
+- [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md) (**open** in part)
+- [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)
+- [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
+- [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
+
+### Copied memory
+
+- [A restored machine drew the same random numbers again](bugs/restored-random-numbers.md) (**limit**)
 - [A server that was restored from a snapshot of its memory repeated values](bugs/restored-server.md)
 - [A store member that is restored from a snapshot of its memory](bugs/restored-member.md) (**limit**)
+- [A restored leader that had forgotten every server's revocation stopped all service](bugs/restored-leader-proposes-nothing.md)
+- [A restored server could stay out of service](bugs/restored-server-never-served.md)
+- [Late grants of a member's earlier start kept a primary from ever serving](bugs/late-grants-of-an-earlier-start.md)
+
+### Backups and restores
+
+- [A restore was refused when the list of revoked keys was full](bugs/restore-with-a-full-list.md)
+- [The guide chose between a disk and a backup by their dates](bugs/guide-chose-a-backup-by-date.md)
+- [A restore missed an old cluster that was far away](bugs/far-old-cluster.md)
 - [A backup replaced a better one](bugs/backup-replaced.md)
 - [A second `tso init` sent timestamps back](bugs/second-init.md) (**limit**)
 - [A second restore of one file went back](bugs/second-restore.md)
@@ -215,30 +298,51 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore after fast clocks capped an offset, and its tenant went back](bugs/restore-capped-an-offset.md)
 - [A restore that is told something false goes back](bugs/restore-assumptions.md) (**limit**)
 - [A delete in a store without groups gave a false bound, or undid `init` or `restore`](bugs/delete-before-restore.md)
-- [A late change without `based_on` undid a confirmed one](bugs/unbased-command.md)
-- [An interrupted `create --above` neither finished nor was undone](bugs/interrupted-create.md)
-- [A drain did not stay done](bugs/drain-forgotten.md)
-- [A record whose sync had failed could be read by the next process](bugs/failed-sync-left-its-record.md)
-- [The Kubernetes guide did not rule out two processes under one name](bugs/forced-deletion-of-a-pod.md)
-- [An outage could give a permanent error](bugs/wrong-cluster-in-an-outage.md)
-- [TiKV's client was told that an unknown keyspace had been deleted](bugs/keyspace-tombstone.md)
-- [The first servers to answer decided the time of a restart](bugs/first-clocks-decide.md)
-- [Two clocks that were fast in turn dragged timestamps ahead](bugs/fast-clocks-in-turn.md)
-- [Two fast clocks of six dragged a restart ahead](bugs/two-fast-clocks-of-six.md)
-- [The leader's monotonic clock moved the horizon](bugs/monotonic-clock-moved-the-horizon.md)
-- [One slow wall clock held back a bare majority](bugs/slow-clock-held-back-a-bare-majority.md) (**limit**)
-- [One member's grant could set timestamps behind real time](bugs/time-from-one-grant.md)
-- [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**open** in part)
-- [A backup or a rebalance could be missing from `tso events`](bugs/lost-notes.md) (**limit**)
-- [`tso status` said "All is well" while a member could not save](bugs/status-hid-a-full-disk.md)
-- [`tso status` named primaries while every server was dead](bugs/dead-primaries-in-status.md)
 - [A restore let the balancer undo a split](bugs/restore-forgot-a-split.md)
-- [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md) (**open** in part)
-- [A dead member and one whose clock crawls or races leave no leader](bugs/clock-rate-left-no-leader.md) (**open**)
-- [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md) (**open**)
+- [With half of the disks full, restarting the other members stopped backups](bugs/no-backup-from-provisional-members.md)
+- [An old list of addresses stopped working after a restore](bugs/old-list-after-a-restore.md)
+- [Repeats of `init` kept every other command out](bugs/repeated-init.md)
+- [A restore never finished while the leader kept changing](bugs/restore-waits-afresh.md)
+- [A backup of four million tenants could not be restored](bugs/largest-restore.md)
+- [A restore undid drains, and moved pinned groups](bugs/backup-lacked-drains.md)
+- [A backup that was taken under fast clocks could not be restored](bugs/future-backup.md)
+- [A restore advised a value that no restore takes](bugs/restore-advised-too-high-a-value.md)
 
-### Security
+### Second stores, and clients that follow a change of members
 
+- [A running client followed a server to a second store](bugs/client-follows-a-second-store.md)
+- [A client that missed a change went over to a second store](bugs/client-missed-a-change.md) (**limit**)
+- [A revocation drew a client over to a second store](bugs/revocation-undid-a-milestone.md) (**limit**)
+- [A client that had returned no value forgot its milestone](bugs/unserved-client-forgot-its-milestone.md)
+- [A routine revocation made a new client drop a true milestone](bugs/new-client-dropped-a-true-milestone.md)
+- [Each false milestone cost a client a round trip](bugs/false-milestones-dropped-one-by-one.md)
+- [Many changes of members hid that a store was a second one](bugs/many-changes-hid-a-second-store.md)
+- [An empty disk completed a second store](bugs/empty-disk-completed-a-second-store.md) (**limit**)
+- [A late grant led a server back toward a second store](bugs/late-grant-of-a-second-store.md)
+- [Servers stayed with a second store for a second after a cut had healed](bugs/slow-return-from-a-second-store.md)
+- [A client kept a second store's route, and was served too slowly](bugs/route-from-a-second-store.md) (**open**)
+- [An idle client was stranded when every process was replaced](bugs/stranded-client.md) (**limit**)
+- [A Go client that was never called is stranded when every member is replaced](bugs/unused-client-stranded.md) (**open**)
+- [A revocation strands a client that has returned no value](bugs/unserved-client-forgets-live-members.md) (**open**)
+- [An idle client missed new members without UDP, or after a revocation](bugs/idle-client-missed-new-members.md) (**open** in part)
+
+### Telling clusters apart
+
+- [One stale address chose the cluster](bugs/stale-address.md) (**limit**)
+- [Another cluster's disk led servers and commands to that cluster](bugs/foreign-disk.md)
+- [Plain callers followed a retired server's address to another cluster](bugs/retired-server.md)
+- [A refusal made a new server choose another cluster](bugs/refusal-chose-a-cluster.md)
+- [A forbidden call chose a starting client's cluster](bugs/forbidden-call-chose-the-cluster.md)
+- [An outage could give a permanent error](bugs/wrong-cluster-in-an-outage.md)
+- [Late heartbeats of an earlier cluster stopped a member](bugs/late-foreign-heartbeat.md)
+- [A removed member exits if most of its old `--peers` have passed to another cluster](bugs/removed-member-exits-beside-another-cluster.md) (**open**)
+- [Another cluster's refusal stopped an HTTP caller for good](bugs/final-refusal-from-another-cluster.md) (**open** in part)
+
+### Keys, tickets and revocation
+
+- [A fast clock dropped a revocation](bugs/fast-clock-dropped-a-revocation.md)
+- [A revoked client was served while no server reached the store by TCP](bugs/revocation-without-tcp.md)
+- [A member that was revoked earlier can strand new clients](bugs/revoked-member-stranded-new-clients.md) (**open**)
 - [A revoked server still answered clients](bugs/revoked-server.md) (**limit**)
 - [A revoked member misled a starting process or a client](bugs/revoked-member.md) (**limit**)
 - [A revoked member's key could stop a client, or lie to an operator](bugs/revoked-member-stops-client.md) (**limit**)
@@ -251,217 +355,152 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A revocation is lost with every copy of the list](bugs/lost-revocation.md) (**limit**)
 - [A member that was cut off forwarded for a revoked client](bugs/cut-off-detour.md)
 - [Late grants let a cut-off server forward for over 10 s](bugs/forwarding-on-late-grants.md)
-- [Any local user could pose as the agent](bugs/agent-socket.md) (**limit**)
-- [Another user could still replace the agent's socket](bugs/agent-socket-paths.md)
-- [A client's key took memory without bound](bugs/client-memory.md)
-- [A server's messages could exhaust a member](bugs/server-memory.md)
-- [One malformed frame hid a client's calls from the limit on memory](bugs/refused-frames.md)
-- [A server's proposals could stall the log](bugs/proposal-flood.md)
-- [A server's routes could hang or fill a client](bugs/long-route.md)
-- [One forwarded request could shut a limited tenant out](bugs/combined-requests.md)
 - [A thief's last request put its tenant in debt after the revocation](bugs/debt-after-revocation.md)
 - [Anyone could crowd the processes' slot for handshakes](bugs/false-hello.md)
-- [A reused ID hid a command from the events](bugs/hidden-command.md)
-- [A reused ID backdated a command in the events](bugs/backdated-command.md)
 - [The threat model understated what a server's key can do](bugs/threat-model.md)
-
-### Late or stuck
-
-- [Servers that were all far from the store were revoked in turn](bugs/far-servers-revoked-in-turn.md) (**open** in part)
-- [A primary that was deaf to the store was never replaced, if all servers were far](bugs/deaf-far-primary.md)
-- [Servers that were a second from the store forwarded nothing](bugs/servers-a-second-away.md)
-- [A restored leader that had forgotten every server's revocation stopped all service](bugs/restored-leader-proposes-nothing.md)
-- [A far member did not join after a blackout](bugs/far-member-never-joins.md)
-- [Restarting a member while disks were full stopped all service](bugs/restart-on-full-disks.md)
-- [While half of the disks were full, a member that started counted as dead](bugs/starts-on-full-disks.md) (**open** in part)
-- [A member with a full disk granted to no server that registered later](bugs/full-disk-and-later-servers.md) (**open** in part)
-- [A moment's room on a full disk kept its member behind for hours](bugs/moment-of-room-on-a-full-disk.md)
-- [A member that had withdrawn suspected no server](bugs/provisional-member-suspected-nobody.md)
-- [A member withdrew for its disk though one server needed it](bugs/withdrawal-miscounted-servers.md)
-- [A member with a full disk suspected no server that registered later](bugs/full-member-suspected-no-later-server.md)
-- [A provisional member's grants never count for a later server that is cut off](bugs/provisional-grants-never-count.md) (**open**)
-- [TiKV's clients stopped while full disks left no leader](bugs/tikv-without-a-leader.md)
-- [TiKV's clients kept to a member whose full disk had left its routes behind](bugs/tikv-kept-to-a-full-member.md) (**open** in part)
-- [A transfer that is under way when the store stops saving leaves its tenants unserved](bugs/transfer-sealed-when-saves-stop.md) (**open**)
-- [An odd store's restart waits for a member that has started on a full disk](bugs/odd-restart-awaits-a-full-member.md) (**open**)
-- [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md) (**open**)
-- [A little room on a provisional member's disk stops all service](bugs/provisional-member-falls-back.md) (**open**)
-- [A death just as a member withdraws for its disk stops all service](bugs/death-during-a-withdrawal.md) (**open**)
-- [With half of the disks full, restarting the other members stopped backups](bugs/no-backup-from-provisional-members.md)
-- [A member that started on a nearly full disk stopped all service](bugs/disk-filled-in-a-restart.md)
-- [A second disk that hangs during a restart stops all service](bugs/second-disk-hangs-in-a-restart.md) (**open**)
-- [No read ended while disks were slow or full](bugs/reads-behind-uncommitted-entries.md)
-- [A command that could not be saved stopped clients under TLS](bugs/reads-behind-a-stuck-command.md)
-- [So did a removal that could not be saved, if another member was dead](bugs/stuck-removal-and-a-dead-member.md) (**open** in part)
-- [A large entry stopped reads while disks were full](bugs/reads-behind-a-large-entry.md)
-- [A removed member sent TiKV's clients to a dead member](bugs/referral-to-a-dead-member.md)
-- [One member's death broke a TiKV client that was starting](bugs/tikv-constructor-and-one-member.md) (**limit**)
 - [Repeating a revocation, as its error advised, revoked the new key](bugs/repeated-revocation-by-name.md)
 - [A client that met a revoked member was told that its own certificate was revoked](bugs/false-revoked-certificate.md)
-- [A process that listened on a host name never joined](bugs/listen-on-a-name.md)
-- [Overruling an empty member could lock it out for ten minutes](bugs/overruled-member-locked-out.md)
-- [A tenant over its limit starved its neighbours at an agent](bugs/limited-tenant-filled-a-stream.md)
-- [A tenant can pass its limit after its primary restarts](bugs/limit-after-a-restart.md) (**limit**)
-- [A tenant within its limit on requests was late after an outage](bugs/request-limit-after-an-outage.md) (**open** in part)
-- [A limited tenant paid for its cancelled calls](bugs/cancelled-calls-were-charged.md)
 - [A tenant stayed forbidden after the certificate was renewed to cover it](bugs/renewed-certificate-still-forbidden.md)
-- [A forwarder dropped values that a limited tenant had paid for](bugs/forwarder-dropped-charged-values.md)
-- [Abandoned attempts took a limited tenant's whole allowance](bugs/abandoned-attempts-took-a-limit.md)
-- [A limited tenant paid for values that arrived just after its caller had left](bugs/values-after-the-caller-left.md) (**open** in part)
-- [A limited tenant pays for HTTP requests that were abandoned during a pause](bugs/requests-abandoned-in-a-pause.md) (**open**)
-- [A limited tenant's large call waits until its lost copy is paid for](bugs/large-call-paid-twice.md) (**open**)
-- [Among strangers, a new IP's second tunnel evicts its first](bugs/second-tunnel-evicts-the-first.md) (**open**)
-- [The HAProxy example never answered a stream](bugs/haproxy-streams.md)
-- [The HAProxy example's gRPC client exited at a retryable refusal](bugs/haproxy-refusals.md)
-- [Replacing the authority stranded TiKV's client](bugs/tikv-keeps-its-authority.md) (**limit**)
-- [An overload outlasted its cause](bugs/lasting-overload.md)
 - [A crowd of clients under TLS spent its CPU on needless dials](bugs/crowd-under-tls.md) (**open** where CPU is very short)
-- [A group never reached its one healthy server while other primaries failed in turn](bugs/primaries-fail-in-turn.md)
-- [A group stayed without a primary for as long as other servers kept starting](bugs/vacant-while-the-fleet-starts.md)
-- [A failover was late while starved members moved groups](bugs/failover-amid-moves.md)
-- [A slow path to the store stopped service for good](bugs/slow-store.md)
-- [A leader that gets no entry across was never replaced](bugs/stalled-leader.md)
-- [A slow snapshot deposed one leader after another](bugs/endless-elections.md)
-- [Nothing was committed while the leader's snapshots were lost](bugs/lost-snapshots.md)
-- [A member that had missed the forming of the cluster kept a wiped one from restarting the
-  store](bugs/missed-forming.md)
-- [A store never restarted if only a wiped member knew of the last restart](bugs/only-the-wiped-member-knew.md)
-- [A lost era with a higher number stopped every failover](bugs/lost-era-stopped-failovers.md)
-- [A server that ran in a lost era never served again](bugs/server-in-a-lost-era.md)
-- [A new store waited for a member with a hung disk](bugs/name-on-a-hung-disk.md)
-- [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
-- [One empty disk stopped an even store](bugs/empty-disk-stopped-an-even-store.md) (**limit**)
-- [An odd store waited though a majority had never stopped](bugs/needless-wait-of-an-odd-store.md)
 - [A call waited for good for a revocation check by members that had gone](bugs/check-for-gone-members.md)
 - [A client that knew only dead members refused every value](bugs/check-with-a-partial-list.md)
 - [A wrong clock shut a process out under TLS](bugs/certificates-and-clocks.md) (**limit**)
+- [In a busy process, a handshake's turn never came](bugs/handshake-turn.md)
+- [A client with a good ticket stopped retrying while it waited for another](bugs/retries-wait-for-ticket.md)
+- [The advice after a revocation revoked an intermediate authority](bugs/advice-revoked-an-intermediate.md)
+- [`tso cert` commands that ran at once spoiled each other's files](bugs/cert-commands-at-once.md)
+- [A client kept a void ticket after UDP had been blocked](bugs/void-ticket-kept.md) (**open** in part)
+
+### Commands, status and events
+
+- [A member that missed an advance never logged it](bugs/advance-missing-from-a-log.md)
+- [`--log-level warn` hid the advances that a restore must be told of](bugs/advance-hidden-by-log-level.md)
+- [A create was refused after it had taken effect](bugs/refused-create-took-effect.md)
+- [A stale status denied a tenant that exists](bugs/stale-status-denied-a-tenant.md)
+- [`tso upgrade finalize` raised the version, and said that it had not](bugs/change-worded-from-a-stale-status.md)
+- [`tso events` passed off an empty member's history as the cluster's](bugs/events-of-an-empty-member.md)
+- [A forced advance was lost with one old disk](bugs/forced-advance-lost.md)
+- [The first rule for confirming commands hung, and once lied](bugs/confirmation-never-came.md)
+- [A late change without `based_on` undid a confirmed one](bugs/unbased-command.md)
+- [An interrupted `create --above` neither finished nor was undone](bugs/interrupted-create.md)
+- [A drain did not stay done](bugs/drain-forgotten.md)
+- [A backup or a rebalance could be missing from `tso events`](bugs/lost-notes.md) (**limit**)
+- [`tso status` named primaries while every server was dead](bugs/dead-primaries-in-status.md)
+- [A reused ID hid a command from the events](bugs/hidden-command.md)
+- [A reused ID backdated a command in the events](bugs/backdated-command.md)
+- [A drained server inherited groups from a dead one](bugs/drained-server-inherited.md)
+- [A failed advance suspended its tenant at a later restart](bugs/pending-advance.md) (**limit**)
+- [A drain just after a restart of the store did nothing](bugs/drain-of-vacant-groups.md)
+- [The records of dead servers stalled a failover, or kept new servers out](bugs/dead-server-records.md)
+- [The balancer handed groups to and fro for ever](bugs/endless-rebalance.md)
+
+### The Go client's retries
+
+- [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md) (**open**)
+- [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md) (**open**)
+- [A removed member sent TiKV's clients to a dead member](bugs/referral-to-a-dead-member.md)
+- [A Go client on a very lossy link missed the 10 s](bugs/very-lossy-client.md) (**open** in part)
+- [A server that had stalled for 18 ms inherited no group, two leases later](bugs/slow-recovery-from-a-stall.md)
+- [The store's last resort was often a server that the client could not reach](bugs/last-resort-in-the-route.md)
+- [A caller with short deadlines was never served by a slow primary](bugs/impatient-caller.md)
+- [A client asked only every other member](bugs/client-skipped-members.md)
+- [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
+- [A busy client's window stayed shut while rounds were slow](bugs/window-shut-by-slow-rounds.md)
+- [A busy client starved when its path to a standby grew longer](bugs/client-on-a-longer-path.md)
+- [Thousands of tenants were late at one far server](bugs/many-tenants-at-a-far-server.md) (**open** in part)
+- [Thousands of tenants are late when all servers grow far at once](bugs/many-tenants-at-far-servers.md) (**open**)
+- [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
+
+### Transports and names
+
+- [A process that listened on a host name never joined](bugs/listen-on-a-name.md)
+- [Among strangers, a new IP's second tunnel evicts its first](bugs/second-tunnel-evicts-the-first.md) (**open**)
 - [Service needed TCP](bugs/service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
 - [A large view never got through a tunnel](bugs/large-view-in-a-tunnel.md) (**open** for being late)
 - [Tunnels come late on long paths](bugs/tunnels-late-on-long-paths.md) (**open**)
 - [Strangers kept a process's tunnel out](bugs/strangers-evicted-a-tunnel.md)
 - [A closed tunnel could deliver its stream again](bugs/closed-tunnel-replayed.md)
 - [A server behind a TCP proxy did not join](bugs/server-behind-a-proxy.md)
-- [A restored server could stay out of service](bugs/restored-server-never-served.md)
-- [Late grants of a member's earlier start kept a primary from ever serving](bugs/late-grants-of-an-earlier-start.md)
+- [Large deltas caused one failover after another on a lossy path](bugs/large-deltas.md)
+- [One server that kept failing and returning stopped a client from dialling another](bugs/flapping-server-stops-dials.md)
+- [Heavy loss stopped the store, because TCP was slow to repeat](bugs/heavy-loss.md) (**open** before Linux 6.15)
+- [A path that dropped large datagrams stalled a busy client](bugs/large-datagrams.md)
+- [A busy client starved on UDP that was limited to a trickle](bugs/policed-datagrams.md)
+- [A client forgot the IPs that it knew while DNS was down](bugs/dns-outage.md)
+- [A member that kept restarting stopped a client's dials](bugs/returning-member-stopped-dials.md)
+- [Without UDP, a client took half a second for each dead or hidden server](bugs/slow-dials-without-udp.md) (**open** in part)
+- [A new client took over 10 s if its first name server was silent](bugs/silent-name-server.md)
+- [Dial could panic on a late reply to an earlier client](bugs/dial-race.md)
+- [`tso status` cut a bracket off an IPv6 standby](bugs/ipv6-standbys.md)
+
+### Overload and memory
+
+- [A client's key took memory without bound](bugs/client-memory.md)
+- [A server's messages could exhaust a member](bugs/server-memory.md)
+- [A server's proposals could stall the log](bugs/proposal-flood.md)
+- [A server's routes could hang or fill a client](bugs/long-route.md)
+- [One forwarded request could shut a limited tenant out](bugs/combined-requests.md)
+- [An overload outlasted its cause](bugs/lasting-overload.md)
+- [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
+- [A burst of large calls waited behind a hidden primary](bugs/backlog-at-standby.md)
+- [Servers stayed overloaded beside servers with room](bugs/queues-outlast-a-lost-zone.md)
+- [An overloaded server was replaced as if its load were light](bugs/overload-looks-light.md)
+- [A server was revoked for an overload that all servers shared](bugs/all-servers-at-their-limit.md)
+- [A standby took a longer path to the store for an overload](bugs/longer-path-taken-for-overload.md)
+- [Short queues stayed full after an overload](bugs/short-queues.md) (**open**)
+
+### Tenants' limits
+
+- [A tenant over its limit starved its neighbours at an agent](bugs/limited-tenant-filled-a-stream.md)
+- [A tenant can pass its limit after its primary restarts](bugs/limit-after-a-restart.md) (**limit**)
+- [A tenant within its limit on requests was late after an outage](bugs/request-limit-after-an-outage.md) (**open** in part)
+- [A limited tenant paid for its cancelled calls](bugs/cancelled-calls-were-charged.md)
+- [A forwarder dropped values that a limited tenant had paid for](bugs/forwarder-dropped-charged-values.md)
+- [Abandoned attempts took a limited tenant's whole allowance](bugs/abandoned-attempts-took-a-limit.md)
+- [A limited tenant paid for values that arrived just after its caller had left](bugs/values-after-the-caller-left.md) (**open** in part)
+- [A limited tenant pays for HTTP requests that were abandoned during a pause](bugs/requests-abandoned-in-a-pause.md) (**open**)
+- [A limited tenant's large call waits until its lost copy is paid for](bugs/large-call-paid-twice.md) (**open**)
+- [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
+- [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
+- [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
+
+### HTTP, gRPC, PD's protocol and the agent
+
+- [TiKV's client was told that an unknown keyspace had been deleted](bugs/keyspace-tombstone.md)
+- [Any local user could pose as the agent](bugs/agent-socket.md) (**limit**)
+- [Another user could still replace the agent's socket](bugs/agent-socket-paths.md)
+- [One malformed frame hid a client's calls from the limit on memory](bugs/refused-frames.md)
+- [TiKV's clients stopped while full disks left no leader](bugs/tikv-without-a-leader.md)
+- [TiKV's clients kept to a member whose full disk had left its routes behind](bugs/tikv-kept-to-a-full-member.md) (**open** in part)
+- [One member's death broke a TiKV client that was starting](bugs/tikv-constructor-and-one-member.md) (**limit**)
+- [Replacing the authority stranded TiKV's client](bugs/tikv-keeps-its-authority.md) (**limit**)
 - [TiKV's client never worked if it started in an outage](bugs/pd-starts-in-outage.md) (**limit**)
-- [A member that could not reach its own address served no HTTP or gRPC caller](bugs/member-without-its-own-address.md)
-- [An old list of addresses stopped working after a restore](bugs/old-list-after-a-restore.md)
-- [Repeats of `init` kept every other command out](bugs/repeated-init.md)
-- [A restore never finished while the leader kept changing](bugs/restore-waits-afresh.md)
-- [A backup of four million tenants could not be restored](bugs/largest-restore.md)
-- [A repeat of a change of members ignored a further destroyed disk](bugs/destroyed-in-a-repeat.md)
-- [A restore undid drains, and moved pinned groups](bugs/backup-lacked-drains.md)
-- [A drained server inherited groups from a dead one](bugs/drained-server-inherited.md)
 - [An agent told its cluster only when tenant 1 was served](bugs/agent-waits-for-tenant-1.md)
 - [gRPC callers stayed unserved after a partition had ended](bugs/healed-cut.md) (**limit**)
 - [Members sent callers to servers that could not answer them](bugs/redirects-to-hidden-servers.md) (**limit**)
 - [TiKV's client was given its hidden server again](bugs/pd-given-hidden-server.md) (**open**)
-- [In a busy process, a handshake's turn never came](bugs/handshake-turn.md)
-- [A client with a good ticket stopped retrying while it waited for another](bugs/retries-wait-for-ticket.md)
-- [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
-- [A burst of large calls waited behind a hidden primary](bugs/backlog-at-standby.md)
-- [Uneven grants kept a primary that could not raise its ceilings](bugs/uneven-grants-hid-a-useless-primary.md)
-- [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
-- [Large deltas caused one failover after another on a lossy path](bugs/large-deltas.md)
-- [On slow disks, hasty elections kept a failover from ending](bugs/hasty-elections.md) (**open**)
-- [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
-- [A member that kept stalling kept a restart from beginning](bugs/stalls-put-off-a-restart.md)
-- [A restart and two failing primaries took over 10 s](bugs/claim-behind-a-stuck-view.md)
-- [A standby claimed a group too late after a restart and two failing primaries](bugs/late-claims.md)
-- [A claim waited for a primary that completed no round](bugs/claim-waits-for-a-leaseless-primary.md)
-- [A lease too short for the network hid a lossy primary](bugs/short-lease-hides-a-lossy-primary.md)
-- [One server that kept failing and returning stopped a client from dialling another](bugs/flapping-server-stops-dials.md)
-- [Six seeds missed the 10 s, for five causes](bugs/seeds-that-miss.md) (**open**)
-- [A member that kept restarting hid a primary that could confirm nothing](bugs/restarting-member-hid-a-forgotten-primary.md)
-- [A deaf member passed for a far one, and slowed a restart](bugs/deaf-member-passed-for-a-far-one.md)
-- [One member's broken link held back a standby's claim for a whole lease](bugs/claim-held-by-one-member.md)
-- [A standby that kept registering anew never finished its wait to claim a group](bugs/claim-wait-begins-again.md) (**open**)
-- [Overloaded servers were revoked by the hundred, and one server got their groups](bugs/revocation-storm.md)
-- [A server that was too slow for its share kept it, unless it failed twice](bugs/slow-server-kept-its-share.md)
-- [Servers stayed overloaded beside servers with room](bugs/queues-outlast-a-lost-zone.md)
-- [A lossy server was now and then replaced late, or given groups again](bugs/lossy-server-kept.md)
-- [Heavy loss stopped the store, because TCP was slow to repeat](bugs/heavy-loss.md) (**open** before Linux 6.15)
-- [The only server in reach was revoked again and again for its poor link](bugs/poor-server-never-claims.md)
-- [A few lost packets let a standby claim from a busy primary](bugs/claims-against-a-busy-server.md)
-- [Members' brief stalls added up, and put off a failover](bugs/stalls-added-up.md)
-- [A long lease does not ride out every stall](bugs/long-lease-is-cut.md) (**limit**)
-- [A path that dropped large datagrams stalled a busy client](bugs/large-datagrams.md)
-- [A Go client on a very lossy link missed the 10 s](bugs/very-lossy-client.md) (**open** in part)
-- [A busy client starved on UDP that was limited to a trickle](bugs/policed-datagrams.md)
-- [A standby that nobody heard took groups from a working primary](bugs/claim-by-a-mute-standby.md)
-- [Hidden forwarders claimed a very busy tenant's group from the one healthy primary](bugs/claims-by-hidden-forwarders.md) (**open** in part)
-- [An overloaded server was replaced as if its load were light](bugs/overload-looks-light.md)
-- [A server that had stalled for 18 ms inherited no group, two leases later](bugs/slow-recovery-from-a-stall.md)
-- [A quiet server's repeated requests excused its bad link](bugs/quiet-lossy-server.md)
-- [The store's last resort was often a server that the client could not reach](bugs/last-resort-in-the-route.md)
-- [A late grant led a server back toward a second store](bugs/late-grant-of-a-second-store.md)
-- [Servers stayed with a second store for a second after a cut had healed](bugs/slow-return-from-a-second-store.md)
-- [A client kept a second store's route, and was served too slowly](bugs/route-from-a-second-store.md) (**open**)
-- [Adding a removed member again cost every server its groups](bugs/returning-member.md)
-- [A client forgot the IPs that it knew while DNS was down](bugs/dns-outage.md)
-- [An idle client was stranded when every process was replaced](bugs/stranded-client.md) (**limit**)
-- [A Go client that was never called is stranded when every member is replaced](bugs/unused-client-stranded.md) (**open**)
-- [A revocation strands a client that has returned no value](bugs/unserved-client-forgets-live-members.md) (**open**)
-- [An idle client missed new members without UDP, or after a revocation](bugs/idle-client-missed-new-members.md) (**open** in part)
-- [A failed advance suspended its tenant at a later restart](bugs/pending-advance.md) (**limit**)
-- [Nothing failed over if the store's members were far apart](bugs/far-members.md) (**open**)
-- [Two failovers under a long lease were slower than they had to be](bugs/slow-long-lease.md)
-- [A server was revoked for an overload that all servers shared](bugs/all-servers-at-their-limit.md)
-- [A far member did not stand in for a near one that was of no use](bugs/useless-near-member.md)
-- [Clients on many islands starved, because claims were not fair](bugs/unfair-claims.md) (**open** for very many or far ones)
-- [A caller with short deadlines was never served by a slow primary](bugs/impatient-caller.md)
 - [An agent never had a slow primary replaced](bugs/impatient-agent.md) (**open** for callers that seldom ask)
-- [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
-- [A client asked only every other member](bugs/client-skipped-members.md)
-- [A member that had followed a second store refused the same append for ever](bugs/endless-appends.md)
-- [A member that kept restarting stopped a client's dials](bugs/returning-member-stopped-dials.md)
-- [Without UDP, a client took half a second for each dead or hidden server](bugs/slow-dials-without-udp.md) (**open** in part)
-- [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
-- [A new client took over 10 s if its first name server was silent](bugs/silent-name-server.md)
-- [A client stayed at a dead member that its list named twice](bugs/member-named-twice.md)
-- [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
-- [A drain just after a restart of the store did nothing](bugs/drain-of-vacant-groups.md)
-- [A standby took a longer path to the store for an overload](bugs/longer-path-taken-for-overload.md)
-- [A busy client's window stayed shut while rounds were slow](bugs/window-shut-by-slow-rounds.md)
-- [A busy client starved when its path to a standby grew longer](bugs/client-on-a-longer-path.md)
-- [A client was late if a second process answered at its primary's address](bugs/second-process-at-a-primarys-address.md)
-- [Thousands of tenants were late at one far server](bugs/many-tenants-at-a-far-server.md) (**open** in part)
-- [Thousands of tenants are late when all servers grow far at once](bugs/many-tenants-at-far-servers.md) (**open**)
-- [Short queues stayed full after an overload](bugs/short-queues.md) (**open**)
-- [Dial could panic on a late reply to an earlier client](bugs/dial-race.md)
-- [Late heartbeats of an earlier cluster stopped a member](bugs/late-foreign-heartbeat.md)
-- [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
-- [A removed member exits if most of its old `--peers` have passed to another cluster](bugs/removed-member-exits-beside-another-cluster.md) (**open**)
-- [A member does not start on a disk that has become read-only](bugs/read-only-disk.md) (**open**)
-- [The records of dead servers stalled a failover, or kept new servers out](bugs/dead-server-records.md)
-- [The balancer handed groups to and fro for ever](bugs/endless-rebalance.md)
-- [A backup that was taken under fast clocks could not be restored](bugs/future-backup.md)
-- [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
+- [The example in C++ could not read a long error](bugs/long-error-in-chunks.md)
+- [An HTTP caller that half-closed its connection was not served](bugs/half-closed-http-caller.md)
+- [A new TiKV client is late if one member's link loses half of its packets](bugs/pd-constructor-on-a-lossy-link.md) (**open**)
+
+### Deployment files and examples
+
+- [The Kubernetes guide did not rule out two processes under one name](bugs/forced-deletion-of-a-pod.md)
+- [The HAProxy example never answered a stream](bugs/haproxy-streams.md)
+- [The HAProxy example's gRPC client exited at a retryable refusal](bugs/haproxy-refusals.md)
 - [A Kubernetes rollout did not wait, and could stop a majority](bugs/rollout-stopped-a-majority.md)
 - [The liveness probe would kill a member that a crowd was dialling](bugs/probe-behind-a-crowd.md)
 - [Under systemd a process could not list its IPs](bugs/units-forbid-netlink.md)
 - [The HAProxy example left the 401st node unanswered](bugs/haproxy-connections.md)
 - [The Python example kept drawing silent members](bugs/python-silent-members.md)
-- [Another cluster's refusal stopped an HTTP caller for good](bugs/final-refusal-from-another-cluster.md) (**open** in part)
-- [The example in C++ could not read a long error](bugs/long-error-in-chunks.md)
-- [`tso status` cut a bracket off an IPv6 standby](bugs/ipv6-standbys.md)
-- [The advice after a revocation revoked an intermediate authority](bugs/advice-revoked-an-intermediate.md)
-- [`tso cert` commands that ran at once spoiled each other's files](bugs/cert-commands-at-once.md)
-- [A restore advised a value that no restore takes](bugs/restore-advised-too-high-a-value.md)
-- [An HTTP caller that half-closed its connection was not served](bugs/half-closed-http-caller.md)
 - [The HAProxy example kept its servers' old addresses](bugs/haproxy-kept-old-addresses.md)
 - [The Python example failed with over 32 addresses](bugs/python-example-many-addresses.md)
-- [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
-- [A primary whose grants all came too late was never replaced, if all servers were far](bugs/far-primary-with-late-grants.md)
-- [A member with an old command line could not rejoin a store of two](bugs/old-peers-in-a-store-of-two.md) (**limit**)
 - [One member's address in another cluster made every server unready](bugs/one-foreign-member-failed-readiness.md)
-- [A new TiKV client is late if one member's link loses half of its packets](bugs/pd-constructor-on-a-lossy-link.md) (**open**)
-- [`tso member overrule` missed the member that it named](bugs/overrule-missed-its-member.md)
-- [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
-- [A client kept a void ticket after UDP had been blocked](bugs/void-ticket-kept.md) (**open** in part)
 
-### Tests
+### Tests and the lab
 
+- [Six seeds missed the 10 s, for five causes](bugs/seeds-that-miss.md) (**open**)
 - [Tests that invented a failure, or hid one](bugs/tests-that-hid-or-invented-failures.md)
 - [A test's free port was still in use](bugs/probed-port-in-use.md)
 - [The lab's cuts missed a member's forwarder, and never halved the store](bugs/cuts-missed-the-forwarder.md)

@@ -51,7 +51,7 @@ These excuses are gone:
 - Earlier fixes had removed others. One old disk excuses no lost command, and a restart excuses no loss of what was
   written after it. Clocks freeze freely. `ErrWrongCluster` fails a run. Advances are forced, and memory is restored.
 
-Each of these is a [known issue](../../README.md#known-issues). A test that is expected to fail shows it without the
+Each of these is a [known issue](../../docs/known-issues.md). A test that is expected to fail shows it without the
 excuse. The seeds keep the excuse, since they would otherwise stop at the known issue and find nothing else.
 
 | excused, or never drawn | why no design does better |

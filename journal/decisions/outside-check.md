@@ -252,7 +252,7 @@ minutes of the second, the load average was up to 490. The check was then given 
 
 ### Every broken run
 
-**Wrong answers and lost commands.** Both kinds are [known issues](../../README.md#known-issues) that no design can fix. A
+**Wrong answers and lost commands.** Both kinds are [known issues](../../docs/known-issues.md) that no design can fix. A
 star marks a starved run, which is invalid as well as broken.
 
 | episode | broken | first | second | cause |
@@ -357,7 +357,7 @@ The twelve are `brief-120`, `brief-stall`, `brief-merge`, `old-majority`, `old-m
 | `clock-one-wrong` | 6+lease | the 10 s, for plain callers with a timeout of 3 s: 12.8 s; and so "one wrong clock drags nothing along" | As before: they try two silent members twice. |
 | `brief-stall` | 3, 5+tls | no crash and no hang; and so "the promises hold when a primary stalls for 4 s" | A mistake in starting the check. See below. |
 
-The first four rows are [known issues](../../README.md#known-issues). The misses at bbf4a7d in `brief-120`,
+The first four rows are [known issues](../../docs/known-issues.md). The misses at bbf4a7d in `brief-120`,
 `old-majority-control` and `mixture-wild` did not recur, which does not show that they are mended.
 
 **The two runs of `brief-stall`.** In each, the paused server was ended by SIGHUP, and so was not ready at the end. The
