@@ -58,7 +58,7 @@ func TestAViewerReadsEverythingAndGetsNothingElse(t *testing.T) {
 	for _, address := range []string{member, server} {
 		for _, method := range append(methods, "/ledgerline.tso.v1.Admin/Erase") {
 			reads := strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.") ||
-				method == "/ledgerline.tso.v1.Admin/Status" || method == "/ledgerline.tso.v1.Admin/Activity" || method == "/ledgerline.tso.v1.Admin/Revoked"
+				slices.Contains([]string{"Status", "List", "Activity", "Revoked"}, strings.TrimPrefix(method, "/ledgerline.tso.v1.Admin/"))
 			if code := tryGRPC(t, bob, address, method); (code == codes.PermissionDenied) == reads {
 				t.Errorf("%s at %s ended with %v", method, address, code)
 			}

@@ -10,7 +10,7 @@ import (
 
 func TestEveryGRPCMethodHasItsRoles(t *testing.T) {
 	everything := Config{Store: struct{ Store }{}, Member: struct{ Member }{}}
-	for service, info := range newGRPCServer(everything, new(plainCalls), nil, maxRequestBytes).GetServiceInfo() {
+	for service, info := range newGRPCServer(everything, new(plainCalls), nil, nil, maxRequestBytes).GetServiceInfo() {
 		for _, method := range info.Methods {
 			if call := "/" + service + "/" + method.Name; access[call] == 0 {
 				t.Errorf("under TLS nobody could call %s; give it a line in access", call)
@@ -28,7 +28,7 @@ func TestACallThatNobodyThoughtOfIsRefused(t *testing.T) {
 // A call that is added to access is refused to viewers, unless it is also added here.
 func TestAViewerMayMakeOnlyTheCallsThatRead(t *testing.T) {
 	reads := []string{
-		"GET /healthz", "GET /readyz", "GET /metrics", "GET /{$}", "/ledgerline.tso.v1.Admin/Status", "/ledgerline.tso.v1.Admin/Activity",
+		"GET /healthz", "GET /readyz", "GET /metrics", "GET /{$}", "/ledgerline.tso.v1.Admin/Status", "/ledgerline.tso.v1.Admin/List", "/ledgerline.tso.v1.Admin/Activity",
 		"/ledgerline.tso.v1.Admin/Revoked", "/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/List", "/grpc.health.v1.Health/Watch",
 		"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
 	}

@@ -59,7 +59,7 @@ func clusterOfCall(ctx context.Context, field ids.ClusterID) (ids.ClusterID, err
 	return namedCluster(values...)
 }
 
-// guardAdmin refuses an operator's unary call that is meant for another cluster. Restore, the one stream, checks for itself.
+// guardAdmin refuses an operator's unary call that is meant for another cluster. A stream checks for itself.
 func guardAdmin(store Store) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if strings.HasPrefix(call.FullMethod, "/ledgerline.tso.v1.Admin/") {

@@ -1,35 +1,30 @@
 package node
 
 import (
-	"cmp"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// statusMaxAge is how long a status is reused, so that any number of browsers and scrapers cost a member no more than a few.
+// statusMaxAge is how long the page and the metrics reuse a status, and how long any reader reuses the groups' usage.
 const statusMaxAge = 250 * time.Millisecond
 
-// statusCache holds a store member's report on the cluster, for the status page and the metrics.
-type statusCache struct {
-	mu      sync.Mutex
-	latest  report.Status
-	expires time.Time
+// Status implements api.Store.
+func (n *memberNode) Status() report.Status { return n.status.get(0, n.survey) }
+
+// Summary implements page.Source.
+func (n *memberNode) Summary(server ids.Address) report.Status {
+	return n.status.get(statusMaxAge, n.survey).Summary(server)
 }
 
-// recentStatus returns a Status that callers share, and must not change.
-func (n *memberNode) recentStatus() report.Status {
-	c := &n.statusCache
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if time.Now().After(c.expires) {
-		c.latest = n.Status()
-		c.expires = time.Now().Add(statusMaxAge)
-	}
-	return c.latest
+// Outline implements api.Store.
+func (n *memberNode) Outline(focus report.Focus) report.Status { return n.member.Outline(n.do, focus) }
+
+// BusiestGroups implements api.Store.
+func (n *memberNode) BusiestGroups() []report.Usage {
+	return n.busiest.get(statusMaxAge, func() []report.Usage { return n.member.BusiestGroups(n.do) })
 }
 
 var riskLabels = map[report.Risk]string{
@@ -43,7 +38,7 @@ func (n *memberNode) measureMember(to *scrape) {
 		to.gauge("tso_store_ready", "1 while this member is proven and has a leader.", oneIf(n.member.Ready() == nil))
 		to.gauge("tso_store_revision", "Log entries that this member has applied.", float64(n.member.Catalog().Applied.Revision))
 	})
-	r := n.recentStatus()
+	r := n.Summary("")
 	to.gauge("tso_store_clock_offset_seconds", "How far this member's clock is ahead of the majority's.", r.Store.ClockOffset.Seconds())
 	to.gauge("tso_store_save_seconds", "How long this member's last write to its disk took, or the present one has taken.", r.Store.SaveTime.Seconds())
 	if r.Store.Leader != "" { // A member that has just started has yet to learn the count.
@@ -54,9 +49,8 @@ func (n *memberNode) measureMember(to *scrape) {
 	}
 	// Every member exports the ceilings, because it is while the store has no leader that ceilings run out.
 	if len(r.Groups) > 0 {
-		byLead := func(a, b report.Group) int { return cmp.Compare(a.LeadMS, b.LeadMS) }
-		to.gauge("tso_ceiling_lead_min_seconds", "How far the lowest ceiling is ahead of real time.", slices.MinFunc(r.Groups, byLead).Lead().Seconds())
-		to.gauge("tso_ceiling_lead_max_seconds", "How far the highest ceiling is ahead of real time.", slices.MaxFunc(r.Groups, byLead).Lead().Seconds())
+		to.gauge("tso_ceiling_lead_min_seconds", "How far the lowest ceiling is ahead of real time.", r.Totals().MinLead.Seconds())
+		to.gauge("tso_ceiling_lead_max_seconds", "How far the highest ceiling is ahead of real time.", r.Totals().MaxLead.Seconds())
 	}
 	if r.Store.Leader == r.Store.Reporter {
 		measureCluster(to, r)
@@ -66,13 +60,13 @@ func (n *memberNode) measureMember(to *scrape) {
 // measureCluster exports the metrics of the whole cluster. Only the leader does so, so that a query need not choose
 // between members that disagree.
 func measureCluster(to *scrape, r report.Status) {
-	tenants, _ := r.Totals()
-	to.gauge("tso_tenants", "Tenants.", float64(tenants))
-	to.gauge("tso_tenants_waiting", "Tenants whose groups have no live primary.", float64(r.Waiting()))
+	totals := r.Totals()
+	to.gauge("tso_tenants", "Tenants.", float64(totals.Tenants))
+	to.gauge("tso_tenants_waiting", "Tenants whose groups have no live primary.", float64(totals.Waiting))
 	to.gauge("tso_tenants_throttled", "Tenants that were refused in the last second, for being over their limit or their share.", float64(len(r.Throttled)))
-	to.gauge("tso_groups", "Groups.", float64(len(r.Groups)))
+	to.gauge("tso_groups", "Groups.", float64(totals.Groups))
 	for risk, label := range riskLabels {
-		to.gauge("tso_groups_at_risk", "Groups that have a risk.", float64(len(r.AtRisk(risk))), "risk", label)
+		to.gauge("tso_groups_at_risk", "Groups that have a risk.", float64(totals.ByRisk[risk]), "risk", label)
 	}
 	servers, members := map[string]float64{}, map[string]float64{}
 	for _, s := range r.Servers {
@@ -87,11 +81,7 @@ func measureCluster(to *scrape, r report.Status) {
 	for _, state := range report.MemberStates {
 		to.gauge("tso_store_members", "Store members, as the leader sees them.", members[state], "state", state)
 	}
-	var oldest time.Duration
-	for _, t := range r.Transfers {
-		oldest = max(oldest, t.Age())
-	}
-	to.gauge("tso_transfers", "Transfers that have not ended.", float64(len(r.Transfers)))
-	to.gauge("tso_oldest_transfer_seconds", "The age of the oldest transfer that has not ended.", oldest.Seconds())
+	to.gauge("tso_transfers", "Transfers that have not ended.", float64(totals.Transfers))
+	to.gauge("tso_oldest_transfer_seconds", "The age of the oldest transfer that has not ended.", totals.OldestTransfer.Seconds())
 	to.gauge("tso_balancer_paused", "1 while the balancer is paused.", oneIf(r.BalancerPaused))
 }

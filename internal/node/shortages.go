@@ -49,8 +49,8 @@ func (s *shortages) note(now clock.Instant, from ids.Address, kind ids.Shortage)
 	s.reported[kind][from] = now
 }
 
-// Status implements api.Store.
-func (n *memberNode) Status() report.Status {
+// survey returns the member's whole status, with the shortages among its problems.
+func (n *memberNode) survey() report.Status {
 	status := n.member.Status(n.do)
 	n.do(func(clock.Instant) {
 		for kind := range ids.Shortages {

@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/listing"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -15,7 +19,13 @@ func tenantList() *cobra.Command {
   tso tenant list --server 127.0.0.1:7101 --json | jq '.tenants[].id'`,
 	}
 	subject := subjectFlags(cmd, "group", "server")
-	return list(cmd, "tenants", func(status report.Status) ([]report.Tenant, error) { return status.TenantsOf(*subject) })
+	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		l, _, err := listGroups(ctx, cmd, store, *subject, true)
+		if wantsJSON(cmd) {
+			return result{json: long{l, l.WriteTenantsJSON}}, err
+		}
+		return result{json: long{l, l.WriteTenantsTable}}, err
+	})
 }
 
 func groupList() *cobra.Command {
@@ -27,24 +37,49 @@ func groupList() *cobra.Command {
   tso group list --json | jq '.groups[] | select(.pinned) | .id'`,
 	}
 	subject := subjectFlags(cmd, "server")
-	return list(cmd, "groups", func(status report.Status) ([]report.Group, error) { return status.GroupsOf(*subject) })
+	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		l, _, err := listGroups(ctx, cmd, store, *subject, wantsJSON(cmd))
+		switch {
+		case err != nil:
+			return result{}, err
+		case wantsJSON(cmd):
+			return withTenants(l, map[string]any{"groups": l.Groups}, l.Groups), nil
+		}
+		return result{text: report.Table("groups", l.Groups)}, l.Close()
+	})
 }
 
 func serverList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List timestamp servers, with their states and loads", Example: `  tso server list`}
-	return list(cmd, "servers", func(status report.Status) ([]report.Server, error) { return status.Servers, nil })
+	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		summary, err := store.Summary(ctx, "")
+		if err != nil {
+			return result{}, err
+		}
+		return shortList(cmd, summary, "servers", summary.Servers), nil
+	})
 }
 
 func memberList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the store's members, with their states", Example: `  tso member list`}
-	return list(cmd, "members", func(status report.Status) ([]report.Member, error) { return status.Store.Members, nil })
+	return view(cmd, func(status report.Status) (result, error) {
+		return shortList(cmd, status, "members", status.Store.Members), nil
+	})
 }
 
-// list makes cmd a command that prints one list from the cluster's status.
-func list[R report.Row](cmd *cobra.Command, plural string, choose func(report.Status) ([]R, error)) *cobra.Command {
-	return view(cmd, func(status report.Status) (result, error) {
-		warnIfUnconfirmed(cmd, status)
-		rows, err := choose(status)
-		return result{report.Table(plural, rows), map[string]any{plural: rows}}, err
-	})
+// shortList returns the output for one list of a status.
+func shortList[R report.Row](cmd *cobra.Command, status report.Status, plural string, rows []R) result {
+	warnIfUnconfirmed(cmd, status)
+	return result{report.Table(plural, rows), map[string]any{plural: rows}}
+}
+
+// listGroups returns all the groups of a subject, and its description. It fails if there is no such subject.
+func listGroups(ctx context.Context, cmd *cobra.Command, store admin.Client, of report.Subject, withTenants bool) (*listing.Listing, report.Detail, error) {
+	l, err := store.List(ctx, of, withTenants)
+	if err != nil {
+		return nil, report.Detail{}, err
+	}
+	warnIfUnconfirmed(cmd, l.Status)
+	detail, err := l.Detail(of)
+	return l, detail, err
 }

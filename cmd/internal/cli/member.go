@@ -57,7 +57,7 @@ member to restart from those, if the others are gone for good and none of those 
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		missed, err := store.Overrule(ctx, args)
 		text := "overruled " + strings.Join(args, ", ")
-		if errors.Is(err, admin.ErrOthersUnknown) { // The status of a very large cluster takes too long, at every try.
+		if errors.Is(err, admin.ErrOthersUnknown) {
 			text += fmt.Sprintf(", but %v\nif there are others, repeat the command with exactly the present members in --store", err)
 			return result{text, map[string]any{"overruled": args, "missed": nil}}, nil
 		}

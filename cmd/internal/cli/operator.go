@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"time"
@@ -13,8 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/listing"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -42,7 +46,8 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		store := store.Remembering()
+		store, disconnect := store.Connected()
+		defer disconnect()
 		go showProgress(ctx, cmd.ErrOrStderr(), store, cmd.Name() == "restore")
 		r, err := run(ctx, store, args)
 		return r, advise(err, *timeout)
@@ -66,6 +71,29 @@ type result struct {
 	json any
 }
 
+// long is the result of a command whose output may not fit in memory. It takes the place of a result's JSON.
+type long struct {
+	listing *listing.Listing
+	write   func(io.Writer) error // Writes text or JSON, whichever the command was asked for.
+}
+
+func (l long) print(out io.Writer) error {
+	defer l.listing.Close()
+	if err := l.write(out); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(out)
+	return err
+}
+
+// withTenants returns the result that prints a value as JSON, with the tenants of its groups. Those are given in their order there.
+func withTenants(l *listing.Listing, value any, groups []report.Group) result {
+	return result{json: long{l, func(out io.Writer) error { return l.WriteJSON(out, value, groups) }}}
+}
+
+// wantsJSON reports whether a command that is printing has been given --json.
+func wantsJSON(cmd *cobra.Command) bool { return assert.Must(cmd.Flags().GetBool("json")) }
+
 // printing makes cmd a command that prints what run returns, as text or, with --json, as JSON.
 func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobra.Command {
 	// --json gives a program every field; there is nothing to measure. It is off because people read text more easily.
@@ -73,8 +101,10 @@ func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobr
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		r, err := run(args)
-		switch {
+		switch output, isLong := r.json.(long); {
 		case err != nil:
+		case isLong:
+			err = output.print(cmd.OutOrStdout())
 		case *asJSON:
 			err = json.NewEncoder(cmd.OutOrStdout()).Encode(r.json)
 		default:
@@ -85,10 +115,10 @@ func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobr
 	return cmd
 }
 
-// view makes cmd a command that prints some part of the cluster's status.
+// view makes cmd a command that prints something about the store or the servers.
 func view(cmd *cobra.Command, format func(report.Status) (result, error)) *cobra.Command {
 	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		status, err := store.Status(ctx)
+		status, err := store.Outline(ctx, report.Focus{})
 		if err != nil {
 			return result{}, err
 		}
@@ -106,8 +136,10 @@ func warnIfUnconfirmed(cmd *cobra.Command, status report.Status) {
 // draft is the request for a change, while a command fills it in.
 type draft struct {
 	tsov1.ChangeRequest
-	before   func() (report.Status, error) // Fetches the status, for a command whose sentence depends on it. It may be Unconfirmed.
-	overrule bool                          // First overrule the store's witnesses.
+	// before fetches an outline of the status with the limits of some tenants, for a command whose sentence depends on it. It
+	// may be Unconfirmed.
+	before   func(limitsOf ...uint64) (report.Status, error)
+	overrule bool // First overrule the store's witnesses.
 	// outcome, if set, words the store's answer, in place of the command's sentence.
 	outcome func(*tsov1.ChangeResponse) result
 }
@@ -120,7 +152,9 @@ func change(cmd *cobra.Command, describe func(req *draft, args []string) (string
 	// because it changes nothing. Turn it on before a change that cannot be undone. No journal entry covers it.
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		req.before = func() (report.Status, error) { return store.PatientStatus(ctx) }
+		req.before = func(limitsOf ...uint64) (report.Status, error) {
+			return store.PatientOutline(ctx, report.Focus{LimitsOf: convert.IDs[ids.TenantID](limitsOf)})
+		}
 		effect, err := describe(req, args)
 		if err == nil && req.overrule && !req.DryRun {
 			err = store.OverruleAll(ctx)

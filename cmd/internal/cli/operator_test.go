@@ -29,6 +29,8 @@ func (s recoveringStore) ConfirmLead() error {
 	return nil
 }
 
+func (s recoveringStore) Outline(report.Focus) report.Status { return s.Status() }
+
 func (s recoveringStore) Status() report.Status {
 	status := report.Status{Store: report.Store{ClusterVersion: 1}}
 	if s.ConfirmLead() == nil {

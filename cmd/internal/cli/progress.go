@@ -17,6 +17,7 @@ const progressInterval = 2 * time.Second
 // showProgress periodically prints what a command is waiting for, until ctx ends. A command that finishes within
 // progressInterval prints nothing.
 func showProgress(ctx context.Context, out io.Writer, store admin.Client, restoring bool) {
+	store.LeastPause = progressInterval / 4
 	for began := time.Now(); dial.Sleep(ctx, progressInterval); {
 		news := describeDelay(ctx, store)
 		if restoring && news == report.NoGroups { // That advises `tso init`, which would send advanced tenants back.
@@ -28,19 +29,19 @@ func showProgress(ctx context.Context, out io.Writer, store admin.Client, restor
 	}
 }
 
-// describeDelay fetches the cluster's status, and returns the first problem and the number of unfinished transfers.
+// describeDelay fetches the summary of the cluster's status, and returns the first problem and the number of unfinished transfers.
 func describeDelay(ctx context.Context, store admin.Client) string {
 	ctx, cancel := context.WithTimeout(ctx, progressInterval)
 	defer cancel()
-	status, err := store.Status(ctx)
+	status, err := store.Summary(ctx, "")
 	if err != nil && ctx.Err() == nil {
 		return "" // A member has refused to give the status, as it does to a client's certificate.
 	} else if err != nil {
 		return "No store member answers."
 	}
 	news := status.Problems[:min(len(status.Problems), 1)]
-	if len(status.Transfers) > 0 {
-		news = append(news, report.Count(len(status.Transfers), "transfer")+" to go.")
+	if transfers := status.Totals().Transfers; transfers > 0 {
+		news = append(news, report.Count(transfers, "transfer")+" to go.")
 	}
 	return strings.Join(news, " ")
 }

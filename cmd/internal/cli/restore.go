@@ -85,7 +85,7 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 	b.RevokedKeys = append(b.RevokedKeys, revoked...) // Some may have been revoked after the backup was taken.
 	report, advance := contentsJSON(b), ""
 	if b.Advances(advancedTo) {
-		status, err := client.Status(ctx)
+		status, err := client.Summary(ctx, "")
 		if err != nil {
 			return result{}, err
 		}

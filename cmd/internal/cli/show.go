@@ -2,11 +2,11 @@ package cli
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/listing"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -46,22 +46,33 @@ func show(cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return result{}, err
 		}
-		detail, err := findDetail(ctx, cmd, store, subject)
+		var leads *listing.Listing
+		var detail report.Detail
+		if subject.Server != "" && (*all || wantsJSON(cmd)) {
+			leads, detail, err = listGroups(ctx, cmd, store, subject, wantsJSON(cmd))
+		} else {
+			detail, err = findDetail(ctx, cmd, store, subject)
+		}
 		if err != nil {
 			return result{}, err
 		}
-		fetch := store.Activity
-		if detail.Tenant != 0 && !slices.Contains(detail.Group.Risks, report.NoPrimary) {
-			fetch = store.Measure
-		}
-		activity, err := fetch(ctx, subject)
+		activity, err := store.Activity(ctx, subject)
 		detail.Usage, detail.Events = activity.Own(subject), activity.Events
+		if leads != nil && wantsJSON(cmd) {
+			return withTenants(leads, detail, detail.Leads), err
+		}
 		return result{detail.Text(*all), detail}, err
 	})
 }
 
-func findDetail(ctx context.Context, cmd *cobra.Command, store admin.Client, subject report.Subject) (report.Detail, error) {
-	status, err := store.Status(ctx)
+// findDetail describes a subject. Of a server's groups, the result has only the first.
+func findDetail(ctx context.Context, cmd *cobra.Command, store admin.Client, subject report.Subject) (_ report.Detail, err error) {
+	var status report.Status
+	if subject.HasGroups() {
+		status, err = store.Summary(ctx, subject.Server)
+	} else {
+		status, err = store.Outline(ctx, report.Focus{Tenant: subject.Tenant, Group: subject.Group})
+	}
 	if err != nil {
 		return report.Detail{}, err
 	}

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -22,5 +25,18 @@ member serves a live page at its own address.`,
 	// --all shows what the summary leaves out; there is nothing to measure. It is off because 2,000 groups would bury
 	// the problems. Turn it on to find one server or group. journal/decisions/one-status.md describes the status.
 	cmd.Flags().BoolVar(&all, "all", false, "list every server, group, transfer and recent failover")
-	root.AddCommand(view(cmd, func(status report.Status) (result, error) { return result{status.Text(all), status}, nil }))
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		if !all && !wantsJSON(cmd) {
+			summary, err := store.Summary(ctx, "")
+			return result{text: summary.Text(false)}, err
+		}
+		l, err := store.List(ctx, report.Subject{}, wantsJSON(cmd))
+		switch {
+		case err != nil:
+			return result{}, err
+		case wantsJSON(cmd):
+			return withTenants(l, l.Status, l.Groups), nil
+		}
+		return result{text: l.Text(true)}, l.Close()
+	}))
 }

@@ -35,12 +35,11 @@ the longest that a request waited inside its server, and how many were refused.
 				return result{}, err
 			}
 		}
-		activity, err := store.Measure(ctx, *subject)
+		activity, err := store.Measure(ctx, *subject, *rows)
 		if activity.Unconfirmed {
 			fmt.Fprintln(cmd.ErrOrStderr(), activity.Caveat())
 		}
-		top := activity.First(*rows)
-		return result{top.Text(), top}, err
+		return result{activity.Text(), activity.Top}, err
 	}))
 }
 

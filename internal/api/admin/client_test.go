@@ -53,6 +53,14 @@ func (m *member) Status() report.Status {
 	return status
 }
 
+func (m *member) Outline(report.Focus) report.Status {
+	outline := m.Status()
+	outline.Partial = true
+	return outline
+}
+
+func (m *member) BusiestGroups() []report.Usage { return nil }
+
 func (m *member) Activity(report.Subject) report.Activity { return report.Activity{} }
 
 func (m *member) Note(catalog.Event) {}

@@ -12,17 +12,19 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
-	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 const (
-	retryPause = 50 * time.Millisecond
+	// The pause between two tries at a member grows from retryPause to longestPause, as a fraction of the wait so far. So the
+	// commands that gather during an outage do not swamp the members that are left, or those that return.
+	retryPause    = 50 * time.Millisecond
+	longestPause  = 500 * time.Millisecond
+	pausesPerWait = 4
 	// unreachableAfter is when a call gives up if every address has failed and none has answered as a store member. A
 	// mistyped address then costs a few seconds instead of the whole timeout.
 	unreachableAfter = 3 * time.Second
@@ -33,12 +35,21 @@ type answer[T any] struct {
 	from  string
 	value T
 	err   error
+
+	reached bool // When a hedged call gives up: whether any address had answered as a store member.
 }
 
 // hedgedCall makes a call at every member at once, and at any leader that a member names. It returns the first
 // success or permanent error, and retries every other failure until ctx ends.
-func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) (none T, _ error) {
-	c = c.Remembering()
+func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) (T, error) {
+	a := firstAnswer(ctx, c, call)
+	return a.value, a.err
+}
+
+// firstAnswer is hedgedCall, and also says who has answered.
+func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) answer[T] {
+	c, disconnect := c.Connected()
+	defer disconnect()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -50,10 +61,10 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 		if _, asked := failures[member]; asked || member == "" {
 			return
 		}
-		conn, err := stream.Connect(member, c.Credentials, trust.Store) // It only parses the address, and dials later.
+		conn, err := c.connect(member)
 		failures[member] = status.Convert(err)
 		if err == nil {
-			asking.Go(func() { keepAsking(ctx, c, namingConn{conn, member, c.target, new(peer.Peer)}, call, answers) })
+			asking.Go(func() { keepAsking(ctx, c, conn, call, answers) })
 		}
 	}
 	for _, member := range c.Members {
@@ -64,15 +75,15 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 	for {
 		select {
 		case <-ctx.Done():
-			return none, failures.explain(ctx.Err())
+			return answer[T]{err: failures.explain(ctx.Err()), reached: reached}
 		case a := <-answers:
 			switch s := status.Convert(a.err); {
 			case a.err == nil:
-				return a.value, nil
+				return a
 			case isUnconfirmed(s): // The leader says so only when the deadline is near.
-				return none, errors.New(s.Message())
+				return answer[T]{err: errors.New(s.Message())}
 			case isPermanent(s):
-				return none, cmp.Or(trust.Rejection(a.err), errors.New(s.Message()))
+				return answer[T]{err: cmp.Or(trust.Rejection(a.err), errors.New(s.Message()))}
 			case s.Code() == codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
 			default:
 				failures[a.from] = s
@@ -85,7 +96,7 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 			}
 			rejection := trust.Rejection(a.err)
 			if !reached && failures.allFailed() && (rejection != nil || time.Since(began) > unreachableAfter) {
-				return none, failures.explain(cmp.Or(rejection, ErrUnreachable))
+				return answer[T]{err: failures.explain(cmp.Or(rejection, ErrUnreachable))}
 			}
 		}
 	}
@@ -109,8 +120,7 @@ func askEach[T any](ctx context.Context, c Client, members []string, call func(c
 
 // keepAsking repeats a call at one member until ctx ends, and sends each result to answers.
 func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
-	defer conn.Close()
-	for {
+	for began := time.Now(); ; {
 		value, err := call(ctx, tsov1.NewAdminClient(conn))
 		if s := status.Convert(err); err == nil || isPermanent(s) || isUnconfirmed(s) {
 			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && needsSecondMember(value)), err)
@@ -119,8 +129,8 @@ func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func
 			return
 		}
 		select {
-		case answers <- answer[T]{conn.member, value, err}:
-			dial.Sleep(ctx, retryPause)
+		case answers <- answer[T]{from: conn.member, value: value, err: err}:
+			dial.Sleep(ctx, max(retryPause, c.LeastPause, dial.Jitter(min(time.Since(began)/pausesPerWait, longestPause))))
 		case <-ctx.Done():
 		}
 	}

@@ -83,7 +83,7 @@ func (c Client) othersKnownTo(ctx context.Context, members []string) (_ ids.Clus
 	}
 	views, errs := callEach(ctx, c, members, func(ctx context.Context, member tsov1.AdminClient) (v view, _ error) {
 		var trailer metadata.MD
-		response, err := member.Status(ctx, &tsov1.StatusRequest{}, grpc.Trailer(&trailer), grpc.MaxCallRecvMsgSize(MaxResponseBytes))
+		response, err := member.Status(ctx, outlineRequest(report.Focus{}), grpc.Trailer(&trailer), grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 		if err == nil {
 			v.cluster, err = clusterIn(trailer), json.Unmarshal([]byte(response.Json), &v.status)
 		}

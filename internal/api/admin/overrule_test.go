@@ -30,7 +30,7 @@ func newOverrulable(t *testing.T, cluster ids.ClusterID, peers ...*overrulable) 
 	return m
 }
 
-func (m *overrulable) Status() report.Status {
+func (m *overrulable) Outline(report.Focus) report.Status {
 	return report.Status{Store: report.Store{Members: m.peers}}
 }
 
@@ -65,9 +65,9 @@ type slowToReport struct {
 	release chan struct{}
 }
 
-func (m slowToReport) Status() report.Status {
+func (m slowToReport) Outline(focus report.Focus) report.Status {
 	<-m.release
-	return m.overrulable.Status()
+	return m.overrulable.Outline(focus)
 }
 
 func TestOverruleSaysThatItWasTakenThoughNoMemberNamesTheOthers(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/convert"
-	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -106,17 +105,15 @@ func (c Client) askOthersAbout(ctx context.Context, member string, who trust.Ide
 }
 
 func (c Client) opinionAt(ctx context.Context, address string) opinion {
-	conn, err := stream.Connect(address, c.Credentials, trust.Store)
+	conn, err := c.connect(address)
 	if err != nil {
 		return opinion{}
 	}
-	defer conn.Close()
-	var from peer.Peer
-	response, err := tsov1.NewAdminClient(namingConn{conn, address, c.target, &from}).Revoked(ctx, &tsov1.RevokedRequest{})
+	response, err := tsov1.NewAdminClient(conn).Revoked(ctx, &tsov1.RevokedRequest{})
 	if err != nil {
 		return opinion{}
 	}
-	who, err := c.Credentials.Dialed(from.AuthInfo.(credentials.TLSInfo).State)
+	who, err := c.Credentials.Dialed(conn.from.AuthInfo.(credentials.TLSInfo).State)
 	if err != nil {
 		return opinion{}
 	}

@@ -39,17 +39,29 @@ var document = template.Must(template.New("page").Funcs(template.FuncMap{
 	"style": func() template.CSS { return style }, "script": func() template.JS { return script },
 }).Parse(layout))
 
+// Source is the member whose page it is. See api.Store.
+type Source interface {
+	Summary(server ids.Address) report.Status
+	Outline(focus report.Focus) report.Status
+	Activity(of report.Subject) report.Activity
+	BusiestGroups() []report.Usage
+}
+
 // New returns the page's handler. With ?tenant=N, ?group=N or ?server=ADDRESS, the page is about that subject.
-func New(status func() report.Status, activity func(report.Subject) report.Activity) http.Handler {
+func New(source Source) http.Handler {
 	// Pages are rendered one at a time, so that any number of browsers take at most one core from lease renewals.
 	var drawing sync.Mutex
 	draw := func(query url.Values) []byte {
 		drawing.Lock()
 		defer drawing.Unlock()
 		var html bytes.Buffer
-		r := status()
-		opened := open(r, query)
-		if err := document.Execute(&html, newTemplateData(r, opened, activity(opened.Subject), query)); err != nil {
+		r := source.Summary("")
+		opened := open(source, r, query)
+		activity := source.Activity(opened.Subject)
+		if opened.Subject.HasGroups() {
+			activity.Top = activity.WithGroups(source.BusiestGroups(), opened.Subject, report.MaxRows)
+		}
+		if err := document.Execute(&html, newTemplateData(r, opened, activity, query)); err != nil {
 			return []byte("This page cannot be drawn; `tso status` says the same: " + template.HTMLEscapeString(err.Error()))
 		}
 		return html.Bytes()
@@ -65,7 +77,7 @@ func New(status func() report.Status, activity func(report.Subject) report.Activ
 // templateData is everything that the template renders.
 type templateData struct {
 	report.Status
-	Tenants, Alive int
+	Alive int
 
 	Rate, Wait  chart
 	Zones       []zone
@@ -95,9 +107,13 @@ func first(limit int, rows any) excerpt {
 	return excerpt{all.Slice(0, shown).Interface(), all.Len(), all.Len() - shown}
 }
 
+// OutOf returns the excerpt of a table that has so many rows in all.
+func (e excerpt) OutOf(total int) excerpt {
+	return excerpt{e.Rows, total, max(total-(e.Total-e.Rest), 0)}
+}
+
 func newTemplateData(r report.Status, opened subject, a report.Activity, query url.Values) templateData {
 	v := templateData{Status: r, Opened: opened, Top: a.First(report.MaxRows), Typed: query.Get("find"), Zones: zones(r.Servers), Builds: map[string]int{}}
-	v.Tenants, _ = r.Totals()
 	v.Opened.Usage = a.Own(opened.Subject)
 	v.Rate = plot(a.Samples, opened.Failovers, r.Store.Time, func(s report.Sample) float64 { return s.Rate }, compact[float64])
 	v.Wait = plot(a.Samples, opened.Failovers, r.Store.Time, func(s report.Sample) float64 { return s.LongestWaitMS }, milliseconds)

@@ -12,6 +12,16 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
+// fixed is a Source that never changes.
+type fixed struct {
+	report.Status
+	activity report.Activity
+}
+
+func (f fixed) Outline(report.Focus) report.Status      { return f.Status }
+func (f fixed) Activity(report.Subject) report.Activity { return f.activity }
+func (fixed) BusiestGroups() []report.Usage             { return nil }
+
 func render(t *testing.T, status report.Status, query string) string {
 	t.Helper()
 	return renderWith(t, status, report.Activity{}, query)
@@ -21,7 +31,7 @@ func renderWith(t *testing.T, status report.Status, activity report.Activity, qu
 	t.Helper()
 	w := httptest.NewRecorder()
 	status.Diagnose()
-	New(func() report.Status { return status }, func(report.Subject) report.Activity { return activity }).ServeHTTP(w, httptest.NewRequest("GET", "/"+query, nil))
+	New(fixed{status, activity}).ServeHTTP(w, httptest.NewRequest("GET", "/"+query, nil))
 	if html := w.Body.String(); !strings.Contains(html, "</html>") || strings.Contains(html, "ZgotmplZ") || strings.Contains(html, "NaN") {
 		t.Fatalf("the page is broken:\n%s", html)
 	}

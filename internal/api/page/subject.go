@@ -42,9 +42,15 @@ func parseSubject(query url.Values) (s report.Subject, problem string) {
 }
 
 // open finds the subject that a query names. If there is no such subject, the page shows the whole cluster.
-func open(r report.Status, query url.Values) subject {
+func open(source Source, r report.Status, query url.Values) subject {
 	asked, problem := parseSubject(query)
-	detail, err := r.Detail(asked)
+	about := r
+	if !asked.HasGroups() {
+		about = source.Outline(report.Focus{Tenant: asked.Tenant, Group: asked.Group})
+	} else if asked.Server != "" {
+		about = source.Summary(asked.Server)
+	}
+	detail, err := about.Detail(asked)
 	if err != nil {
 		return subject{Detail: report.Detail{Failovers: r.Failovers}, Problem: strings.ToUpper(err.Error()[:1]) + err.Error()[1:] + "."}
 	}

@@ -42,6 +42,9 @@ func (s Subject) Itself() Subject {
 	return s
 }
 
+// HasGroups reports whether the subject is a server or the cluster.
+func (s Subject) HasGroups() bool { return s.Tenant == 0 && s.Group == 0 }
+
 // Activity is what a subject has been doing, and what has been done to it.
 type Activity struct {
 	Top
@@ -121,7 +124,13 @@ func Rank(all []Usage) Top {
 
 // Own returns the usage of the subject that t describes, or nil if there are no recent figures for the subject.
 func (t Top) Own(of Subject) *Usage {
-	for _, u := range slices.Concat(t.Tenants, t.Groups, t.Servers) {
+	list := t.Servers
+	if of.Tenant != 0 {
+		list = t.Tenants
+	} else if of.Group != 0 {
+		list = t.Groups
+	}
+	for _, u := range list {
 		if u.Itself() == of {
 			return &u
 		}
@@ -129,9 +138,19 @@ func (t Top) Own(of Subject) *Usage {
 	return nil
 }
 
+// WithGroups adds the first rows of a subject's groups, from the usage of all groups, busiest first.
+func (t Top) WithGroups(all []Usage, of Subject, rows int) Top {
+	for i := 0; i < len(all) && len(t.Groups) < rows; i++ {
+		if of.Server == "" || all[i].Server == of.Server {
+			t.Groups = append(t.Groups, all[i])
+		}
+	}
+	return t
+}
+
 // First returns the first rows of each list.
 func (t Top) First(rows int) Top {
-	return Top{t.Tenants[:min(len(t.Tenants), rows)], t.Groups[:min(len(t.Groups), rows)], t.Servers[:min(len(t.Servers), rows)]}
+	return Top{head(t.Tenants, rows), head(t.Groups, rows), head(t.Servers, rows)}
 }
 
 // Text formats the lists for a person.

@@ -84,7 +84,7 @@ func (r Status) Group(id ids.GroupID) (Detail, error) {
 	return d, nil
 }
 
-// Server describes a server and the groups that it leads.
+// Server describes a server and the groups that it leads. A partial status must have been cut for that server.
 func (r Status) Server(address ids.Address) (Detail, error) {
 	at := slices.IndexFunc(r.Servers, func(s Server) bool { return s.Address == address })
 	if at < 0 {
@@ -92,12 +92,12 @@ func (r Status) Server(address ids.Address) (Detail, error) {
 	}
 	d := Detail{Server: &r.Servers[at], Failovers: where(r.Failovers, func(f Failover) bool { return f.Server == address })}
 	d.Leads = WorstFirst(where(r.Groups, func(g Group) bool { return g.Primary == address }))
-	d.Transfers = where(r.Transfers, func(t Transfer) bool {
-		return t.Server == address || slices.ContainsFunc(d.Leads, t.touches)
-	})
-	standbyOf := where(r.Groups, func(g Group) bool { return slices.Contains(g.Standbys(), address) })
+	d.Transfers = r.Transfers
+	if !r.Partial {
+		d.Transfers = r.transfersOf(address)
+	}
 	d.Summary = fmt.Sprintf("Server %s is %s. It is primary of %s and a standby of %d, on a lease of %s.",
-		address, d.Server.State(), Count(len(d.Leads), "group"), len(standbyOf), Brief(d.Server.LeaseMS))
+		address, d.Server.State(), Count(d.Server.Primaries, "group"), r.Totals().StandbyOf[address], Brief(d.Server.LeaseMS))
 	return d, nil
 }
 
@@ -145,6 +145,8 @@ func (d Detail) Text(all bool) string {
 		fmt.Fprintln(w, d.Summary)
 		if u := d.Usage; u != nil {
 			fmt.Fprintf(w, "Over the last 5 s: %.1f requests/s, a longest wait of %gms, and %d refused.\n", u.Rate, u.LongestWaitMS, u.Refused)
+		} else if d.Tenant != 0 && !slices.Contains(d.Group.Risks, NoPrimary) {
+			fmt.Fprintf(w, "It is not among its primary's busiest. `tso top --tenant %d` measures its load.\n", d.Tenant)
 		}
 		if g := d.Group; g != nil {
 			tenants := Abridge(g.Tenants)
@@ -159,7 +161,9 @@ func (d Detail) Text(all bool) string {
 		}
 		table(w, d.Failovers, all)
 		table(w, d.Transfers, all)
-		table(w, d.Leads, all)
+		if d.Server != nil {
+			excerpt(w, d.Leads, d.Server.Primaries, all)
+		}
 		table(w, Runs(d.Events, !all), all)
 	})
 }

@@ -39,7 +39,10 @@ func (r Status) throttlingNotes() (notes []string) {
 	throttled := func(byLimit bool) []ids.TenantID {
 		return pick(r.Throttled, func(t Throttled) (ids.TenantID, bool) { return t.Tenant, t.ByLimit == byLimit })
 	}
-	note(&notes, "Limited by an operator: %s.", "tenant", List(r.Limits, func(l Limit) ids.TenantID { return l.Tenant }))
+	if limited := r.Totals().Limits; limited > 0 {
+		named := abridgeOf(List(r.Limits, func(l Limit) ids.TenantID { return l.Tenant }), limited)
+		notes = append(notes, fmt.Sprintf("Limited by an operator: %s %s.", plural("tenant", limited), named))
+	}
 	note(&notes, "Being refused, for exceeding the limit: %s. `tso tenant limit` changes it.", "tenant", throttled(true))
 	note(&notes, "Being refused, for taking over a fair share of the group's values: %s.", "tenant", throttled(false))
 	return notes

@@ -3,6 +3,8 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"strconv"
+	"unicode/utf8"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -15,31 +17,41 @@ type Tenant struct {
 	OffsetMS uint64       `json:"offset_ms"`
 }
 
-// GroupsOf returns the subject's groups: all of them, one of them, or those that a server is primary of.
-func (r Status) GroupsOf(s Subject) ([]Group, error) {
-	if _, err := r.Detail(s); err != nil {
-		return nil, err
+// TenantTable formats a list of tenants for a person, one line at a time. Table would keep every row until it knew the widest.
+type TenantTable struct{ tenantWidth, groupWidth, primaryWidth int }
+
+// NewTenantTable returns a table for the tenants of some groups, of which the highest is given.
+func NewTenantTable(groups []Group, highest ids.TenantID) TenantTable {
+	t := TenantTable{max(len("TENANT"), len(fmt.Sprint(highest))), len("GROUP"), len("PRIMARY")}
+	for _, g := range groups {
+		t.groupWidth, t.primaryWidth = max(t.groupWidth, len(fmt.Sprint(g.ID))), max(t.primaryWidth, utf8.RuneCountInString(string(g.Primary)))
 	}
-	return where(r.Groups, func(g Group) bool {
-		return (s.Group == 0 || g.ID == s.Group) && (s.Server == "" || g.Primary == s.Server)
-	}), nil
+	return t
 }
 
-// TenantsOf returns the tenants of the subject's groups, in order.
-func (r Status) TenantsOf(s Subject) (tenants []Tenant, _ error) {
-	groups, err := r.GroupsOf(s)
-	for _, g := range groups {
-		for _, id := range g.Tenants {
-			tenants = append(tenants, Tenant{id, g.ID, g.Primary, r.OffsetOf(id).OffsetMS})
+// Header returns the table's first line. No line has an ending.
+func (t TenantTable) Header() []byte {
+	return t.appendLine(nil, "TENANT", "GROUP", "PRIMARY", "ADVANCED BY")
+}
+
+// AppendRow appends a tenant's line to text.
+func (t TenantTable) AppendRow(text []byte, row Tenant) []byte {
+	advanced := "-"
+	if row.OffsetMS != 0 {
+		advanced = Brief(int64(min(row.OffsetMS, centuryMS)))
+	}
+	return t.appendLine(text, strconv.FormatUint(uint64(row.ID), 10), strconv.FormatUint(uint64(row.Group), 10), string(cmp.Or(row.Primary, "-")), advanced)
+}
+
+func (t TenantTable) appendLine(text []byte, tenant, group, primary, advanced string) []byte {
+	cell := func(content string, width int) {
+		text = append(text, content...)
+		for range width + columnGap - utf8.RuneCountInString(content) {
+			text = append(text, ' ')
 		}
 	}
-	return sortedBy(tenants, func(t Tenant) ids.TenantID { return t.ID }), err
-}
-
-func (t Tenant) row() (header, cells string) {
-	advanced := "-"
-	if t.OffsetMS != 0 {
-		advanced = Brief(int64(min(t.OffsetMS, centuryMS)))
-	}
-	return "TENANT\tGROUP\tPRIMARY\tADVANCED BY", fmt.Sprintf("%d\t%d\t%s\t%s", t.ID, t.Group, cmp.Or(t.Primary, "-"), advanced)
+	cell(tenant, t.tenantWidth)
+	cell(group, t.groupWidth)
+	cell(primary, t.primaryWidth)
+	return append(text, advanced...)
 }

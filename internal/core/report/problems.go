@@ -37,29 +37,34 @@ const (
 var Risks = []Risk{NoPrimary, LowCeiling, NoStandby, FarAhead, OneStandby}
 
 // assess returns a group's risks, worst first.
-func assess(g Group, alive map[ids.Address]bool) []Risk {
-	standbys := len(slices.DeleteFunc(g.Standbys(), func(m ids.Address) bool { return !alive[m] }))
-	served := alive[g.Primary]
-	has := map[Risk]bool{
-		NoPrimary: !served, LowCeiling: served && g.Lead() < lowLead, FarAhead: g.Lead() > farLead,
-		NoStandby: served && standbys == 0, OneStandby: served && standbys == 1,
+func assess(g *Group, alive map[ids.Address]bool) []Risk {
+	risks, served, standbys := []Risk{}, alive[g.Primary], 0
+	for _, member := range g.Members {
+		if member != g.Primary && alive[member] {
+			standbys++
+		}
 	}
-	return where(Risks, func(risk Risk) bool { return has[risk] })
+	check := func(risk Risk, present bool) {
+		if present {
+			risks = append(risks, risk)
+		}
+	}
+	check(NoPrimary, !served)
+	check(LowCeiling, served && g.Lead() < lowLead)
+	check(NoStandby, served && standbys == 0)
+	check(FarAhead, g.Lead() > farLead)
+	check(OneStandby, served && standbys == 1)
+	return risks
 }
 
 // AtRisk returns the IDs of the groups that have a risk.
-func (r Status) AtRisk(risk Risk) []ids.GroupID {
-	return pick(r.Groups, func(g Group) (ids.GroupID, bool) { return g.ID, slices.Contains(g.Risks, risk) })
-}
-
-// Waiting counts the tenants whose groups have no live primary.
-func (r Status) Waiting() (tenants int) {
-	for _, g := range r.Groups {
-		if slices.Contains(g.Risks, NoPrimary) {
-			tenants += len(g.Tenants)
+func (r Status) AtRisk(risk Risk) (groups []ids.GroupID) {
+	for i := range r.Groups {
+		if g := &r.Groups[i]; slices.Contains(g.Risks, risk) {
+			groups = append(groups, g.ID)
 		}
 	}
-	return tenants
+	return groups
 }
 
 // problems returns sentences that say what is wrong and what to do about it. Those that affect tenants come first,
@@ -93,7 +98,7 @@ func (r Status) problems() []string {
 	} else if r.BalancerPaused {
 		remedy = "`tso balancer resume` replaces those that are down."
 	}
-	note(&p, "No live primary: %s, with "+Count(r.Waiting(), "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
+	note(&p, "No live primary: %s, with "+Count(r.Totals().Waiting, "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
 	note(&p, "Suspended: %s. The store restarted during an advance; service resumes when enough store members are up.", "tenant", suspended)
 	note(&p, "Ceiling running out: %s. Either the primary cannot reach the store's leader, so check the network and DNS; or the store is not saving, so check its disks.", "group", r.AtRisk(LowCeiling))
 	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)

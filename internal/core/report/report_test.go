@@ -71,6 +71,7 @@ func ExampleStatus_Tenant() {
 	fmt.Println(detail.Text(false))
 	// Output:
 	// Tenant 7 is in group 1, which is served by s:1 (no live standby).
+	// It is not among its primary's busiest. `tso top --tenant 7` measures its load.
 	//
 	// group        1
 	// epoch        0

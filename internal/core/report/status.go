@@ -2,7 +2,8 @@
 // value reaches `tso status`, the status page and the metrics. The Admin service carries it as JSON, in which IDs are
 // numbers, timestamps are decimal strings, and a list is never null.
 //
-// Start reading at Status. problems.go says what counts as wrong, and text.go formats a Status for a person.
+// Start reading at Status. problems.go says what counts as wrong, text.go formats a Status for a person, and partial.go
+// cuts one down to what a reader needs.
 package report
 
 import (
@@ -33,6 +34,11 @@ type Status struct {
 
 	// Unconfirmed says that no leader answered the operator's client, so that this is only what one member last knew.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+
+	Partial bool    `json:"partial,omitempty"` // Some lists are cut short: see partial.go.
+	Whole   *Totals `json:"totals,omitempty"`  // Of the whole status that this one was cut from.
+
+	digest *digest // Derived.
 }
 
 // Caveat is what a reader of an Unconfirmed status must be told.
@@ -93,16 +99,17 @@ type Server struct {
 
 // Group is a tenant group in a Status.
 type Group struct {
-	ID      ids.GroupID     `json:"id"`
-	Primary ids.Address     `json:"primary"` // Empty while there is none.
-	Members []ids.Address   `json:"members"` // The primary and the standbys.
-	Ceiling stamp.Timestamp `json:"ceiling,string"`
-	Tenants []ids.TenantID  `json:"tenants"`
-	Epoch   ids.Epoch       `json:"epoch"`
-	Pinned  bool            `json:"pinned"`
-	Rate    uint64          `json:"rate"`    // Requests a second, averaged over some seconds.
-	LeadMS  int64           `json:"lead_ms"` // Derived: how far the ceiling is ahead of real time.
-	Risks   []Risk          `json:"risks"`   // Derived.
+	ID       ids.GroupID     `json:"id"`
+	Primary  ids.Address     `json:"primary"` // Empty while there is none.
+	Members  []ids.Address   `json:"members"` // The primary and the standbys.
+	Ceiling  stamp.Timestamp `json:"ceiling,string"`
+	Tenants  []ids.TenantID  `json:"tenants"`                    // Sorted.
+	Unlisted int             `json:"unlisted_tenants,omitempty"` // How many tenants a partial status has left out.
+	Epoch    ids.Epoch       `json:"epoch"`
+	Pinned   bool            `json:"pinned"`
+	Rate     uint64          `json:"rate"`    // Requests a second, averaged over some seconds.
+	LeadMS   int64           `json:"lead_ms"` // Derived: how far the ceiling is ahead of real time.
+	Risks    []Risk          `json:"risks"`   // Derived.
 }
 
 // Offset is an advanced tenant in a Status. The tenant's timestamps are its group's values plus the offset.
@@ -134,7 +141,7 @@ type Failover struct {
 	TookMS int64       `json:"took_ms"` // From then until the store's leader proposed the successors.
 }
 
-// Diagnose sorts the lists of a Status that a member has filled in, and works out the derived fields.
+// Diagnose sorts the lists of a whole Status or an outline that a member has filled in, and works out the derived fields.
 func (r *Status) Diagnose() {
 	r.Servers = sortedBy(r.Servers, func(s Server) ids.Address { return s.Address })
 	r.Groups = sortedBy(r.Groups, func(g Group) ids.GroupID { return g.ID })
@@ -152,13 +159,17 @@ func (r *Status) Diagnose() {
 		g := &r.Groups[i]
 		g.Members, g.Tenants = OrEmpty(g.Members), OrEmpty(g.Tenants)
 		g.LeadMS = g.Ceiling.Time().UnixMilli() - r.Store.Time.UnixMilli()
-		g.Risks = assess(*g, alive)
-		if primary := servers[g.Primary]; primary != nil {
+		g.Risks = assess(g, alive)
+		if primary := servers[g.Primary]; primary != nil && !r.Partial {
 			primary.Primaries++
 			primary.Rate += g.Rate
 		}
 	}
-	r.Problems = OrEmpty(r.problems())
+	if !r.Partial {
+		r.digest = new(r.newDigest())
+		r.Problems = r.problems()
+	}
+	r.Problems = OrEmpty(r.Problems)
 }
 
 func sortedBy[T any, Key cmp.Ordered](items []T, key func(T) Key) []T {
@@ -176,15 +187,6 @@ func findSorted[T any, Key cmp.Ordered](items []T, want Key, key func(T) Key) (i
 
 // MemberStates are the states of a member that is neither joining nor leaving.
 var MemberStates = []string{"unreachable", "unproven", "leader", "voter"}
-
-// Totals returns the number of tenants, and their requests a second.
-func (r Status) Totals() (tenants int, rate uint64) {
-	for _, g := range r.Groups {
-		tenants += len(g.Tenants)
-		rate += g.Rate
-	}
-	return tenants, rate
-}
 
 // OffsetOf returns the offset of any tenant, advanced or not.
 func (r Status) OffsetOf(tenant ids.TenantID) Offset {
@@ -222,13 +224,15 @@ func (g Group) Lead() time.Duration {
 
 // WorstFirst returns the groups in the order that an operator should look at them.
 func WorstFirst(groups []Group) []Group {
-	rank := func(g Group) int {
-		if len(g.Risks) == 0 {
-			return len(Risks)
-		}
-		return slices.Index(Risks, g.Risks[0])
+	return slices.SortedStableFunc(slices.Values(groups), func(a, b Group) int { return cmp.Compare(a.rank(), b.rank()) })
+}
+
+// rank is the place in Risks of the group's worst risk. A group with none comes after all.
+func (g Group) rank() int {
+	if len(g.Risks) == 0 {
+		return len(Risks)
 	}
-	return slices.SortedStableFunc(slices.Values(groups), func(a, b Group) int { return cmp.Compare(rank(a), rank(b)) })
+	return slices.Index(Risks, g.Risks[0])
 }
 
 // Age is the time since the transfer was asked for.

@@ -14,6 +14,8 @@ const (
 	maxNamed = 5  // The most items that one phrase names.
 	MaxRows  = 10 // The most rows in a table, unless --all is given.
 	MaxLines = 50 // The most events, tenants or groups in a list that is meant to be long.
+
+	columnGap = 3
 )
 
 // Text formats the report for a person, with the problems first. Unless all is set, the text fits on a screen or two
@@ -26,9 +28,9 @@ func (r Status) Text(all bool) string {
 		for _, problem := range r.Problems {
 			fmt.Fprintln(w, "!", problem)
 		}
-		tenants, rate := r.Totals()
+		totals := r.Totals()
 		fmt.Fprintf(w, "\n%s in %s on %s, %d requests/s.\nCluster %s, revision %d, lease %s.\n",
-			Count(tenants, "tenant"), Count(len(r.Groups), "group"), Count(len(r.Servers), "server"), rate,
+			Count(totals.Tenants, "tenant"), Count(totals.Groups, "group"), Count(len(r.Servers), "server"), totals.Rate,
 			r.Store.Cluster, r.Store.Revision, Brief(r.Store.LeaseMS))
 		if r.BalancerPaused {
 			fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
@@ -41,16 +43,16 @@ func (r Status) Text(all bool) string {
 			return slices.Index(ServerStates, a.State()) - slices.Index(ServerStates, b.State())
 		})
 		table(w, r.Failovers, all)
-		table(w, r.Transfers, all)
+		excerpt(w, r.Transfers, totals.Transfers, all)
 		table(w, r.Store.Members, all)
 		table(w, servers, all)
-		table(w, WorstFirst(r.Groups), all)
+		excerpt(w, WorstFirst(r.Groups), totals.Groups, all)
 	})
 }
 
 func aligned(write func(io.Writer)) string {
 	var text strings.Builder
-	w := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	w := tabwriter.NewWriter(&text, 0, 0, columnGap, ' ', 0)
 	write(w)
 	w.Flush()
 	return strings.TrimSuffix(text.String(), "\n")
@@ -61,20 +63,29 @@ type Row interface{ row() (header, cells string) }
 
 // Table formats a whole list for a person.
 func Table[R Row](plural string, rows []R) string {
-	return cmp.Or(strings.TrimPrefix(aligned(func(w io.Writer) { table(w, rows, true) }), "\n"), "There are no "+plural+" to list.")
+	return cmp.Or(strings.TrimPrefix(aligned(func(w io.Writer) { table(w, rows, true) }), "\n"), NoRows(plural))
 }
 
+// NoRows is what stands for an empty table.
+func NoRows(plural string) string { return "There are no " + plural + " to list." }
+
 // table writes all rows or, unless all is set, at most MaxRows.
-func table[R Row](w io.Writer, rows []R, all bool) {
+func table[R Row](w io.Writer, rows []R, all bool) { excerpt(w, rows, len(rows), all) }
+
+// excerpt is table, for the first rows of a list that has so many in total.
+func excerpt[R Row](w io.Writer, rows []R, total int, all bool) {
+	if !all {
+		rows = head(rows, MaxRows)
+	}
 	for i, r := range rows {
 		header, cells := r.row()
 		if i == 0 {
 			fmt.Fprintf(w, "\n%s\n", header)
-		} else if i == MaxRows && !all {
-			fmt.Fprintf(w, "and %d more; --all lists them\n", len(rows)-i)
-			return
 		}
 		fmt.Fprintln(w, cells)
+	}
+	if total > len(rows) {
+		fmt.Fprintf(w, "and %d more; --all lists them\n", total-len(rows))
 	}
 }
 
@@ -94,7 +105,7 @@ func (g Group) row() (header, cells string) {
 		id += " (pinned)"
 	}
 	return "GROUP\tSTATE\tPRIMARY\tSTANDBYS\tCEILING\tREQUESTS/S\tTENANTS",
-		fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%d\t%d", id, g.State(), cmp.Or(g.Primary, "-"), standbys, g.Headroom(), g.Rate, len(g.Tenants))
+		fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%d\t%d", id, g.State(), cmp.Or(g.Primary, "-"), standbys, g.Headroom(), g.Rate, g.Size())
 }
 
 // State is the group's worst risk, or "ok".
@@ -150,10 +161,13 @@ func plural(noun string, n int) string {
 }
 
 // Abridge lists things, and truncates a long list: "1, 2, 3, 4, 5 and 95 more".
-func Abridge[T any](things []T) string {
-	named := things[:min(len(things), maxNamed)]
+func Abridge[T any](things []T) string { return abridgeOf(things, len(things)) }
+
+// abridgeOf is Abridge, for the first things of so many in total.
+func abridgeOf[T any](things []T, total int) string {
+	named := head(things, maxNamed)
 	text := strings.Join(List(named, func(thing T) string { return fmt.Sprint(thing) }), ", ")
-	if rest := len(things) - len(named); rest > 0 {
+	if rest := total - len(named); rest > 0 {
 		text += fmt.Sprintf(" and %d more", rest)
 	}
 	return text

@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -47,10 +49,17 @@ func (r *loadReports) add(latest loadReport) {
 	}
 }
 
+// inWindow returns the reports of the last usageWindow.
+func (r *loadReports) inWindow(now clock.Instant) []loadReport {
+	return r.list[sort.Search(len(r.list), func(i int) bool { return r.list[i].arrived.Within(usageWindow, now) }):]
+}
+
 // Activity describes a subject. Like Status, it is called outside any event and reads the member through run. It also asks
 // the primary of a tenant or a group to watch the tenants, so that later calls have figures for them even if they are not
 // among the busiest.
-func (m *Member) Activity(run func(event func(now clock.Instant)), of report.Subject) (a report.Activity) {
+//
+// The activity of a server or of the cluster lists no groups, since few readers need them: see BusiestGroups.
+func (m *Member) Activity(run Runner, of report.Subject) (a report.Activity) {
 	var past stats
 	var events []*catalog.Event
 	var now clock.Instant
@@ -66,12 +75,19 @@ func (m *Member) Activity(run func(event func(now clock.Instant)), of report.Sub
 		}
 		past, events, now, wall = m.stats, m.catalog.History.Events(), at, m.bestTime().Time().UTC()
 	})
-	a.Top = usage(of, slices.DeleteFunc(slices.Clone(past.reports.list), func(r loadReport) bool { return !r.arrived.Within(usageWindow, now) }))
+	a.Top = usage(past.reports.inWindow(now), func(r *loadReport) iter.Seq[msg.Usage] { return r.within(of) })
 	a.Samples = report.OrEmpty(past.samplesOf(of, now, wall))
 	events = slices.DeleteFunc(events, func(e *catalog.Event) bool { return !concerns(e, of) })
 	slices.SortFunc(events, func(a, b *catalog.Event) int { return cmp.Compare(b.Number, a.Number) })
 	a.Events = report.List(events, describeEvent)
 	return a
+}
+
+// BusiestGroups returns the usage of every group, busiest first. It is called as Activity is.
+func (m *Member) BusiestGroups(run Runner) []report.Usage {
+	var reports []loadReport
+	run(func(now clock.Instant) { reports = m.stats.reports.inWindow(now) })
+	return usage(reports, func(r *loadReport) iter.Seq[msg.Usage] { return slices.Values(r.Groups) }).Groups
 }
 
 func describeEvent(e *catalog.Event) report.Event {
@@ -95,25 +111,37 @@ func concerns(e *catalog.Event, s report.Subject) bool {
 	return s.Server == "" || slices.Contains(e.Servers, s.Server)
 }
 
-// includes reports whether a part of the cluster is the subject, or lies within it.
-func includes(s, part report.Subject) bool {
-	s = s.Itself()
-	return (s.Tenant == 0 || s.Tenant == part.Tenant) && (s.Group == 0 || s.Group == part.Group) && (s.Server == "" || s.Server == part.Server)
-}
-
 func describeLoad(u msg.Usage) report.Load {
 	return report.Load{Rate: float64(u.Rate), Values: float64(u.Values), LongestWaitMS: tenths(float64(u.Waits.LongestMicros) / 1000), Refused: uint64(u.Waits.Refused)}
 }
 
 func tenths(n float64) float64 { return math.Round(10*n) / 10 }
 
-// parts yields the report's figures for each tenant, for each group, and for the server.
-func (r loadReport) parts(yield func(report.Subject, report.Load) bool) {
-	for _, u := range slices.Concat(r.Tenants, r.Groups, []msg.Usage{r.Total}) {
-		if !yield(report.Subject{Tenant: u.Tenant, Group: u.Group, Server: r.Server}, describeLoad(u)) {
+// within yields the report's figures for a subject and for the tenants within it. The cluster's own are those of each server.
+func (r *loadReport) within(s report.Subject) iter.Seq[msg.Usage] {
+	s = s.Itself()
+	return func(yield func(msg.Usage) bool) {
+		if s.Server != "" && s.Server != r.Server {
 			return
 		}
+		for _, u := range r.Tenants {
+			if (s.Tenant == 0 || s.Tenant == u.Tenant) && (s.Group == 0 || s.Group == u.Group) && !yield(u) {
+				return
+			}
+		}
+		if s.Group != 0 { // A server lists its groups in order.
+			if at, found := slices.BinarySearchFunc(r.Groups, s.Group, func(u msg.Usage, id ids.GroupID) int { return cmp.Compare(u.Group, id) }); found {
+				yield(r.Groups[at])
+			}
+		} else if s.Tenant == 0 {
+			yield(r.Total)
+		}
 	}
+}
+
+// subjectOf returns what some of the report's figures are about.
+func (r *loadReport) subjectOf(u msg.Usage) report.Subject {
+	return report.Subject{Tenant: u.Tenant, Group: u.Group, Server: r.Server}
 }
 
 // samplesOf returns the fleet's samples, or one sample for each report that has figures for a subject. Wall is the store's time at now.
@@ -122,35 +150,34 @@ func (past stats) samplesOf(s report.Subject, now clock.Instant, wall time.Time)
 		return past.samples
 	}
 	for _, r := range past.reports.list {
-		for part, load := range r.parts {
-			if part.Itself() == s.Itself() {
-				samples = append(samples, report.Sample{Time: wall.Add(r.arrived.Sub(now)), Load: load})
+		for u := range r.within(s) {
+			if r.subjectOf(u).Itself() == s.Itself() {
+				samples = append(samples, report.Sample{Time: wall.Add(r.arrived.Sub(now)), Load: describeLoad(u)})
 			}
 		}
 	}
 	return samples
 }
 
-// usage averages the reports for a subject and each of its parts. A tenant that is missing from some of its primary's
+// usage averages the chosen figures of some reports. A tenant that is missing from some of its primary's
 // reports, after the first that lists it, counts as idle in those.
-func usage(s report.Subject, reports []loadReport) report.Top {
+func usage(reports []loadReport, choose func(*loadReport) iter.Seq[msg.Usage]) report.Top {
 	type sum struct {
 		report.Usage
 		reports int // The reports that the sum spans.
 		last    int // How many reports the server had sent when it last listed the part.
 	}
 	sums, sent := map[report.Subject]sum{}, map[ids.Address]int{}
-	for _, r := range reports {
+	for i := range reports {
+		r := &reports[i]
 		sent[r.Server]++
-		for part, load := range r.parts {
-			if !includes(s, part) {
-				continue
-			}
+		for u := range choose(r) {
+			part := r.subjectOf(u)
 			total := sums[part.Itself()]
 			if total.Server != r.Server {
 				total.last = sent[r.Server] - 1
 			}
-			total.Add(load)
+			total.Add(describeLoad(u))
 			total.Subject, total.reports, total.last = part, total.reports+sent[r.Server]-total.last, sent[r.Server]
 			sums[part.Itself()] = total
 		}

@@ -32,6 +32,7 @@ type stats struct {
 	sampled clock.Instant
 
 	reports loadReports // See activity.go.
+	surveys surveys     // See survey.go.
 }
 
 // handleLoad takes in a server's load report. Reports never enter the log, because a lost one is replaced in a second.

@@ -213,6 +213,10 @@ func (l leaderAPI) Activity(of report.Subject) report.Activity {
 	return l.Members[0].member().Activity(l.Members[0].do, of)
 }
 
+func (l leaderAPI) BusiestGroups() []report.Usage {
+	return l.Members[0].member().BusiestGroups(l.Members[0].do)
+}
+
 func (l leaderAPI) Read(read func(*catalog.Catalog) *catalog.Error) error {
 	if refusal := read(l.Catalog()); refusal != nil {
 		return refusal

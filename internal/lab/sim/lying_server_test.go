@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/api/page"
-	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -136,18 +135,25 @@ func FuzzLyingServer(f *testing.F) {
 	})
 }
 
+// reporter is a simulated member as a page.Source.
+type reporter struct{ *Machine }
+
+func (r reporter) Status() report.Status                      { return r.member().Status(r.do) }
+func (r reporter) Summary(server ids.Address) report.Status   { return r.Status().Summary(server) }
+func (r reporter) Outline(focus report.Focus) report.Status   { return r.member().Outline(r.do, focus) }
+func (r reporter) Activity(of report.Subject) report.Activity { return r.member().Activity(r.do, of) }
+func (r reporter) BusiestGroups() []report.Usage              { return r.member().BusiestGroups(r.do) }
+
 func checkReports(t *testing.T, m *Machine) {
-	run := func(event func(clock.Instant)) { m.do(event) }
-	status := func() report.Status { return m.member().Status(run) }
-	activity := func(of report.Subject) report.Activity { return m.member().Activity(run, of) }
-	for _, value := range []any{status(), activity(report.Subject{}), activity(report.Subject{Tenant: 1})} {
+	r := reporter{m}
+	for _, value := range []any{r.Status(), r.Activity(report.Subject{}), r.BusiestGroups(), r.Activity(report.Subject{Tenant: 1})} {
 		if _, err := json.Marshal(value); err != nil {
 			t.Errorf("a report cannot be sent: %v", err)
 		}
 	}
 	for _, query := range []string{"", "tenant=1", "group=2", "server=server1:1", "find=%3Cscript%3Ex%3C/script%3E:1"} {
 		response := httptest.NewRecorder()
-		page.New(status, activity).ServeHTTP(response, httptest.NewRequest("GET", "/?"+query, nil))
+		page.New(r).ServeHTTP(response, httptest.NewRequest("GET", "/?"+query, nil))
 		if html := response.Body.String(); strings.Contains(html, "<script>x") || strings.Contains(html, "cannot be drawn") {
 			t.Errorf("the page for %q is broken: %.200s", query, html)
 		}

@@ -1876,7 +1876,15 @@ func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Refuse unless a majority confirms that this member leads the store. Any other member may lag behind.
-	LeaderOnly    bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
+	LeaderOnly bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
+	// With no part, the answer is the whole status, which has up to 23 bytes for each tenant. A member sends one of those
+	// at a time, so prefer a part, or List. A member of release 0.1.0 always answers with the whole.
+	//
+	// Types that are valid to be assigned to Part:
+	//
+	//	*StatusRequest_Outline
+	//	*StatusRequest_Summary
+	Part          isStatusRequest_Part `protobuf_oneof:"part"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1918,9 +1926,161 @@ func (x *StatusRequest) GetLeaderOnly() bool {
 	return false
 }
 
+func (x *StatusRequest) GetPart() isStatusRequest_Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *StatusRequest) GetOutline() *Outline {
+	if x != nil {
+		if x, ok := x.Part.(*StatusRequest_Outline); ok {
+			return x.Outline
+		}
+	}
+	return nil
+}
+
+func (x *StatusRequest) GetSummary() *Summary {
+	if x != nil {
+		if x, ok := x.Part.(*StatusRequest_Summary); ok {
+			return x.Summary
+		}
+	}
+	return nil
+}
+
+type isStatusRequest_Part interface {
+	isStatusRequest_Part()
+}
+
+type StatusRequest_Outline struct {
+	Outline *Outline `protobuf:"bytes,2,opt,name=outline,proto3,oneof"`
+}
+
+type StatusRequest_Summary struct {
+	Summary *Summary `protobuf:"bytes,3,opt,name=summary,proto3,oneof"`
+}
+
+func (*StatusRequest_Outline) isStatusRequest_Part() {}
+
+func (*StatusRequest_Summary) isStatusRequest_Part() {}
+
+// Outline asks for "store", "servers" and "failovers", and for what its fields name. It has no "problems".
+type Outline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This tenant's offset and limit, and its group as below. The other fields are then ignored.
+	Tenant uint64 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// This group, with its tenants and transfers.
+	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The limits of these tenants.
+	LimitsOf      []uint64 `protobuf:"varint,3,rep,packed,name=limits_of,json=limitsOf,proto3" json:"limits_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outline) Reset() {
+	*x = Outline{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outline) ProtoMessage() {}
+
+func (x *Outline) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
+func (*Outline) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Outline) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Outline) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Outline) GetLimitsOf() []uint64 {
+	if x != nil {
+		return x.LimitsOf
+	}
+	return nil
+}
+
+// Summary asks for the status with "totals" in place of its long lists. It keeps the 50 groups that most need attention,
+// each with the number "unlisted_tenants" in place of its tenants, and the first transfers and limits.
+type Summary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only this server's groups, and all its transfers.
+	Server        string `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Summary) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What `tso status --json` prints. Later releases only add fields.
+	// What `tso status --json` prints. Later releases only add fields. A part has "partial": true.
 	Json          string `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1928,7 +2088,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2100,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2113,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatusResponse) GetJson() string {
@@ -1961,6 +2121,132 @@ func (x *StatusResponse) GetJson() string {
 		return x.Json
 	}
 	return ""
+}
+
+type ListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in StatusRequest.
+	LeaderOnly bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
+	// Only this group, or else only those that this server is primary of. The rest is then as in a Summary.
+	Group  uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Server string `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	// Send no tenants.
+	WithoutTenants bool `protobuf:"varint,4,opt,name=without_tenants,json=withoutTenants,proto3" json:"without_tenants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListRequest) GetLeaderOnly() bool {
+	if x != nil {
+		return x.LeaderOnly
+	}
+	return false
+}
+
+func (x *ListRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ListRequest) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *ListRequest) GetWithoutTenants() bool {
+	if x != nil {
+		return x.WithoutTenants
+	}
+	return false
+}
+
+// ListResponse is one page. The pages with JSON come first, and then those with tenants.
+type ListResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next piece of the status. Each of its groups has the number "unlisted_tenants", unless that is zero, in place of its tenants.
+	Json []byte `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	// The next tenants: all those of the first group, in order, then all those of the second, and so on.
+	Tenants       []uint64 `protobuf:"varint,2,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListResponse) Reset() {
+	*x = ListResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListResponse) ProtoMessage() {}
+
+func (x *ListResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
+func (*ListResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListResponse) GetJson() []byte {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
+func (x *ListResponse) GetTenants() []uint64 {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
 }
 
 type BackupRequest struct {
@@ -1971,7 +2257,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2269,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2282,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type BackupResponse struct {
@@ -2008,7 +2294,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2306,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2319,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2061,7 +2347,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2359,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2372,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -2125,7 +2411,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2423,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2436,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ActivityRequest struct {
@@ -2159,16 +2445,21 @@ type ActivityRequest struct {
 	LeaderOnly bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
 	// The subject. At most one of the three is set; with none, the subject is the whole cluster. Asking about a tenant
 	// or a group makes its primary report the tenant, or the group's first 20 tenants, for the next minute.
-	Tenant        uint64 `protobuf:"varint,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Group         uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	Server        string `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
+	Tenant uint64 `protobuf:"varint,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Group  uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Server string `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
+	// The most rows in each list of tenants, groups or servers. Zero means all.
+	Rows uint32 `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	// These spare the member work on what the caller does not need. A group that is the subject is listed in any case.
+	WithoutGroups bool `protobuf:"varint,6,opt,name=without_groups,json=withoutGroups,proto3" json:"without_groups,omitempty"`
+	WithoutEvents bool `protobuf:"varint,7,opt,name=without_events,json=withoutEvents,proto3" json:"without_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2471,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2484,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ActivityRequest) GetLeaderOnly() bool {
@@ -2224,6 +2515,27 @@ func (x *ActivityRequest) GetServer() string {
 	return ""
 }
 
+func (x *ActivityRequest) GetRows() uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *ActivityRequest) GetWithoutGroups() bool {
+	if x != nil {
+		return x.WithoutGroups
+	}
+	return false
+}
+
+func (x *ActivityRequest) GetWithoutEvents() bool {
+	if x != nil {
+		return x.WithoutEvents
+	}
+	return false
+}
+
 type ActivityResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One object, with the lists that `tso top --json` and `tso events --json` print, and "samples": the subject's load in
@@ -2235,7 +2547,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2559,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2572,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ActivityResponse) GetJson() string {
@@ -2282,7 +2594,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2606,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2619,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AddMember) GetAddress() string {
@@ -2336,7 +2648,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2660,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2673,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveMember) GetAddress() string {
@@ -2388,7 +2700,7 @@ type RemoveServer struct {
 
 func (x *RemoveServer) Reset() {
 	*x = RemoveServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2712,7 @@ func (x *RemoveServer) String() string {
 func (*RemoveServer) ProtoMessage() {}
 
 func (x *RemoveServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2725,7 @@ func (x *RemoveServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
 func (*RemoveServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RemoveServer) GetAddress() string {
@@ -2529,12 +2841,30 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\rPauseBalancer\"\x10\n" +
 	"\x0eResumeBalancer\"\v\n" +
 	"\tRebalance\"\x11\n" +
-	"\x0fFinalizeUpgrade\"0\n" +
+	"\x0fFinalizeUpgrade\"\xa8\x01\n" +
 	"\rStatusRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
-	"leaderOnly\"$\n" +
+	"leaderOnly\x126\n" +
+	"\aoutline\x18\x02 \x01(\v2\x1a.ledgerline.tso.v1.OutlineH\x00R\aoutline\x126\n" +
+	"\asummary\x18\x03 \x01(\v2\x1a.ledgerline.tso.v1.SummaryH\x00R\asummaryB\x06\n" +
+	"\x04part\"T\n" +
+	"\aOutline\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1b\n" +
+	"\tlimits_of\x18\x03 \x03(\x04R\blimitsOf\"!\n" +
+	"\aSummary\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\"$\n" +
 	"\x0eStatusResponse\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\tR\x04json\"\x0f\n" +
+	"\x04json\x18\x01 \x01(\tR\x04json\"\x85\x01\n" +
+	"\vListRequest\x12\x1f\n" +
+	"\vleader_only\x18\x01 \x01(\bR\n" +
+	"leaderOnly\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x16\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\x12'\n" +
+	"\x0fwithout_tenants\x18\x04 \x01(\bR\x0ewithoutTenants\"<\n" +
+	"\fListResponse\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\x12\x18\n" +
+	"\atenants\x18\x02 \x03(\x04R\atenants\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"\x8c\x01\n" +
@@ -2544,13 +2874,16 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"advancedTo\x12(\n" +
 	"\x10old_clocks_ahead\x18\x03 \x01(\bR\x0eoldClocksAhead\x12\x1b\n" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\"\x11\n" +
-	"\x0fRestoreResponse\"x\n" +
+	"\x0fRestoreResponse\"\xda\x01\n" +
 	"\x0fActivityRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
 	"leaderOnly\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x16\n" +
-	"\x06server\x18\x04 \x01(\tR\x06server\"&\n" +
+	"\x06server\x18\x04 \x01(\tR\x06server\x12\x12\n" +
+	"\x04rows\x18\x05 \x01(\rR\x04rows\x12%\n" +
+	"\x0ewithout_groups\x18\x06 \x01(\bR\rwithoutGroups\x12%\n" +
+	"\x0ewithout_events\x18\a \x01(\bR\rwithoutEvents\"&\n" +
 	"\x10ActivityResponse\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\tAddMember\x12\x18\n" +
@@ -2560,9 +2893,10 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"(\n" +
 	"\fRemoveServer\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress2\xf1\x05\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress2\xbc\x06\n" +
 	"\x05Admin\x12M\n" +
-	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12S\n" +
+	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12I\n" +
+	"\x04List\x12\x1e.ledgerline.tso.v1.ListRequest\x1a\x1f.ledgerline.tso.v1.ListResponse0\x01\x12S\n" +
 	"\bActivity\x12\".ledgerline.tso.v1.ActivityRequest\x1a#.ledgerline.tso.v1.ActivityResponse\x12S\n" +
 	"\bPosition\x12\".ledgerline.tso.v1.PositionRequest\x1a#.ledgerline.tso.v1.PositionResponse\x12P\n" +
 	"\aRevoked\x12!.ledgerline.tso.v1.RevokedRequest\x1a\".ledgerline.tso.v1.RevokedResponse\x12M\n" +
@@ -2584,7 +2918,7 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*SupersedeRequest)(nil),  // 0: ledgerline.tso.v1.SupersedeRequest
 	(*SupersedeResponse)(nil), // 1: ledgerline.tso.v1.SupersedeResponse
@@ -2617,23 +2951,27 @@ var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*Rebalance)(nil),         // 28: ledgerline.tso.v1.Rebalance
 	(*FinalizeUpgrade)(nil),   // 29: ledgerline.tso.v1.FinalizeUpgrade
 	(*StatusRequest)(nil),     // 30: ledgerline.tso.v1.StatusRequest
-	(*StatusResponse)(nil),    // 31: ledgerline.tso.v1.StatusResponse
-	(*BackupRequest)(nil),     // 32: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),    // 33: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 34: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 35: ledgerline.tso.v1.RestoreResponse
-	(*ActivityRequest)(nil),   // 36: ledgerline.tso.v1.ActivityRequest
-	(*ActivityResponse)(nil),  // 37: ledgerline.tso.v1.ActivityResponse
-	(*AddMember)(nil),         // 38: ledgerline.tso.v1.AddMember
-	(*RemoveMember)(nil),      // 39: ledgerline.tso.v1.RemoveMember
-	(*RemoveServer)(nil),      // 40: ledgerline.tso.v1.RemoveServer
-	(*Position)(nil),          // 41: ledgerline.tso.v1.Position
-	(*Revocations)(nil),       // 42: ledgerline.tso.v1.Revocations
+	(*Outline)(nil),           // 31: ledgerline.tso.v1.Outline
+	(*Summary)(nil),           // 32: ledgerline.tso.v1.Summary
+	(*StatusResponse)(nil),    // 33: ledgerline.tso.v1.StatusResponse
+	(*ListRequest)(nil),       // 34: ledgerline.tso.v1.ListRequest
+	(*ListResponse)(nil),      // 35: ledgerline.tso.v1.ListResponse
+	(*BackupRequest)(nil),     // 36: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),    // 37: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),    // 38: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),   // 39: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),   // 40: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),  // 41: ledgerline.tso.v1.ActivityResponse
+	(*AddMember)(nil),         // 42: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),      // 43: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),      // 44: ledgerline.tso.v1.RemoveServer
+	(*Position)(nil),          // 45: ledgerline.tso.v1.Position
+	(*Revocations)(nil),       // 46: ledgerline.tso.v1.Revocations
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
-	41, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
-	42, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	41, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
+	45, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
+	46, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	45, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
 	12, // 3: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
 	13, // 4: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
 	14, // 5: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
@@ -2653,33 +2991,37 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	27, // 19: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
 	28, // 20: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
 	29, // 21: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	38, // 22: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	39, // 23: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	40, // 24: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	42, // 22: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	43, // 23: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	44, // 24: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
 	21, // 25: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	30, // 26: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	36, // 27: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
-	6,  // 28: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	8,  // 29: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
-	10, // 30: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	32, // 31: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	34, // 32: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	2,  // 33: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
-	0,  // 34: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
-	31, // 35: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	37, // 36: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	7,  // 37: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	9,  // 38: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
-	11, // 39: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	33, // 40: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	35, // 41: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	3,  // 42: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
-	1,  // 43: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	31, // 26: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
+	32, // 27: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
+	30, // 28: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	34, // 29: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
+	40, // 30: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	6,  // 31: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
+	8,  // 32: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
+	10, // 33: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	36, // 34: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	38, // 35: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	2,  // 36: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
+	0,  // 37: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
+	33, // 38: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	35, // 39: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
+	41, // 40: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	7,  // 41: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
+	9,  // 42: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
+	11, // 43: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	37, // 44: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	39, // 45: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	3,  // 46: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
+	1,  // 47: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
+	38, // [38:48] is the sub-list for method output_type
+	28, // [28:38] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -2713,13 +3055,17 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_RemoveServer)(nil),
 		(*ChangeRequest_RevokeCertificate)(nil),
 	}
+	file_ledgerline_tso_v1_admin_proto_msgTypes[30].OneofWrappers = []any{
+		(*StatusRequest_Outline)(nil),
+		(*StatusRequest_Summary)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

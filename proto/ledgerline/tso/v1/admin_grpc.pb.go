@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Admin_Status_FullMethodName    = "/ledgerline.tso.v1.Admin/Status"
+	Admin_List_FullMethodName      = "/ledgerline.tso.v1.Admin/List"
 	Admin_Activity_FullMethodName  = "/ledgerline.tso.v1.Admin/Activity"
 	Admin_Position_FullMethodName  = "/ledgerline.tso.v1.Admin/Position"
 	Admin_Revoked_FullMethodName   = "/ledgerline.tso.v1.Admin/Revoked"
@@ -45,6 +46,9 @@ const (
 type AdminClient interface {
 	// Status describes the cluster. It works before Init, and without a leader.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// List sends the whole status in pages. All pages are of one moment, so each tenant is in exactly one group. If the
+	// stream fails, drop its pages and call again.
+	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListResponse], error)
 	// Activity says who is busy and what has happened, in the whole cluster or around one tenant, group or server.
 	Activity(ctx context.Context, in *ActivityRequest, opts ...grpc.CallOption) (*ActivityResponse, error)
 	// Position returns how far this member has followed the store's log, for ChangeRequest.based_on. Any member answers.
@@ -100,6 +104,25 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_List_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListRequest, ListResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ListClient = grpc.ServerStreamingClient[ListResponse]
+
 func (c *adminClient) Activity(ctx context.Context, in *ActivityRequest, opts ...grpc.CallOption) (*ActivityResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ActivityResponse)
@@ -152,7 +175,7 @@ func (c *adminClient) Backup(ctx context.Context, in *BackupRequest, opts ...grp
 
 func (c *adminClient) Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_Restore_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[1], Admin_Restore_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +221,9 @@ func (c *adminClient) Supersede(ctx context.Context, in *SupersedeRequest, opts 
 type AdminServer interface {
 	// Status describes the cluster. It works before Init, and without a leader.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// List sends the whole status in pages. All pages are of one moment, so each tenant is in exactly one group. If the
+	// stream fails, drop its pages and call again.
+	List(*ListRequest, grpc.ServerStreamingServer[ListResponse]) error
 	// Activity says who is busy and what has happened, in the whole cluster or around one tenant, group or server.
 	Activity(context.Context, *ActivityRequest) (*ActivityResponse, error)
 	// Position returns how far this member has followed the store's log, for ChangeRequest.based_on. Any member answers.
@@ -245,6 +271,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedAdminServer) List(*ListRequest, grpc.ServerStreamingServer[ListResponse]) error {
+	return status.Error(codes.Unimplemented, "method List not implemented")
 }
 func (UnimplementedAdminServer) Activity(context.Context, *ActivityRequest) (*ActivityResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Activity not implemented")
@@ -308,6 +337,17 @@ func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Admin_List_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).List(m, &grpc.GenericServerStream[ListRequest, ListResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ListServer = grpc.ServerStreamingServer[ListResponse]
 
 func _Admin_Activity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ActivityRequest)
@@ -483,6 +523,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "List",
+			Handler:       _Admin_List_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Restore",
 			Handler:       _Admin_Restore_Handler,
