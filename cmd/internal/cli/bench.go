@@ -26,6 +26,7 @@ type BenchOptions struct {
 	bench.Config
 	Tenants     int
 	historyPath string
+	clientZones []string
 	AsJSON      bool
 	share       shareOptions
 }
@@ -54,6 +55,8 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
   tso bench --fault pause --via http --clients 20 --agents 20
   tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
   taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000 --echo
+  tso bench --raw --secure --servers 3 --server-procs 1 --rate 120000 --echo
+  tso bench --raw --members 6 --zone-rtt 1ms --home-zones
   tso bench --store 127.0.0.1:7001 --history run.hist
   tso bench --store db1:7001 --seed 7 --share 0/2 --generators load1:7300,load2:7300 --start 1800000000 --report 0.report`,
 		Args: cobra.NoArgs,
@@ -62,6 +65,10 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	options.AddLoadFlags(flags)
+	// --raw cuts the generator's CPU from about 100 µs a request to about 12. It is off because a plain run should
+	// measure the library that users link. Turn it on to measure servers. See journal/decisions/raw-generator.md.
+	flags.BoolVar(&options.Raw, "raw", false, "play the clients on a few threads, without the library's shell, at a tenth of the cost")
+	flags.IntVar(&options.Workload.RawThreads, "raw-threads", 0, "with --raw: how many threads (default: one for every 75,000 requests a second, up to one a core)")
 	// --history lets tso check judge the run again, and --json gives a program the figures; neither gain was measured.
 	// They are off because the run checks itself and people read text. Turn them on in scripts. See journal/decisions/checker.md.
 	flags.StringVar(&options.historyPath, "history", "", "save every call in this file, for tso check")
@@ -73,7 +80,10 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	flags.StringSliceVar(&options.ThinEcho.Addresses, "thin-echo", nil, "meanwhile put a light load on these running tso echo servers, and give its waits too")
 	flags.Float64Var(&options.ThinEcho.Rate, "thin-rate", 0, "the thin echo's requests a second, from all clients together (default: 2% of --rate)")
 	flags.IntVar(&options.Busiest, "busiest", 0, "also give the waits of this many most popular tenants, and of the rest")
-	flags.StringSliceVar(&options.ClientZones, "client-zones", nil, "zones to put the clients in, by turns; with --share, each generator may name its own")
+	flags.StringSliceVar(&options.clientZones, "client-zones", nil, "zones to put the clients in, by turns; with --share, each generator may name its own")
+	// --home-zones and --zone-rtt gain nothing: they measure a region. They are off because every packet then passes a
+	// relay. Turn them on to measure placement. See journal/decisions/zones-on-one-machine.md.
+	flags.BoolVar(&options.Workload.HomeZones, "home-zones", false, "put all of a tenant's clients in one zone")
 	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
 	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)
@@ -110,8 +120,10 @@ func (o *BenchOptions) ClusterFlags() *pflag.FlagSet {
 	c, flags := &o.Cluster, pflag.NewFlagSet("cluster", pflag.ContinueOnError)
 	flags.SortFlags = false
 	AddStoreFlags(flags, c)
+	flags.StringVar(&c.Binary, "binary", "", "the tso program that runs the cluster and its echoes, to compare builds (default: this one)")
 	flags.IntVar(&c.Servers, "servers", 6, "timestamp servers")
 	flags.IntVar(&c.Zones, "zones", 3, "zones to spread the servers over")
+	flags.DurationVar(&o.ZoneRTT, "zone-rtt", 0, "spread members and clients over the zones too, and add this round trip between zones")
 	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")
 	// This is passed to tso store, and store.go says what a fixed lease gains and when to set one. See
 	// journal/decisions/adaptive-lease.md.
@@ -166,6 +178,10 @@ func (o *BenchOptions) Print(cmd *cobra.Command, figures bench.Figures) error {
 }
 
 func runBench(cmd *cobra.Command, options BenchOptions) error {
+	options.ThinEcho.Raw = options.Raw
+	for _, name := range options.clientZones {
+		options.Workload.Zones = append(options.Workload.Zones, bench.Zone{Name: strings.TrimSpace(name)})
+	}
 	if options.share.share != "" {
 		return runShare(cmd, options)
 	}

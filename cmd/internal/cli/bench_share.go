@@ -48,10 +48,12 @@ func (o BenchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error
 	switch echoes := o.Rivals.EchoAt; {
 	case !cmd.Flags().Changed("seed"):
 		return c, errors.New("--share needs a --seed, the same for every generator")
+	case o.Workload.HomeZones:
+		return c, errors.New("--home-zones cannot go with --share: it deals zones to clients by turns, and a generator's are all in one place")
 	case len(echoes) > 0:
-		c.Dial = bench.Echo(echoes)
+		c.Dial = o.EchoDialer(echoes)
 	case len(o.Store) > 0:
-		c.Dial = bench.OracleInZones(o.Store, o.Credentials, o.ClientZones)
+		c.Dial = o.OracleDialer()
 	default:
 		return c, errors.New("--share needs something to load: give --store or --echo-at")
 	}
@@ -60,7 +62,7 @@ func (o BenchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error
 		return c, err
 	}
 	c.Start, err = fleet.ParseMoment(o.share.start)
-	return c, err
+	return c, errors.Join(err, o.ValidateClients())
 }
 
 func runShare(cmd *cobra.Command, options BenchOptions) error {

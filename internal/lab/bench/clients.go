@@ -64,21 +64,11 @@ func arrive(ctx context.Context, l *limit, atOnce int) error {
 	return err
 }
 
-// connect returns a Load whose clients have fetched their routes, but which sends no further requests.
-func (l *limit) connect(ctx context.Context, w Workload) (*Load, error) {
-	load := &Load{workload: w, nodes: make([]*node, w.Clients), users: map[uint64]*node{}, ctx: ctx}
-	if err := load.connectAll(l.dialer(), newSchedule(w).workingSets, maxConnecting); err != nil {
-		load.Stop()
-		return nil, err
-	}
-	return load, nil
-}
-
 // idle measures what clients cost once they have stopped asking, and what the cluster does meanwhile.
 func idle(ctx context.Context, l *limit) error {
 	debug.FreeOSMemory()
 	_, empty := cluster.OwnUsage()
-	load, err := l.connect(ctx, l.Workload)
+	load, err := prepare(ctx, l.dialer(), l.Workload, maxConnecting)
 	if err != nil {
 		return err
 	}
@@ -107,7 +97,7 @@ func idle(ctx context.Context, l *limit) error {
 func busyTenant(ctx context.Context, l *limit) error {
 	w := l.Workload
 	w.Tenants = w.Tenants[:1]
-	load, err := l.connect(ctx, w)
+	load, err := prepare(ctx, l.dialer(), w, maxConnecting)
 	if err != nil {
 		return err
 	}

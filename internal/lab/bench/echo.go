@@ -13,17 +13,17 @@ import (
 
 // Echo returns a Dialer for `tso echo` servers, which spreads the tenants over the servers.
 func Echo(addresses []string) Dialer {
-	return func(context.Context) (Client, error) {
+	return func(ctx context.Context) (Client, error) {
 		var c echoClient
 		for _, address := range addresses {
 			server, err := net.ResolveUDPAddr("udp", address)
 			if err != nil {
 				return nil, err
 			}
-			c.servers = append(c.servers, server.AddrPort())
+			c.servers = append(c.servers, netip.AddrPortFrom(server.AddrPort().Addr().Unmap(), uint16(server.Port)))
 		}
 		var err error
-		c.Client, err = echo.NewClient()
+		c.Client, err = echo.NewClient(placeOf(ctx).IP)
 		if err != nil {
 			return nil, err
 		}
@@ -36,6 +36,7 @@ func Echo(addresses []string) Dialer {
 type ThinEcho struct {
 	Addresses []string // With none, there is no thin echo.
 	Rate      float64  // Requests a second, from all clients together; 0 means defaultThinPart of the oracle's.
+	Raw       bool     // As in Config.
 }
 
 const defaultThinPart = 0.02
@@ -50,7 +51,7 @@ func (t ThinEcho) Start(ctx context.Context, oracle Workload) (stop func() []his
 	w.Tenants = NewWorkload(0, len(t.Addresses), 0).Tenants // Echo deals one to each address.
 	w.Skew, w.WorkingSet = 0, len(t.Addresses)
 	w.Rate = cmp.Or(t.Rate, max(oracle.Rate*defaultThinPart, 1))
-	load, err := Start(ctx, Echo(t.Addresses), w)
+	load, err := Start(ctx, Config{Raw: t.Raw}.EchoDialer(t.Addresses), w)
 	if err != nil {
 		return nil, fmt.Errorf("thin echo: %w", err)
 	}

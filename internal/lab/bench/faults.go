@@ -149,9 +149,12 @@ func killSuccessor(ctx context.Context, s *faultEnv) error {
 	return errors.Join(s.kill(s.victim), sleep(ctx, lease.GrantLength(length)-lease.Interval(length)), s.kill(s.cluster.Process(successor)))
 }
 
-// killZone kills the victim's zone, and as many members as one zone may hold: the largest minority.
+// killZone kills the victim's zone. If the members are in no zones, it takes as many as one may hold: the largest minority.
 func killZone(_ context.Context, s *faultEnv) error {
 	zone := s.storeShare((len(s.cluster.Members()) - 1) / 2)
+	if s.victim.Zone != "" {
+		zone = slices.DeleteFunc(s.cluster.Members(), func(p *cluster.Process) bool { return p.Zone != s.victim.Zone })
+	}
 	for _, server := range s.status.Servers {
 		if server.Zone == s.status.Server(s.victim.Address).Zone {
 			zone = append(zone, s.cluster.Process(server.Address))

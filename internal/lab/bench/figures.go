@@ -94,7 +94,9 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	f.add("requests", len(timed))
 	f.add("unanswered", s.unanswered)
 	f.add("answered_per_s", int(float64(len(timed)-s.unanswered)/(r.end-r.begin).Seconds()))
+	f.add("sustained_per_s", int(float64(answeredBetween(calls, r.begin, r.end))/(r.end-r.begin).Seconds()))
 	f.addWait("wait_p50", percentile(s.waits, 0.5))
+	f.addWait("wait_p90", percentile(s.waits, 0.9))
 	f.addWait("wait_p99", percentile(s.waits, 0.99))
 	f.addWait("wait_p999", percentile(s.waits, 0.999))
 	f.addWait("wait_max", percentile(s.waits, 1))
@@ -103,12 +105,25 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	f.addWait("send_lag_p99", percentile(s.lags, 0.99))
 	f.add("client_collections", r.after.collections-r.before.collections)
 	f.addCosts(r.before, r.after, requests)
+	if r.traffic != nil {
+		f.addTraffic(*r.traffic, r.after.relay-r.before.relay, requests)
+	}
 	if r.injections != nil {
 		f = append(f, faultFigures(r.injections, timed, r.ownServers)...)
 	} else if r.cluster != nil {
 		f.add("needless_failovers", r.failovers)
 	}
 	return f
+}
+
+// answeredBetween counts the answers that came in a period, whenever their requests were due.
+func answeredBetween(calls []history.Call, from, to time.Duration) (n int) {
+	for _, c := range calls {
+		if c.Outcome == history.Issued && c.Received >= from && c.Received < to {
+			n++
+		}
+	}
+	return n
 }
 
 func (r *run) partFigures(part Part) (f Figures) {

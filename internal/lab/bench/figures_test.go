@@ -43,7 +43,9 @@ func TestFiguresKeepTheirNamesAndMeanings(t *testing.T) {
 requests 4
 unanswered 0
 answered_per_s 2
+sustained_per_s 2
 wait_p50_ms 3.000
+wait_p90_ms 500.000
 wait_p99_ms 500.000
 wait_p999_ms 500.000
 wait_max_ms 500.000

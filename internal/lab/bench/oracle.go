@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -17,23 +17,11 @@ func Oracle(store []string, credentials *trust.Credentials, options ...tso.Optio
 		options = append(slices.Clip(options), tso.WithCertificates(credentials.Dir()))
 	}
 	return func(ctx context.Context) (Client, error) {
-		client, err := tso.Dial(ctx, store, options...)
+		client, err := tso.Dial(dial.WithSource(ctx, placeOf(ctx).streamSource()), store, options...)
 		if err != nil {
 			return nil, err
 		}
 		return oracleClient{client}, nil
-	}
-}
-
-// OracleInZones is Oracle for clients that are in the given zones by turns, or in none if no zone is given.
-func OracleInZones(store []string, credentials *trust.Credentials, zones []string) Dialer {
-	if len(zones) == 0 {
-		return Oracle(store, credentials)
-	}
-	var dialed atomic.Uint64
-	return func(ctx context.Context) (Client, error) {
-		zone := zones[dialed.Add(1)%uint64(len(zones))]
-		return Oracle(store, credentials, tso.WithZone(zone))(ctx)
 	}
 }
 

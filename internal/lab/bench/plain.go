@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,7 @@ var errTryAgain = errors.New("try again")
 var errNoTenant = errors.New("there is no such tenant")
 
 // protocols are the ways to ask a server without the library, by the names that Config.Via takes.
-var protocols = map[string]func(server string, credentials *trust.Credentials) (connection, error){
+var protocols = map[string]func(source net.Addr, server string, credentials *trust.Credentials) (connection, error){
 	"http": connectHTTP,
 	"grpc": connectGRPC,
 }
@@ -50,22 +51,25 @@ type connection interface {
 // Plain returns a Dialer for clients that know no routes, and use HTTP or unary gRPC. Each has one of the addresses as its
 // own, and asks there for all its tenants. With spare, it also has the next address to turn to.
 func Plain(protocol string, addresses []string, spare bool, credentials *trust.Credentials) Dialer {
-	var dialed atomic.Int64
-	return func(context.Context) (Client, error) {
-		i := int(dialed.Add(1))
+	return func(ctx context.Context) (Client, error) {
+		i, source := placeOf(ctx).client, placeOf(ctx).streamSource()
 		own, next := addresses[i%len(addresses)], addresses[(i+1)%len(addresses)]
 		if !spare {
-			return DialPlain(protocol, credentials, own)
+			return dialPlainFrom(source, protocol, credentials, own)
 		}
-		return DialPlain(protocol, credentials, own, next)
+		return dialPlainFrom(source, protocol, credentials, own, next)
 	}
 }
 
 // DialPlain returns a client that begins each call at the first address, and turns to the next after a failure or a timeout.
 func DialPlain(protocol string, credentials *trust.Credentials, addresses ...string) (Client, error) {
+	return dialPlainFrom(nil, protocol, credentials, addresses...)
+}
+
+func dialPlainFrom(source net.Addr, protocol string, credentials *trust.Credentials, addresses ...string) (Client, error) {
 	c := &plainClient{own: addresses[0]}
 	for _, address := range addresses {
-		conn, err := protocols[protocol](address, credentials)
+		conn, err := protocols[protocol](source, address, credentials)
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -121,8 +125,9 @@ type httpConnection struct {
 	origin string
 }
 
-func connectHTTP(server string, credentials *trust.Credentials) (connection, error) {
+func connectHTTP(source net.Addr, server string, credentials *trust.Credentials) (connection, error) {
 	transport := cluster.HTTPTransport(credentials, trust.Server)
+	transport.Dialer.LocalAddr = source
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
 	return &httpConnection{http.Client{Transport: transport}, credentials.Scheme() + "://" + server}, nil
 }
@@ -160,8 +165,8 @@ func (c *httpConnection) ask(ctx context.Context, tenant uint64) (uint64, error)
 
 type grpcConnection struct{ *grpc.ClientConn }
 
-func connectGRPC(server string, credentials *trust.Credentials) (connection, error) {
-	conn, err := stream.Connect(server, credentials, trust.Server)
+func connectGRPC(source net.Addr, server string, credentials *trust.Credentials) (connection, error) {
+	conn, err := stream.ConnectFrom(source, server, credentials, trust.Server)
 	return grpcConnection{conn}, err
 }
 

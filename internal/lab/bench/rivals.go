@@ -15,8 +15,8 @@ type Rivals struct {
 
 // compared are the figures that a rival has too.
 var compared = []string{
-	"unanswered", "answered_per_s", "wait_p50_ms", "wait_p99_ms", "wait_p999_ms", "messages_per_request",
-	"client_cpu_us_per_request", "server_cpu_us_per_request", "server_rss_mib",
+	"unanswered", "answered_per_s", "sustained_per_s", "wait_p50_ms", "wait_p90_ms", "wait_p99_ms", "wait_p999_ms", "messages_per_request",
+	"client_cpu_us_per_request", "server_cpu_us_per_request", "server_rss_mib", "cross_zone_share", "relay_lag_p50_ms", "relay_lag_p99_ms",
 }
 
 // measureRivals runs the load against each rival, and adds the figures to the oracle's. It may stop the run's
@@ -34,9 +34,9 @@ func (r *run) measureRivals(ctx context.Context, result *Result) error {
 	if len(echoes) > 0 {
 		floor := &run{}
 		if r.Rivals.Echo {
-			floor.cluster = r.cluster
+			floor.cluster, floor.Cluster = r.cluster, r.Cluster
 		}
-		if err := r.measureRival(ctx, result, "floor", floor, Echo(echoes)); err != nil {
+		if err := r.measureRival(ctx, result, "floor", floor, r.EchoDialer(echoes)); err != nil {
 			return err
 		}
 	}

@@ -39,8 +39,8 @@ type Config struct {
 	ThinEcho ThinEcho
 	Busiest  int    // How many of the most popular tenants have their waits reported separately.
 	Scrape   string // The address of a server that this run did not start, whose usage is read from its /metrics.
-	// ClientZones are the zones that the library's clients say they are in, by turns.
-	ClientZones []string
+	// Raw has a few threads play all the clients, of the oracle and of the echoes. See raw.go.
+	Raw bool
 	// Via is "http" or "grpc" for clients that ask one server or agent each, instead of using the library.
 	Via string
 	// Agents is how many agents the run starts, for the clients of Via or Dial to ask.
@@ -55,13 +55,16 @@ type Config struct {
 	Cluster     cluster.Config
 	Groups      int
 	Fault       Fault
-	Loss        float64 // The share of packets to and from clients that vanish.
+	Loss        float64       // The share of packets to and from clients that vanish.
+	ZoneRTT     time.Duration // Added to every round trip between two zones.
 }
 
 func (c Config) validate() error {
 	own, fault := len(c.Store) == 0, c.Fault.Name
 	return errors.Join(
 		c.Workload.validate(),
+		c.ValidateClients(),
+		c.validateZones(),
 		require(c.Warmup >= 0, "warmup", c.Warmup, "0 or more"),
 		require(c.Duration > 0, "duration", c.Duration, "more than 0"),
 		require(!own || c.Groups > 0, "groups", c.Groups, "at least 1"),
@@ -73,6 +76,18 @@ func (c Config) validate() error {
 		require(c.Agents == 0 || c.Agents > 0 && (c.Via != "" || c.Dial != nil), "agents", c.Agents, "0, or more together with --via"),
 		require(c.Loss >= 0 && c.Loss < 1, "loss", c.Loss, "from 0 to below 1"),
 		require(c.Fault.Primaries <= c.Groups, "victim-primaries", c.Fault.Primaries, "at most the number of groups"),
+	)
+}
+
+// ValidateClients refuses the kinds of clients that cannot be combined.
+func (c Config) ValidateClients() error {
+	w := c.Workload
+	return errors.Join(
+		require(!c.Raw || c.Via == "", "via", c.Via, "left out with --raw, whose clients send only datagrams"),
+		require(!c.Raw || c.Rivals.PD == "", "pd", c.Rivals.PD, "left out with --raw, whose clients cannot speak PD's protocol"),
+		require(!c.Raw || w.BatchAbove == 0, "batch-above", w.BatchAbove, "left out with --raw, where a waiting call needs no goroutine"),
+		require(c.Raw || w.RawThreads == 0, "raw-threads", w.RawThreads, "left out without --raw"),
+		require(!w.HomeZones || len(c.Store) == 0 || len(w.Zones) > 0, "home-zones", true, "given with --client-zones when loading a cluster that is already running"),
 	)
 }
 
@@ -94,7 +109,8 @@ type run struct {
 
 	begin, end    time.Duration // Requests that were due between these are timed.
 	before, after usage
-	clientRSS     int64 // Measured once the clients have connected. Later it would be mostly recorded calls and garbage.
+	traffic       *cluster.Traffic // While the load was timed, if the network has zones.
+	clientRSS     int64            // Measured once the clients have connected. Later it would be mostly recorded calls and garbage.
 	injections    []*injection
 	ownServers    map[uint32]string // By client, for the clients of Via that ask a server.
 	started       time.Duration     // When the run's own cluster was ready.
@@ -127,11 +143,27 @@ func (r *run) dialer() Dialer {
 	case r.Via != "":
 		return Plain(r.Via, addresses(r.cluster.Servers()), true, r.Credentials)
 	case r.Dial == nil:
-		return OracleInZones(r.Store, r.Credentials, r.ClientZones)
+		return r.OracleDialer()
 	case r.Agents > 0:
 		return r.Dial(addresses(r.cluster.Agents()))
 	}
 	return r.Dial(r.Store)
+}
+
+// OracleDialer returns the Dialer of clients that ask the cluster at c.Store in datagrams.
+func (c Config) OracleDialer() Dialer {
+	if c.Raw {
+		return RawOracle(c.Store, c.Credentials)
+	}
+	return Oracle(c.Store, c.Credentials)
+}
+
+// EchoDialer returns the Dialer of the same kind of clients, for echoes.
+func (c Config) EchoDialer(addresses []string) Dialer {
+	if c.Raw {
+		return RawEcho(addresses)
+	}
+	return Echo(addresses)
 }
 
 // offer puts the load on one service, and judges its answers.
@@ -144,7 +176,7 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 		return nil, err
 	}
 	defer stopThin()
-	load, err := Start(ctx, dial, r.Workload)
+	load, err := prepare(ctx, dial, r.Workload, maxConnecting)
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +205,10 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.log.printf("starting %d store members and %d servers", r.Cluster.Members, r.Cluster.Servers)
 	r.Cluster.Network = r.Cluster.Network || faults[r.Fault.Name].network
 	r.Cluster.Network = r.Cluster.Network || r.Loss > 0
+	if r.zoned() {
+		r.Cluster.Zoned, r.Cluster.ZoneRTT = true, r.ZoneRTT
+		r.Workload.Zones, _ = r.findZones() // They have been validated.
+	}
 	r.cluster, err = cluster.Start(ctx, r.Cluster)
 	if err != nil {
 		return err
@@ -204,13 +240,16 @@ func (r *run) losePackets() {
 	}
 }
 
-// measure lets the load warm up, times it, and drains it.
+// measure offers the load, lets it warm up, times it, and drains it.
 func (r *run) measure(ctx context.Context, load *Load) error {
 	defer deferCollection()()
 	_, r.clientRSS = cluster.OwnUsage()
-	defer r.log.follow(load)()
 	earlier, err := r.countFailovers(ctx)
 	if err != nil {
+		return err
+	}
+	defer r.log.follow(load)()
+	if err := load.offer(); err != nil {
 		return err
 	}
 	r.log.printf("warming up for %v", r.Warmup)
@@ -219,6 +258,7 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	}
 	r.log.printf("timing for %v", r.Duration)
 	r.before = r.readUsage(load)
+	r.takeTraffic()
 	r.begin = Now()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return sleep(groupCtx, r.Duration) })
@@ -229,10 +269,17 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 		return err
 	}
 	r.end = load.Drain()
+	r.takeTraffic()
 	r.after = r.readUsage(load)
 	all, err := r.countFailovers(ctx)
 	r.failovers = all - min(earlier, all)
 	return errors.Join(err, context.Cause(ctx))
+}
+
+func (r *run) takeTraffic() {
+	if r.Cluster.Zoned {
+		r.traffic = new(r.cluster.Network().TakeTraffic())
+	}
 }
 
 // countFailovers returns how many servers have failed over so far, in a cluster of the run's own that gets no fault.

@@ -11,7 +11,8 @@ type usage struct {
 	messages                     uint64
 	collections                  int64 // Garbage collections in this process.
 	client, server, store, agent footprint
-	allocations                  float64 // By the servers.
+	allocations                  float64       // By the servers.
+	relay                        time.Duration // The CPU time of the network between zones, which runs in this process.
 }
 
 // footprint is the consumption of all processes of one kind.
@@ -24,6 +25,10 @@ func (r *run) readUsage(load *Load) usage {
 	u := usage{messages: load.Messages(), collections: collections()}
 	u.client.cpu, _ = cluster.OwnUsage()
 	u.client.rss = r.clientRSS
+	if r.cluster != nil {
+		u.relay = r.cluster.RelayCPU()
+		u.client.cpu -= u.relay
+	}
 	if r.Scrape != "" {
 		u.server, u.allocations = scrape(r.Scrape)
 	}

@@ -32,6 +32,9 @@ type Workload struct {
 	Patience   time.Duration // From a request being due to its caller giving up.
 	BatchAbove int           // Calls in flight, above which new transactions share calls; 0 means never. See backlog.go.
 	Share      Share         // The part of the workload that one generator offers.
+	Zones      []Zone        // The clients are in these by turns.
+	HomeZones  bool          // All of a tenant's clients are in one of the Zones.
+	RawThreads int           // How many threads play raw clients; 0 means as many as the rate needs.
 }
 
 // NewWorkload returns the usual traffic for tenants 1..tenants, with a fresh seed.
@@ -60,6 +63,7 @@ func (w Workload) validate() error {
 		require(w.WorkingSet > 0, "working-set", w.WorkingSet, "at least 1"),
 		require(w.Hold >= 0, "hold", w.Hold, "0 or more"),
 		require(w.Patience > 0, "patience", w.Patience, "more than 0"),
+		require(w.RawThreads >= 0, "raw-threads", w.RawThreads, "0 or more"),
 		require(w.Clients >= w.Share.Of, "clients", w.Clients, "at least one for each share"),
 	)
 }
@@ -75,12 +79,14 @@ func require(ok bool, setting string, value any, want string) error {
 type arrival struct {
 	at     time.Duration // Since the load began.
 	client int
+	slot   int // In the client's working set.
 	tenant uint64
 }
 
 // schedule is a Workload's endless sequence of arrivals.
 type schedule struct {
 	workingSets [][]uint64 // By client.
+	largestSet  int
 	random      *rand.Rand
 	meanGap     float64 // Nanoseconds.
 	clock       float64 // Nanoseconds; a Duration would round every gap down.
@@ -97,13 +103,20 @@ func (w Workload) rank() ([]uint64, *rand.Rand) {
 func newSchedule(w Workload) *schedule {
 	ranked, random := w.rank()
 	draws := drawByPopularity(ranked, w.Skew, w.Clients*w.WorkingSet, random.Float64())
-	shuffle(random, draws)
+	var sets [][]uint64
+	if w.HomeZones {
+		sets = w.dealAtHome(random, draws)
+	} else {
+		shuffle(random, draws)
+		sets = slices.Collect(slices.Chunk(draws, w.WorkingSet))
+	}
 	from, to := w.Share.clients(w.Clients)
 	if w.Share.Index > 0 { // All shares agree on the working sets, but each has arrivals of its own.
 		random = rand.New(rand.NewPCG(w.Seed, uint64(w.Share.Index)))
 	}
 	return &schedule{
-		workingSets: slices.Collect(slices.Chunk(draws, w.WorkingSet))[from:to],
+		workingSets: sets[from:to],
+		largestSet:  len(slices.MaxFunc(sets, func(a, b []uint64) int { return len(a) - len(b) })),
 		random:      random,
 		meanGap:     float64(time.Second) * requestsPerTransaction / w.Rate * (float64(w.Clients) / float64(to-from)),
 	}
@@ -113,7 +126,7 @@ func newSchedule(w Workload) *schedule {
 // load.
 func (s *schedule) split(rate float64) []*schedule {
 	count := math.Ceil(float64(time.Second) * requestsPerTransaction / s.meanGap / rate)
-	parts := []*schedule{{workingSets: s.workingSets, random: s.random, meanGap: s.meanGap * count}}
+	parts := []*schedule{{workingSets: s.workingSets, largestSet: s.largestSet, random: s.random, meanGap: s.meanGap * count}}
 	for range int(count) - 1 {
 		part := *parts[0]
 		part.random = rand.New(rand.NewPCG(s.random.Uint64(), 0))
@@ -122,13 +135,41 @@ func (s *schedule) split(rate float64) []*schedule {
 	return parts
 }
 
+// everyNth returns the schedule of every n'th client from the i'th on, or nil if those have no tenants.
+func (s *schedule) everyNth(i, n int) *schedule {
+	part := *s
+	part.workingSets, part.random = everyNth(s.workingSets, i, n), rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	if part.draws() == 0 {
+		return nil
+	}
+	part.meanGap *= float64(s.draws()) / float64(part.draws())
+	return &part
+}
+
+func (s *schedule) draws() (n int) {
+	for _, tenants := range s.workingSets {
+		n += len(tenants)
+	}
+	return n
+}
+
+func everyNth[T any](all []T, i, n int) (some []T) {
+	for ; i < len(all); i += n {
+		some = append(some, all[i])
+	}
+	return some
+}
+
 // next draws the next arrival. Assigning the arrivals of one Poisson process to clients at random gives each
 // client an independent Poisson process, without a timer for each.
 func (s *schedule) next() arrival {
 	s.clock += s.random.ExpFloat64() * s.meanGap
-	client := s.random.IntN(len(s.workingSets))
-	tenants := s.workingSets[client]
-	return arrival{time.Duration(s.clock), client, tenants[s.random.IntN(len(tenants))]}
+	for { // Every slot is equally likely, so that tenants keep their shares even if the sets differ in size.
+		client, slot := s.random.IntN(len(s.workingSets)), s.random.IntN(s.largestSet)
+		if tenants := s.workingSets[client]; slot < len(tenants) {
+			return arrival{time.Duration(s.clock), client, slot, tenants[slot]}
+		}
+	}
 }
 
 // drawByPopularity takes n evenly spaced samples of the Zipf distribution, so

@@ -37,6 +37,9 @@ type Config struct {
 	CertificateLife time.Duration // 0 is a year.
 
 	Network bool // Puts a proxy before each process, so that Cluster.Network can inject faults.
+	// Zoned implies Network, and spreads members and clients over the Zones too, which are then ZoneRTT apart. See zones.go.
+	Zoned   bool
+	ZoneRTT time.Duration
 
 	MemberPort int // The first of consecutive ports; 0 picks free ones.
 	ServerPort int
@@ -121,8 +124,13 @@ func (c *Cluster) layOut() (err error) {
 	if err := os.MkdirAll(c.config.Dir, 0o755); err != nil {
 		return err
 	}
-	if c.config.Network {
+	if c.config.Network || c.config.Zoned {
 		c.network = newNetwork()
+	}
+	if c.config.Zoned {
+		if err := c.network.addZones(c.config.Zones, c.config.ZoneRTT); err != nil {
+			return err
+		}
 	}
 	if c.config.Secure {
 		if err := c.secure(); err != nil {
@@ -165,6 +173,7 @@ func (c *Cluster) layOutMember(i int) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.place(p, i)
 	p.DataDir = filepath.Join(c.config.Dir, p.Name)
 	return p, nil
 }
@@ -196,9 +205,10 @@ func (c *Cluster) layOutServer() (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.place(p, i)
 	p.Args = append(p.Args, "--store", store)
 	if c.config.Zones > 0 {
-		p.Args = append(p.Args, "--zone", fmt.Sprintf("zone-%d", i%c.config.Zones+1))
+		p.Args = append(p.Args, "--zone", ZoneName(i%c.config.Zones))
 	}
 	p.Args = append(p.Args, c.config.ServerFlags...)
 	if cpus := c.config.ServerCPUs; len(cpus) > 0 {

@@ -23,6 +23,7 @@ const maxDialsEach = 4
 // waits for its turn to dial, the newest first (see share.Slots), and the dial is cancelled when the request ends.
 type Transport struct {
 	http.Transport
+	Dialer net.Dialer
 
 	credentials *trust.Credentials
 	roles       trust.Role
@@ -36,6 +37,7 @@ type requestKey struct{}
 // HTTPTransport returns an HTTP transport that reaches only processes with one of the given roles.
 func HTTPTransport(c *trust.Credentials, roles trust.Role) *Transport {
 	t := &Transport{credentials: c, roles: roles}
+	t.DialContext = t.Dialer.DialContext
 	if c != nil {
 		t.DialTLSContext = t.dial
 	}
@@ -60,5 +62,5 @@ func (t *Transport) dial(detached context.Context, network, address string) (net
 	defer release()
 
 	config := t.credentials.Dialing(address, t.roles)
-	return (&tls.Dialer{Config: config}).DialContext(ctx, network, address)
+	return (&tls.Dialer{NetDialer: &t.Dialer, Config: config}).DialContext(ctx, network, address)
 }

@@ -16,7 +16,7 @@ import (
 const Clients = "clients"
 
 // host is the last byte of a sender's IP. Each process listens on, and sends from, a
-// loopback IP of its own. Everyone else sends from 127.0.0.1.
+// loopback IP of its own. So do each zone's clients. Everyone else sends from 127.0.0.1.
 type host byte
 
 const (
@@ -69,6 +69,7 @@ type impairment struct {
 // Faults are silent: nobody gets a reset or an error. Parties are named by address, or as Clients.
 type Network struct {
 	conditions atomic.Pointer[map[path]Condition] // The sum of impairments. Replaced, never changed.
+	zones      *zones                             // Nil without Config.Zoned.
 
 	mu          sync.Mutex
 	impairments []*impairment
@@ -86,7 +87,7 @@ func newNetwork() *Network {
 func (n *Network) attach(address string) (listen string, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.hosts) == int(lastHost) {
+	if len(n.hosts) == int(n.zones.lastProcess()) {
 		return "", errors.New("the network has no room for another process")
 	}
 	front := netip.MustParseAddrPort(address)
@@ -191,12 +192,21 @@ func (n *Network) publish() {
 	}
 }
 
-func (n *Network) condition(p path) Condition { return (*n.conditions.Load())[p] }
+func (n *Network) condition(p path) Condition {
+	c := (*n.conditions.Load())[path{n.zones.party(p.from), n.zones.party(p.to)}]
+	if n.zones.crosses(p) {
+		c.Delay += n.zones.oneWay
+	}
+	return c
+}
 
 func (n *Network) close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, p := range n.proxies {
 		p.close()
+	}
+	if n.zones != nil {
+		n.zones.relay.close()
 	}
 }

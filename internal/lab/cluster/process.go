@@ -21,6 +21,7 @@ const logTailLines = 10
 type Process struct {
 	Name    string
 	Address string
+	Zone    string   // Empty without Config.Zoned.
 	DataDir string   // Empty for a server, which has no disk.
 	LogPath string   // Every run appends to it.
 	Args    []string // A change takes effect at the next Start.

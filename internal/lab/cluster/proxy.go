@@ -8,12 +8,15 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/tso/internal/lab/eventloop"
 )
 
 const (
 	retransmitPause = 200 * time.Millisecond // What a lost segment costs: TCP's least timeout.
 	segmentBytes    = 16 << 10
-	maxSegments     = 64 // In flight on one connection, in one direction.
+	maxSegments     = 64                   // In flight on one connection, in one direction.
+	timerError      = 2 * time.Millisecond // More than Go's timers are usually late.
 )
 
 // proxy listens at the address that one process advertises, and forwards traffic to the process.
@@ -21,6 +24,7 @@ type proxy struct {
 	network *Network
 	process netip.AddrPort // Where the process really listens.
 	host    host
+	meter   meter
 
 	ctx      context.Context
 	close    context.CancelFunc
@@ -107,6 +111,7 @@ func (p *proxy) pump(way path, from, to *net.TCPConn) {
 		defer close(segments)
 		for buffer := make([]byte, segmentBytes); ; {
 			n, err := from.Read(buffer)
+			p.count(way, n)
 			segments <- segment{append([]byte(nil), buffer[:n]...), err, time.Now().Add(p.network.condition(way).drawLatency())}
 			if err != nil {
 				return
@@ -139,6 +144,18 @@ func (p *proxy) cross(way path) bool {
 }
 
 func (p *proxy) sleep(d time.Duration) bool {
+	if p.network.zones == nil || d <= 0 {
+		return p.sleepRoughly(d)
+	}
+	until := time.Now().Add(d)
+	if !p.sleepRoughly(d - timerError) {
+		return false
+	}
+	eventloop.Nap(time.Until(until))
+	return true
+}
+
+func (p *proxy) sleepRoughly(d time.Duration) bool {
 	if d <= 0 {
 		return true
 	}

@@ -30,6 +30,9 @@ func unalias(ip net.IP) netip.AddrPort {
 }
 
 func (p *proxy) forwardDatagrams(address netip.AddrPort) error {
+	if p.network.zones != nil {
+		return p.network.zones.relay.attach(p, address)
+	}
 	front, err := p.listenUDP(net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return err
