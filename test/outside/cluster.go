@@ -92,8 +92,8 @@ func newCluster(j job, e episode) *cluster {
 		c.all = append(c.all, added...)
 		return added
 	}
-	store := add("m", 1, 7001, j.Members+e.spares)
-	c.members, c.spares = slices.Clone(store[:j.Members]), store[j.Members:]
+	store := add("m", 1, 7001, seats(j.Members)+e.spares)
+	c.members, c.spares = slices.Clone(store[:seats(j.Members)]), store[seats(j.Members):]
 	c.servers, c.clients = add("s", 2, 7101, e.servers), add("c", 3, 0, 3)
 	for _, m := range c.spares {
 		m.retired = true
@@ -187,9 +187,6 @@ func (c *cluster) launch(m *machine, logName string, stdout *os.File, args ...st
 	fmt.Fprintf(log, "--- started at %.3f s\n", c.now().Seconds())
 	p := &process{Cmd: exec.Command("nsenter", append([]string{"--net=/run/netns/" + m.name}, args...)...), ended: make(chan struct{})}
 	p.Env = []string{"GOMAXPROCS=2", "CHECK_DIALS=/run/dials-" + m.name, "TSO_TLS=" + c.certificates(m)}
-	if c.Members%2 == 1 { // An odd store restarts from a bare majority only if told to.
-		p.Env = append(p.Env, "TSO_TRUST_CLOCKS=true")
-	}
 	if stdout != nil { // A load, which must keep time while a backlog drains.
 		p.Env = append(p.Env, "GOMAXPROCS=4", "GOGC=400")
 	}
@@ -376,6 +373,7 @@ func (c *cluster) play() (failure string) {
 	unready := c.await(30*time.Second, c.nodes()...)
 	require(len(unready) == 0, "the cluster did not form: %v are not ready", names(unready))
 	c.initialize()
+	c.vacateSeat()
 	c.startLoad()
 	go c.takeSamples()
 	if !c.noOperator {
@@ -392,6 +390,15 @@ func (c *cluster) play() (failure string) {
 	time.Sleep(time.Second)
 	c.look()
 	return ""
+}
+
+// vacateSeat removes the last member if the shape has three or five, which can form no store by themselves.
+func (c *cluster) vacateSeat() {
+	for _, m := range c.members[c.Members:] {
+		m.process.doomed.Store(true)
+		c.changeMembers(m, "", func() {})
+		c.kill(m)
+	}
 }
 
 // awaitFullLease waits out the 10 s after a start or a failure in which `--lease 3s` gives only 1 s.

@@ -11,8 +11,8 @@ type episode struct {
 	script      func(*cluster)
 	shows       string // A promise that holds only if all others do in this episode.
 
-	routine    bool // It runs in two of the four usual shapes; the seed says which.
-	plain      bool // It is one of plainEpisodes.
+	routine    bool // It runs in two of the four shipped shapes; the seed says which.
+	vacantSeat bool // It also runs with three members, and with five.
 	needsTLS   bool
 	dialled    bool // It disturbs clocks or syncs.
 	noOperator bool // It gives commands of its own, and no others.
@@ -33,7 +33,7 @@ func episodes() []episode {
 
 		{name: "brief-120", about: "of 2,000 groups and 40,000 tenants, a server with 125 primaries dies", script: serverDies, shows: manyPrimaries, groups: 2000, servers: 16, extraSlots: 1},
 		{name: "brief-stall", about: "a primary stalls for 4 s, and wakes to clients that know no other", script: primaryStalls, shows: stalledPrimary},
-		{name: "brief-merge", about: "groups are merged into one whose primary is failing over", script: mergeInFailover, shows: mergeFailover},
+		{name: "brief-merge", about: "groups are merged into one whose primary is failing over", script: mergeInFailover, shows: mergeFailover, vacantSeat: true},
 
 		{name: "freeze-primary", about: "a primary is frozen with its clock, and wakes to clients that know no other", script: freezePrimary, dialled: true},
 		{name: "freeze-both", about: "a client machine and a primary are frozen together with their clocks", script: freezeBoth, dialled: true},
@@ -41,21 +41,21 @@ func episodes() []episode {
 		{name: "slow-primary", about: "a primary's clock runs at a tenth of the speed while it is cut from the store", script: slowClocks(false), dialled: true, routine: true},
 		{name: "slow-both", about: "likewise, and so does the clock of a client machine beside it", script: slowClocks(true), dialled: true, routine: true},
 
-		{name: "old-majority", about: "commands without a minority; a blackout; that minority and an old disk start", script: oldMajority{}.run, noOperator: true},
+		{name: "old-majority", about: "commands without a minority; a blackout; that minority and an old disk start", script: oldMajority{}.run, noOperator: true, vacantSeat: true},
 		{name: "old-majority-control", about: "the same, with the present disk for the old one", script: oldMajority{present: true}.run, noOperator: true, routine: true},
 		{name: "old-majority-witnessed", about: "the same as old-majority, but the servers stay up", script: oldMajority{serversStay: true}.run, noOperator: true, routine: true},
 		{name: "old-majority-empty", about: "the same, with an empty disk for the old one", script: oldMajority{empty: true}.run, noOperator: true, routine: true},
-		{name: "old-majority-forced", about: "the same, and one of the commands is a forced advance", script: oldMajority{forced: true}.run, noOperator: true, routine: true},
-		{name: "old-majority-clocks", about: "no commands, but the machines start with their clocks a minute behind", script: oldMajority{clocksBack: true}.run, noOperator: true, dialled: true, routine: true},
+		{name: "old-majority-forced", about: "the same, and one of the commands is a forced advance", script: oldMajority{forced: true}.run, noOperator: true, routine: true, vacantSeat: true},
+		{name: "old-majority-clocks", about: "no commands, but the machines start with their clocks a minute behind", script: oldMajority{clocksBack: true}.run, noOperator: true, dialled: true, routine: true, vacantSeat: true},
 		{name: "old-majority-revoked", about: "the only command revokes a client's key", script: oldMajority{revoke: true}.run, noOperator: true, needsTLS: true},
 		{name: "old-membership", about: "disks from before a change of members start, cut off with a server and clients", script: oldMembership, spares: 3, noOperator: true, routine: true},
-		{name: "advance-interrupted", about: "a member dies during an advance, and another restarts", script: advanceInterrupted, noOperator: true, dialled: true, routine: true},
+		{name: "advance-interrupted", about: "a member dies during an advance, and another restarts", script: advanceInterrupted, noOperator: true, dialled: true, routine: true, vacantSeat: true},
 
 		{name: "clock-one-wrong", about: "one member's wall clock is an hour ahead, then behind, through a failover and a blackout", script: oneClockWrong, shows: oneWrongClock, dialled: true},
-		{name: "clock-stale", about: "all clocks jump while a member is cut off; it restarts the store", script: staleClocks, noOperator: true, dialled: true},
-		{name: "clock-stale-frozen", about: "likewise: a member is frozen while the store goes on, and wakes into a restart", script: frozenReadings, noOperator: true, dialled: true},
+		{name: "clock-stale", about: "all clocks jump while a member is cut off; it restarts the store", script: staleClocks, noOperator: true, dialled: true, vacantSeat: true},
+		{name: "clock-stale-frozen", about: "likewise: a member is frozen while the store goes on, and wakes into a restart", script: frozenReadings, noOperator: true, dialled: true, vacantSeat: true},
 		{name: "clock-all-back", about: "every machine loses power, and starts an hour behind", script: allClocksBack, dialled: true, routine: true},
-		{name: "clock-doubt", about: "after a blackout a bare majority starts, one clock a minute wrong, with one server", script: clockDoubt, noOperator: true, dialled: true, routine: true},
+		{name: "clock-doubt", about: "after a blackout a bare majority starts, one clock a minute wrong, with one server", script: clockDoubt, noOperator: true, dialled: true, routine: true, vacantSeat: true},
 
 		{name: "hidden-zone", about: "the clients cannot reach one zone; then another", script: hiddenZones},
 		{name: "hidden-most", about: "the clients reach only a bare majority, and one server of the busy group", script: hiddenMost},
@@ -64,7 +64,7 @@ func episodes() []episode {
 		{name: "long-partition", about: "every member and server is cut from every other for 28 s", script: func(c *cluster) { c.cut(c.nodes(), c.nodes()); sleep(28) }, routine: true, extraSlots: 1},
 		{name: "silent-members", about: "a minority of the store is switched off, and a primary with it", script: silentMembers},
 		{name: "mixture", about: "random faults, which spare one majority and one zone's servers", script: mixture(true, nil)},
-		{name: "mixture-wild", about: "random faults anywhere", script: mixture(false, nil), dialled: true},
+		{name: "mixture-wild", about: "random faults anywhere", script: mixture(false, nil), dialled: true, vacantSeat: true},
 		{name: "mixture-machines", about: "the same, with frozen clocks, slow disks, and one member's wrong clock and replaced disk", script: mixture(false, machineFaults), dialled: true},
 		{name: "successors", about: "each new primary of a group fails before it can serve", script: successorsFail, servers: 9},
 		{name: "successors-staggered", about: "all servers but one stall again and again, one after another", script: staggeredStalls, servers: 9},
@@ -80,13 +80,13 @@ func episodes() []episode {
 
 		{name: "strict-old-majority", about: "--strict: old-majority with a forced advance and clocks set back", script: oldMajority{forced: true, clocksBack: true}.run, shows: strictIsSafe, storeFlags: strict, noOperator: true, dialled: true, routine: true},
 		{name: "strict-restart", about: "--strict: a minority is dead, and another member restarts", script: bareRestart, storeFlags: strict, routine: true},
-		{name: "bare-restart", about: "the same, without --strict", script: bareRestart},
+		{name: "bare-restart", about: "the same, without --strict", script: bareRestart, vacantSeat: true},
 
 		{name: "disk-replaced", about: "members return in turn with an empty, an old and a damaged disk", script: disksReplaced},
 		{name: "disk-slow", about: "every sync takes 400 ms; a primary dies with the store's leader; then a blackout", script: disksSlow, dialled: true},
 		{name: "disk-hung", about: "the syncs of a minority hang, the leader's too, and a primary dies; then all do, and power fails", script: disksHang, dialled: true, routine: true},
 		{name: "disk-full", about: "the disks of a minority fill, the leader's too, and a primary dies; then all do", script: disksFill, routine: true},
-		{name: "power-cuts", about: "all machines lose power and their unsynced writes, four times", script: powerCuts, dialled: true, routine: true},
+		{name: "power-cuts", about: "all machines lose power and their unsynced writes, four times", script: powerCuts, dialled: true, routine: true, vacantSeat: true},
 
 		{name: "members-replaced", about: "three members (of six, four) are replaced, while servers and members restart", script: membersReplaced, shows: membersChange, spares: 3, routine: true},
 		{name: "member-dead-replaced", about: "a dead member is removed, and another added", script: deadMemberReplaced, shows: membersChange, spares: 1, routine: true},
@@ -104,9 +104,11 @@ func hold() { sleep(13) }
 // mostMembers is the largest store that the product allows.
 const mostMembers = 6
 
+// majority is over half of the members. Beside a vacant seat that is one too few to serve, so an episode that leaves
+// only this many shows that they confirm nothing which a restart could lose.
 func (c *cluster) majority() int { return len(c.members)/2 + 1 }
 
-// minority is how many members the store can do without.
+// minority is the rest of the members.
 func (c *cluster) minority() int { return len(c.members) - c.majority() }
 
 // oldDiskParty picks a bare majority from c.store(), without the leader: a minority that will lag, one member that will
@@ -151,7 +153,7 @@ func plainEpisodes() (all []episode) {
 		{"store", "every member", func(c *cluster) []*machine { return c.members }},
 	} {
 		for _, f := range faults {
-			all = append(all, episode{name: f.name + "-" + victims.name, about: f.name + ": " + victims.about, routine: true, plain: true, script: func(c *cluster) {
+			all = append(all, episode{name: f.name + "-" + victims.name, about: f.name + ": " + victims.about, routine: true, script: func(c *cluster) {
 				c.push(busyTenant)
 				f.begin(c, victims.choose(c))
 				hold()

@@ -38,6 +38,7 @@ func judgeRecord(r *record, into verdict) *judge {
 	}
 	for i := range r.calls {
 		j.judgeOutcome(&r.calls[i])
+		j.judgeExile(&r.calls[i])
 	}
 	j.judgeCommands(answered)
 	j.judgeSamples()
@@ -78,6 +79,16 @@ func (j *judge) judgeOutcome(c *call) {
 		fallthrough
 	default:
 		j.count(noGuess, c.Outcome != illegal, c.String)
+	}
+}
+
+// judgeExile checks that Go clients and agents, which remember their store, take no answer from a second one, even an
+// answer that happens to be in order.
+func (j *judge) judgeExile(c *call) {
+	remembers := slices.Contains([]string{goWait, agentWait}, waitPromise(c.Kind))
+	if remembers && c.Machine == j.exile.client && c.Asked > j.exile.from && c.Began < j.exile.to {
+		answered := c.Outcome == issued || c.Outcome == unknown
+		j.count(staysWithStore, !answered || c.Done > j.exile.to, c.String)
 	}
 }
 

@@ -70,6 +70,36 @@ func TestServiceIsOwedWheneverAMajorityAndOneServerAreReachable(t *testing.T) {
 	}
 }
 
+func TestVacantSeatCountsAsADeadMember(t *testing.T) {
+	members := []string{"m1", "m2", "m3", "m4", "m5", "m6"}
+	for size, needed := range map[int]int{3: 3, 4: 3, 5: 4, 6: 4} {
+		s := state{stores: [][]string{members[:size]}}
+		if !s.together(members[:needed]) || s.together(members[:needed-1]) {
+			t.Errorf("of %d members, service must be owed with %d, and not with fewer", size, needed)
+		}
+	}
+}
+
+func TestOnlyASecondStoresAnswerToAClientThatRemembersIsGoingOver(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		call
+		wentOver bool
+	}{
+		"a Go client is served":          {call{Machine: "c2", Kind: "go", Asked: 21 * second, Done: 22 * second, Outcome: issued}, true},
+		"an agent finds no such tenant":  {call{Machine: "c2", Kind: "agent-http", Asked: 21 * second, Done: 22 * second, Outcome: unknown}, true},
+		"a plain caller is served":       {call{Machine: "c2", Kind: "http-1s", Asked: 21 * second, Done: 22 * second, Outcome: issued}, false},
+		"the call was sent before":       {call{Machine: "c2", Kind: "go", Asked: 19 * second, Done: 22 * second, Outcome: issued}, false},
+		"the call waits for the healing": {call{Machine: "c2", Kind: "go", Asked: 21 * second, Done: 31 * second, Outcome: issued}, false},
+	} {
+		r := calmRecord() // Its calls are of c1, which is not cut off.
+		r.exile, r.calls = exile{"c2", span{20 * second, 30 * second}}, append(r.calls, c.call)
+		if got := judgeRecord(r, verdict{}).breaches(staysWithStore) > 0; got != c.wentOver {
+			t.Errorf("%s: judged to have gone over = %v; want %v", name, got, c.wentOver)
+		}
+	}
+}
+
 // Go would let this module import the project's internal packages, since its path lies under the project's.
 func TestCheckUsesOnlyWhatAUserCan(t *testing.T) {
 	const project = "github.com/ledgerline/tso"

@@ -30,6 +30,7 @@ func missedPlants(original *record) (missed []string) {
 		order.sent, order.done, order.confirmed = at-promisedWait-2, at-promisedWait-1, true
 		r.commands = append(r.commands, order)
 	}
+	r.exile = exile{"c1", span{at - 1, at + time.Second}}
 	before := judgeRecord(&r, verdict{})
 
 	twin := r.calls[slices.IndexFunc(r.calls, func(c call) bool { return c.Outcome == issued && c.Count > 1 })]
@@ -56,6 +57,6 @@ func missedPlants(original *record) (missed []string) {
 
 	return those([]string{
 		noDuplicate, inOrder, noGuess, goWait, agentWait, shortWait, longWait, pdWait, staysDone,
-		unknownIsTrue, advanced, deleteBound, anyClocks, notFarAhead, nearRealTime, revocation,
+		unknownIsTrue, advanced, deleteBound, anyClocks, notFarAhead, nearRealTime, revocation, staysWithStore,
 	}, func(promise string) bool { return after.breaches(promise) <= before.breaches(promise) })
 }

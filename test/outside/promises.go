@@ -36,6 +36,7 @@ const (
 	withoutUDP     = "23"
 	rollingRestart = "24"
 	forwarded      = "25"
+	staysWithStore = "31"
 )
 
 var promises = []struct{ number, text string }{
@@ -68,6 +69,7 @@ var promises = []struct{ number, text string }{
 	{withoutUDP, "UDP may be blocked anywhere"},
 	{rollingRestart, "A rolling restart is clean"},
 	{forwarded, "A very busy tenant is forwarded"},
+	{staysWithStore, "No Go client or agent goes over to a second store"},
 }
 
 const (

@@ -166,12 +166,14 @@ func oldMembership(c *cluster) {
 	server := c.servers[0]
 	c.kill(server)
 	c.isolate(append(slices.Clone(old), server, c.clients[0])...)
+	cutOff := c.now()
 	for i, m := range old {
 		c.putDisk(m, disks[i])
 	}
 	c.bootWith(before, append(slices.Clone(old), server)...)
 	hold()
 	c.kill(old...)
+	c.exile = exile{c.clients[0].name, span{cutOff, c.now()}}
 }
 
 func advanceInterrupted(c *cluster) {

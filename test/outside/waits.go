@@ -120,10 +120,10 @@ func (r *record) reachable(p path) (spans []span) {
 	return slices.Compact(spans)
 }
 
-// together reports whether some machines are all linked, and include a majority of the store.
+// together reports whether some machines are all linked, and include a majority of the store's seats.
 func (s *state) together(party []string) bool {
 	for _, store := range s.stores {
-		if 2*len(those(store, func(m string) bool { return slices.Contains(party, m) })) <= len(store) {
+		if 2*len(those(store, func(m string) bool { return slices.Contains(party, m) })) <= seats(len(store)) {
 			return false
 		}
 	}
