@@ -237,6 +237,10 @@ func (yesMan) Revoked(context.Context, *tsov1.RevokedRequest) (*tsov1.RevokedRes
 	return &tsov1.RevokedResponse{Revocations: &tsov1.Revocations{Current: true}}, nil
 }
 
+func (yesMan) Status(context.Context, *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
+	return &tsov1.StatusResponse{Json: "{}"}, nil
+}
+
 func (yesMan) Backup(context.Context, *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
 	return &tsov1.BackupResponse{}, nil
 }
@@ -276,6 +280,34 @@ func TestBackupIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
 	hideOthers()
 	if _, err := operator.Backup(deadline(t, 3*time.Second)); err == nil {
 		t.Error("the operator took the thief's backup")
+	}
+}
+
+func TestStatusThatOnlyARevokedMemberGivesIsMarked(t *testing.T) {
+	t.Parallel()
+	operator, hideOthers := lieToOperator(t)
+	for _, address := range operator.Members { // The thief names no other member, and the rest do.
+		command := admin.Client{Members: []string{address}, Credentials: operator.Credentials}.Remembering()
+		status, err := command.Status(deadline(t, patience))
+		if ofThief := len(status.Servers) == 0; err != nil || command.Unvetted() != ofThief {
+			t.Errorf("the status is the thief's: %v, and is marked: %v; %v", ofThief, command.Unvetted(), err)
+		}
+	}
+	hideOthers()
+	command := operator.Remembering()
+	if status, err := command.Status(deadline(t, patience)); err != nil || !status.Unconfirmed && !command.Unvetted() {
+		t.Errorf("with the others silent, the thief's status is not marked: %v", err)
+	}
+}
+
+func TestStatusIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
+	if knownbug.Expect(t, `the thief's status`) {
+		return
+	}
+	operator, hideOthers := lieToOperator(t)
+	hideOthers()
+	if _, err := operator.Status(deadline(t, promise)); err == nil {
+		t.Error("the operator took the thief's status")
 	}
 }
 

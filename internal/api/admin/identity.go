@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -28,7 +29,8 @@ const (
 // target is the cluster that a client's calls are for.
 type target struct {
 	configured ids.ClusterID
-	cleared    sync.Map // The keys of members that have passed Client.vet.
+	cleared    sync.Map    // The keys of members that have passed Client.vet.
+	ofLeader   atomic.Bool // An answer has been taken as the leader's.
 
 	mu      sync.Mutex
 	chooser *identity.Chooser

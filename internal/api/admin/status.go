@@ -231,5 +231,6 @@ func preferLeader[T any](ctx context.Context, c Client, timeout time.Duration, c
 	if a.err == nil {
 		a.err = json.Unmarshal([]byte(a.value.GetJson()), &decoded)
 	}
+	c.target.ofLeader.CompareAndSwap(false, ofLeader)
 	return decoded, answerer{a.from, ofLeader && a.err == nil, late}, a.err
 }

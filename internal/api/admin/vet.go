@@ -63,6 +63,15 @@ func (c Client) vet(ctx context.Context, member string, from *peer.Peer, needsSe
 	return nil
 }
 
+// Unvetted reports whether a Remembering client has taken an answer as the leader's, though no second member has cleared any
+// member. A true leader is in touch with a majority, so either the caller is cut off from those, or a thief has answered.
+func (c Client) Unvetted() bool {
+	for range c.target.cleared.Range {
+		return false
+	}
+	return c.Credentials != nil && c.target.ofLeader.Load()
+}
+
 // opinion is one member's list of revoked keys. It is empty if the member has given none.
 type opinion struct {
 	from string // The name in its certificate.
