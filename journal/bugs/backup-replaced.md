@@ -15,3 +15,6 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   `TestBackupThroughALinkReachesTheFile`, `TestSaveReplacesOnlyWhatTheNewBackupSupersedes`.
 - **Attacked.** An independent check read the rule against restores, links and lost entries, and found no hole. The
   tests fail without the fix.
+
+**Later, 2027-01-08.** The lock is now on a file, which a network file system shares:
+see [safer-defaults.md](../decisions/safer-defaults.md).

@@ -14,3 +14,6 @@ Date: 2027-01-06. Found by an independent tester.
 - **Tests.** `TestRevocationThatArrivesWhileTheClockIsFastIsKept` and `TestFullListTakesNoDroppedEntryForNews`, in
   `./internal/auth/trust`; `TestMemberWithAFastClockTellsClientsOfEveryRevokedKey`, in `./internal/auth/ticket`; and
   `TestRevokedKeysOutliveAStoreWhoseTimeIsAhead`, in `./internal/core/catalog`.
+
+**Later, 2027-01-08.** A full list now loses nothing to a fast clock either:
+see [safer-defaults.md](../decisions/safer-defaults.md).

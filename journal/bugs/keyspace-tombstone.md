@@ -10,3 +10,6 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Cost.** A constructor that is given an unknown name returns after 2 s, instead of at once. A running client whose
   health checks are held up for that long can still see the tombstone.
 - **Test.** `TestUnknownKeyspaceIsAnErrorOnANewConnection`.
+
+**Later, 2027-01-08.** No caller gets a tombstone any more:
+see [safer-defaults.md](../decisions/safer-defaults.md).

@@ -15,3 +15,6 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 A store whose disks are full can record nothing, so it must either refuse a backup or give one without a record. It
 gives the backup, since that is when one is most needed, and the member's log has a line for it. The subtest "the store
 cannot save" shows this, and is expected to fail.
+
+**Later, 2027-01-08.** A rebalance now fails if its record is not saved:
+see [safer-defaults.md](../decisions/safer-defaults.md).

@@ -12,3 +12,6 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   `RNDR`, which could be used in the same way; there was no such machine to test it on.
   `TestClientRestoredWithoutNewRandomNumbersTakesNoRecordedReply` is still expected to fail.
 - **Test.** `TestNumbersDifferThoughTheKernelRepeatsItself`. No real machine was restored.
+
+**Later, 2027-01-08.** Nonces and other processors are now covered, and the marked test passes:
+see [safer-defaults.md](../decisions/safer-defaults.md).

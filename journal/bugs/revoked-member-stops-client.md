@@ -29,3 +29,6 @@ Date: 2027-01-06. Found by the author of another fix.
   `TestRevokedMemberCannotLieToAnOperator` each failed before. The clients are now served 0.4 to 1.1 s after the honest
   members return. `TestClientWithOneMembersAddressIsToldOfAnUnknownTenant` guards the cost. `spec/revoked.pml` models
   the rule.
+
+**Later, 2027-01-08.** A backup now needs a second member too:
+see [safer-defaults.md](../decisions/safer-defaults.md).

@@ -20,3 +20,6 @@ Date: 2027-01-06. Found by an independent tester.
   `TestRequestsAreForwardedAtAnyRoundTripThatALeaseAllows`, in the simulator;
   `TestTimestampsStayNearRealTimeThoughServersAreOverASecondFromTheStore`, in `./test/packets`;
   `TestAPatientAttemptConnectsOnALongPath` and `TestViewIsCurrentOnAPathSlowerThanTheLeaseButOnlyAsOfItsLastRound`.
+
+**Later, 2027-01-08.** Far servers lag while none has TCP or a tunnel, which is now a known issue:
+see [safer-defaults.md](../decisions/safer-defaults.md).
