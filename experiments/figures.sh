@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the single-machine figures of docs/performance.md, and prints them as the rows of its table.
+# Measures a build on one machine, and prints the figures as the rows of a table. docs/performance.md has results.
 #
 #   experiments/figures.sh               every row, three times: about 40 minutes
 #   experiments/figures.sh killed cpu    only these; the names are those of the functions below
@@ -36,6 +36,17 @@ failover() {
 killed() { failover "a primary of 120 groups is killed, at 100,000 requests/s" kill 100000; }
 paused() { failover "it is paused" pause 100000; }
 hidden() { failover "it is hidden from its clients, at 30,000/s" cut-clients 30000; }
+
+# beside_echo LABEL FLAGS... measures a load under TLS, and then the same load on echoes.
+beside_echo() {
+	bench --members 6 --server-procs 1 --secure --raw --echo --warmup 8s --duration 6s "${@:2}"
+	row "$1: median; p99, ms" "$(figure wait_p50_ms %.2f); $(figure wait_p99_ms %.2f)"
+	row "$1: the echo's" "$(figure floor_wait_p50_ms %.2f); $(figure floor_wait_p99_ms %.2f)"
+	row "$1: CPU a request in servers; store; echoes, µs" \
+		"$(figure server_cpu_us_per_request); $(figure store_cpu_us_per_request); $(figure floor_server_cpu_us_per_request)"
+}
+few() { beside_echo "3 servers" --servers 3 --clients 2000 --rate 100000; }
+many() { beside_echo "60 servers" --servers 60 --clients 8000 --rate 100000; }
 
 # These two rows compare builds. 75a00e0 needs a file for each client and server, and fills 20 cores at 100,000/s, so
 # they have only 500 clients and half that rate.
@@ -92,7 +103,7 @@ recovery() {
 	done
 }
 
-(($#)) || set -- killed paused hidden steady crash lossy blocked cpu idle recovery
+(($#)) || set -- few many killed paused hidden steady crash lossy blocked cpu idle recovery
 for _ in $(seq "${RUNS:-3}"); do
 	for name; do
 		$name

@@ -95,6 +95,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Revocations that outlive the store's disks](decisions/register.md)
 - [A client believes the store above any server](decisions/verified-routes.md)
 - [Telling a client why it is refused](decisions/rejections.md)
+- [Safer defaults for what was called unfixable](decisions/safer-defaults.md)
 
 ### The network
 
@@ -130,6 +131,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Who is busy, and who did what](decisions/activity.md) †
 - [One status type, and a role that only reads it](decisions/one-status.md) †
 - [Less code between the operator and the store](decisions/operator-code.md)
+- [Figures of the builds before the first release](earlier-figures.md)
 
 ### Checking
 
@@ -158,6 +160,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Keeping the old client's tests](decisions/client-tests.md) †
 - [Tests in five minutes](decisions/quick-tests.md)
 - [Two tests that failed on busy machines](decisions/busy-machines.md)
+- [Changes before the first release](before-the-first-release.md)
 
 ## Bugs
 
@@ -198,6 +201,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Clients on many islands starved, because claims were not fair](bugs/unfair-claims.md) (**open** for very many or far ones)
 - [A client was late if a second process answered at its primary's address](bugs/second-process-at-a-primarys-address.md)
 - [A primary whose grants all came too late was never replaced, if all servers were far](bugs/far-primary-with-late-grants.md)
+- [A server that had stalled for 18 ms inherited no group, two leases later](bugs/slow-recovery-from-a-stall.md)
+- [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
 
 ### Elections, restarts and the members of the store
 
@@ -260,6 +265,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md) (**open**)
 - [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
+- [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md) (**open**)
 
 ### Real time
 
@@ -274,6 +280,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)
 - [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
 - [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
+- [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md) (**open**)
 
 ### Copied memory
 
@@ -396,15 +403,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### The Go client's retries
 
-- [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md) (**open**)
-- [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md) (**open**)
-- [A removed member sent TiKV's clients to a dead member](bugs/referral-to-a-dead-member.md)
 - [A Go client on a very lossy link missed the 10 s](bugs/very-lossy-client.md) (**open** in part)
-- [A server that had stalled for 18 ms inherited no group, two leases later](bugs/slow-recovery-from-a-stall.md)
 - [The store's last resort was often a server that the client could not reach](bugs/last-resort-in-the-route.md)
 - [A caller with short deadlines was never served by a slow primary](bugs/impatient-caller.md)
 - [A client asked only every other member](bugs/client-skipped-members.md)
-- [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
 - [A busy client's window stayed shut while rounds were slow](bugs/window-shut-by-slow-rounds.md)
 - [A busy client starved when its path to a standby grew longer](bugs/client-on-a-longer-path.md)
 - [Thousands of tenants were late at one far server](bugs/many-tenants-at-a-far-server.md) (**open** in part)
@@ -483,6 +485,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The example in C++ could not read a long error](bugs/long-error-in-chunks.md)
 - [An HTTP caller that half-closed its connection was not served](bugs/half-closed-http-caller.md)
 - [A new TiKV client is late if one member's link loses half of its packets](bugs/pd-constructor-on-a-lossy-link.md) (**open**)
+- [A removed member sent TiKV's clients to a dead member](bugs/referral-to-a-dead-member.md)
 
 ### Deployment files and examples
 

@@ -7,7 +7,7 @@ one. [The architecture](../docs/architecture.md) defines the terms.
 ## What you must know first
 
 - **Every request is confirmed.** A primary no longer answers from its lease alone, so `WithConfirmedRequests` and
-  `tso agent --confirmed` are gone. That [costs time and CPU](../docs/performance.md#what-safety-cost). A round trip to the
+  `tso agent --confirmed` are gone. That [costs time and CPU](earlier-figures.md#what-safety-cost). A round trip to the
   store may now be longer than the lease. A member that has joined is ready 0.4 s later.
 - **The store has 4 or 6 members.** Three or five form a store only with `--strict` or `--trust-clocks`, and
   `tso status` says what they cost. An odd store waits for more than a bare majority before it restarts, unless it has

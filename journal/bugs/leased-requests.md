@@ -29,7 +29,7 @@ each member, and no lapse.
 
 Commit 63b5795, which also had a fourth member, then ran in turn with e69f4ed at that rate. A dagger (†) marks a run in
 which the host withheld a quarter of the CPU. No answer was wrong, no call went unanswered, and no failover was
-needless. [performance.md](../../docs/performance.md#what-safety-cost) has the method, and the series of a later build.
+needless. [earlier-figures.md](../earlier-figures.md#what-safety-cost) has the method, and the series of a later build.
 
 | | e69f4ed, three members | 63b5795, four members |
 |---|---|---|

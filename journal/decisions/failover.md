@@ -13,7 +13,7 @@ Date: 2027-01-04
 
 When a server died, its tenants waited 3.3 s in our first version, and 6.5 to 8.6 s with PD's stock client.
 Unless a line says otherwise, figures are from a quiet 32-core machine with 5 members, 20 servers, a victim with 120
-primaries, 2,000 clients and 100,000 requests a second. [docs/performance.md](../../docs/performance.md)
+primaries, 2,000 clients and 100,000 requests a second. [earlier-figures.md](../earlier-figures.md)
 has the present figures, and `experiments/failover/row.sh` measures a row.
 
 ## The parts of the wait

@@ -79,7 +79,7 @@ That is one run, without TLS, of 600 lightweight holders, each with a socket of 
 
 ## Measured again, at the end of the round
 
-2027-01-05. [performance.md](../../docs/performance.md) has the series at 6d102bf. These runs did not fit its table. A series at 2a01f48 met a
+2027-01-05. [earlier-figures.md](../earlier-figures.md) has the series at 6d102bf. These runs did not fit its table. A series at 2a01f48 met a
 host that withheld up to a sixth of the CPU, and d90de2f's first run in it did not end within ten minutes. We did not trace that.
 
 | | 2a01f48 | d90de2f | e804f2d, in turn with the baseline |

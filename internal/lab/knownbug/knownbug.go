@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of bugs that are not fixed, which the README lists under "Known issues".
+// Package knownbug marks the tests of bugs that are not fixed, which docs/known-issues.md lists.
 //
 // Such a test is written as it would be if the bug were fixed. The mark keeps it from failing CI for as long as it
 // shows that bug, and for no longer.
@@ -93,7 +93,7 @@ func judge(out string, passed bool, failure *regexp.Regexp) error {
 	wrong := wrongAnswer.FindAllString(out, -1)
 	switch {
 	case passed:
-		return errors.New("the test of a known bug passed; if the bug is fixed, take out the mark and the README's known issue")
+		return errors.New("the test of a known bug passed; if the bug is fixed, take out the mark and its entry in docs/known-issues.md")
 	case unexpected(out), slices.ContainsFunc(crash.FindAllString(out, -1), unexpected), wrong != nil && !slices.ContainsFunc(wrong, failure.MatchString):
 		return fmt.Errorf("the test of a known bug failed for another reason than %q", failure)
 	}
