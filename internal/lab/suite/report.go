@@ -16,7 +16,7 @@ import (
 const (
 	// quietBelow keeps thousands of short jobs that passed out of the log.
 	quietBelow   = 2 * time.Second
-	longestShown = 5
+	longestShown = 15
 	// A failure's excerpt has at most this many lines, of this many characters.
 	excerptLines, excerptWidth = 30, 400
 )
@@ -27,6 +27,7 @@ type entry struct {
 	queue.Result
 	passed          int
 	skipped, failed []string
+	repeat          string // A line for the shell that runs the job again.
 }
 
 func (e entry) stage() string {
@@ -37,21 +38,28 @@ func (e entry) stage() string {
 // checked judges a job by its exit status.
 func checked(name string, r queue.Result) entry {
 	if r.Err != nil {
-		return entry{name: name, Result: r, failed: []string{name}}
+		return entry{name: name, Result: r, failed: []string{name}, repeat: selecting(name)}
 	}
 	return entry{name: name, Result: r, passed: 1}
+}
+
+// selecting returns the command that runs one job. Builds run under any pattern.
+func selecting(name string) string {
+	pattern := "^" + regexp.QuoteMeta(name) + "$"
+	return "./test.sh --long -all -run '" + strings.ReplaceAll(pattern, "'", ".") + "'"
 }
 
 // report prints jobs as they end, and then a summary.
 type report struct {
 	out     io.Writer
 	verbose bool
+	cores   int
 	began   time.Time
 	entries []entry
 }
 
-func newReport(out io.Writer, verbose bool) *report {
-	return &report{out: out, verbose: verbose, began: time.Now()}
+func newReport(out io.Writer, verbose bool, cores int) *report {
+	return &report{out: out, verbose: verbose, cores: cores, began: time.Now()}
 }
 
 func (r *report) add(e entry) {
@@ -80,12 +88,12 @@ func (r *report) summarize() (ok bool) {
 		passed, skipped, failed = passed+e.passed, append(skipped, e.skipped...), append(failed, e.failed...)
 	}
 	r.list("skipped", skipped)
+	r.printCosts()
 	for _, e := range r.entries {
 		if len(e.failed) > 0 {
-			fmt.Fprintf(r.out, "\n== from the output of %s\n%s", e.name, excerpt(e.Output))
+			fmt.Fprintf(r.out, "\n== from the output of %s\n%sto repeat it: %s\n", e.name, excerpt(e.Output), e.repeat)
 		}
 	}
-	r.printCosts()
 	r.list("failed", failed)
 	fmt.Fprintf(r.out, "\n%.0f s in all; %d skipped\n%d passed, %d failed\n", time.Since(r.began).Seconds(), len(skipped), passed, len(failed))
 	return passed > 0 && len(failed) == 0
@@ -102,7 +110,7 @@ func (r *report) printCosts() {
 	fmt.Fprintln(r.out, "\n== the longest jobs")
 	byTime := slices.SortedFunc(slices.Values(r.entries), func(a, b entry) int { return cmp.Compare(b.Took, a.Took) })
 	for _, e := range byTime[:min(longestShown, len(byTime))] {
-		fmt.Fprintf(r.out, "%4.0f s  %s\n", e.Took.Seconds(), e.name)
+		fmt.Fprintf(r.out, "%4.0f s on %2d cores  %s\n", e.Took.Seconds(), e.Cores, e.name)
 	}
 	stages := map[string][]entry{}
 	for _, e := range r.entries {
@@ -113,6 +121,7 @@ func (r *report) printCosts() {
 		r.printCost(stage, stages[stage])
 	}
 	r.printCost("total", r.entries)
+	fmt.Fprintf(r.out, "%-27s %8.0f\n", fmt.Sprintf("available, on %d cores", r.cores), time.Since(r.began).Seconds()*float64(r.cores))
 }
 
 func (r *report) printCost(title string, entries []entry) {

@@ -37,8 +37,9 @@ func checkout(t *testing.T, files map[string]string) string {
 func expectRun(ctx context.Context, t *testing.T, root, pattern string, pass bool, mentions ...string) {
 	t.Helper()
 	var out bytes.Buffer
-	s := &suite{root: root, pattern: regexp.MustCompile(pattern), report: newReport(&out, true)}
-	assert.NoError(s.run(ctx, assert.Must(queue.Cores())))
+	cores := assert.Must(queue.Cores())
+	s := &suite{root: root, pattern: regexp.MustCompile(pattern), report: newReport(&out, true, len(cores))}
+	assert.NoError(s.run(ctx, cores))
 	if s.report.summarize() != pass {
 		t.Errorf("passed = %t; want %t", !pass, pass)
 	}
@@ -78,6 +79,21 @@ processes test TestVanishes (did not run to its end)
 	assert.NoError(os.RemoveAll(filepath.Join(root, "broken")))
 	expectRun(t.Context(), t, root, "^TestPasses$", true, "\n1 passed, 0 failed\n")
 	expectRun(t.Context(), t, root, "TestMisspelt", false, "\n0 passed, 0 failed\n")
+}
+
+func TestPanicAndTimeoutFailAndTheirCommandsSelectThem(t *testing.T) {
+	root := checkout(t, map[string]string{
+		"a/a_test.go": `package a
+			import "testing"
+			func TestPanics(t *testing.T) { go panic("out of the blue"); select {} }
+			func TestNeverReached(t *testing.T) {}`,
+		"ab/b_test.go": `package b
+			import ("flag"; "testing"; "time")
+			func TestMain(m *testing.M) { flag.Parse(); flag.Set("test.timeout", "1s"); m.Run() }
+			func TestHangs(t *testing.T) { t.Run("part", (*testing.T).SkipNow); time.Sleep(time.Hour) }`,
+	})
+	expectRun(t.Context(), t, root, "^packages a$", false, "out of the blue", "-run '^packages a$' ./a\n", "0 passed, 2 failed")
+	expectRun(t.Context(), t, root, "^packages ab$", false, "test timed out", "== skipped\npackages ab TestHangs/part\n", "0 passed, 1 failed")
 }
 
 func TestInterruptedRunFails(t *testing.T) {

@@ -75,8 +75,12 @@ func (s *suite) scenarios(b testBinary, tests []string) []queue.Job {
 	return jobs
 }
 
-// chosen returns the tests that the pattern matches, by themselves or after a stage and a package.
+// chosen returns the tests that the pattern matches, by themselves or after a stage and a package, or all if it matches
+// just those two.
 func (s *suite) chosen(prefix string, tests []string) []string {
+	if s.pattern.MatchString(prefix) {
+		return tests
+	}
 	return slices.DeleteFunc(slices.Clone(tests), func(test string) bool {
 		return !s.pattern.MatchString(test) && !s.pattern.MatchString(prefix+" "+test)
 	})
@@ -100,7 +104,9 @@ func (s *suite) runTests(name string, b testBinary, tests []string, needs share,
 	job := s.invoke(b, needs.cores, append(selection, args...)...)
 	job.Expected = s.expected(name)
 	job.Done = func(r queue.Result) []queue.Job {
-		s.report.add(tested(name, tests, r))
+		e := tested(name, tests, r)
+		e.repeat = selecting(name) + " ./" + b.dir
+		s.report.add(e)
 		return nil
 	}
 	return []queue.Job{job}
@@ -114,17 +120,21 @@ func tested(name string, tests []string, r queue.Result) entry {
 	}
 	r.Output = strings.ReplaceAll(r.Output, frame, "")
 	e := entry{name: name, Result: r}
+	prefix := strings.TrimSuffix(name, " "+tests[0]) + " "
 	for _, test := range tests {
-		fullName := strings.TrimSuffix(name, " "+test) + " " + test
 		switch endings[test] {
 		case "PASS":
 			e.passed++
 		case "SKIP":
-			e.skipped = append(e.skipped, fullName)
 		case "FAIL":
-			e.failed = append(e.failed, fullName)
+			e.failed = append(e.failed, prefix+test)
 		default:
-			e.failed = append(e.failed, fullName+" (did not run to its end)")
+			e.failed = append(e.failed, prefix+test+" (did not run to its end)")
+		}
+	}
+	for test, ending := range endings {
+		if ending == "SKIP" { // Subtests too.
+			e.skipped = append(e.skipped, prefix+test)
 		}
 	}
 	if r.Err != nil && len(e.failed) == 0 {
