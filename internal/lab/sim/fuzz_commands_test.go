@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -226,4 +227,8 @@ func (l leaderAPI) Read(read func(*catalog.Catalog) *catalog.Error) error {
 
 func (l leaderAPI) Note(e catalog.Event) {
 	_ = l.atLeader(func(p *member, now clock.Instant) error { p.Note(now, e); return nil })
+	// The service waits for the event in real time, in which the world stands still.
+	l.Await(time.Second, func() bool {
+		return slices.ContainsFunc(l.Catalog().History.ByKind[catalog.CommandEvent], func(saved *catalog.Event) bool { return saved.ID == e.ID })
+	})
 }
