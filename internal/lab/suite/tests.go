@@ -15,6 +15,9 @@ import (
 // furtherSeeds are those under which CI runs the simulator's scenarios, beside the default.
 var furtherSeeds = []int{2, 3, 4}
 
+// testTimeout ends a job that hangs, with the stacks of its goroutines. Each test has limits of its own.
+const testTimeout = "10m"
+
 // frame begins the lines that package testing itself prints under -test.v=test2json.
 const frame = "\x16"
 
@@ -33,17 +36,9 @@ func (s *suite) isolated(job queue.Job) queue.Job {
 
 func (s *suite) invoke(b testBinary, cores int, args ...string) queue.Job {
 	return s.isolated(queue.Job{
-		Args: slices.Concat([]string{s.pathOf(b), "-test.paniconexit0", "-test.timeout=" + testTimeout(b)}, args, s.testArgs),
+		Args: slices.Concat([]string{s.pathOf(b), "-test.paniconexit0", "-test.timeout=" + testTimeout}, args, s.testArgs),
 		Dir:  filepath.Join(s.root, b.dir), Env: []string{built.Variable + "=" + s.builds}, Cores: cores,
 	})
-}
-
-// testTimeout ends a job that hangs, with the stacks of its goroutines. Each test has limits of its own.
-func testTimeout(b testBinary) string {
-	if b.realProcesses {
-		return "10m"
-	}
-	return "30m"
 }
 
 // listTests asks a binary for its tests, and leads to the jobs that run them.
