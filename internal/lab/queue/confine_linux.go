@@ -21,7 +21,13 @@ func Cores() (cores []int, err error) {
 }
 
 // confineThread gives the calling thread the cores and the network that its children will inherit.
-func confineThread(cores []int, ownNetwork bool) error {
+func confineThread(cores, all []int, ownNetwork bool) error {
+	if len(cores) == 0 {
+		cores = all
+		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
+			return fmt.Errorf("run only in idle time: %w", err)
+		}
+	}
 	var mask unix.CPUSet
 	for _, core := range cores {
 		mask.Set(core)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
@@ -28,6 +30,16 @@ func TestJobRunsOnlyOnItsCore(t *testing.T) {
 	got := outputOf(t, Job{Args: []string{"grep", "Cpus_allowed_list", "/proc/self/status"}, Cores: 1}, cores)
 	if want := fmt.Sprintf("Cpus_allowed_list:\t%d\n", cores[0]); got != want {
 		t.Errorf("the job has %q; want %q", got, want)
+	}
+}
+
+func TestJobWithNoCoreOfItsOwnRunsOnlyInIdleTime(t *testing.T) {
+	const policyField = "-f41" // See proc_pid_stat(5).
+	job := Job{Args: []string{"cut", "-d ", policyField, "/proc/self/stat"}, Filler: true}
+	ended := make(chan Result)
+	go func() { ended <- execute(t.Context(), job, nil, assert.Must(Cores())) }()
+	if r := <-ended; r.Output != fmt.Sprintln(unix.SCHED_IDLE) {
+		t.Errorf("the job's scheduling policy is %q, %v; want SCHED_IDLE", r.Output, r.Err)
 	}
 }
 

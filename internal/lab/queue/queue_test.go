@@ -59,6 +59,16 @@ func TestJobForTheWholeMachineGoesLastAndOneTooLargeGetsAllThereIs(t *testing.T)
 	expectStarts(t, time.Hour, jobs, "0s huge×4", "2s build×1", "3s test×1", "4s whole×4")
 }
 
+func TestFillersRunInIdleTimeUntilNoOtherJobWantsACore(t *testing.T) {
+	jobs := []Job{sleeper("test", 4, 2), sleeper("test", 4, 1), sleeper("whole", AllCores, 1)}
+	for _, name := range []string{"a", "b", "c"} {
+		filler := sleeper(name, 1, 2)
+		filler.Filler = true
+		jobs = append(jobs, filler)
+	}
+	expectStarts(t, time.Hour, jobs, "0s a×0", "0s test×4", "2s b×0", "2s test×4", "3s c×1", "5s whole×4")
+}
+
 func TestNothingStartsAfterAnInterruption(t *testing.T) {
 	expectStarts(t, time.Second, []Job{sleeper("a", 4, 3), sleeper("b", 4, 2)}, "0s a×4")
 }

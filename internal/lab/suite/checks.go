@@ -13,6 +13,14 @@ func (s *suite) shell(name string, cores int, line string) []queue.Job {
 	return s.check(name, queue.Job{Args: []string{"sh", "-c", line}, Dir: s.root, Cores: cores})
 }
 
+// fillers marks jobs for one core that depend on no real clock.
+func fillers(jobs []queue.Job) []queue.Job {
+	for i := range jobs {
+		jobs[i].Filler = true
+	}
+	return jobs
+}
+
 func (s *suite) lint(modules []string) (jobs []queue.Job) {
 	for _, module := range modules {
 		line := "go vet -C " + module + " -tags figures ./..."
@@ -34,7 +42,7 @@ func (s *suite) furtherChecks() []queue.Job {
 		// The tool has Kubernetes's schemas built in, and needs no cluster.
 		s.shell("deploy manifests", 2, "KUBECONFIG=/dev/null go tool -modfile=tools/kubectl-validate/go.mod kubectl-validate --version 1.30 deploy/kubernetes/s*.yaml"),
 		s.shell("lint the outside check's builds", 2, "test/outside/run -list"),
-		s.shell("seeds full size", 1, "go run ./cmd/tso-lab sim --seed 3 --servers 60 --groups 2000 --tenants 40000 --clients 200"),
+		fillers(s.shell("seeds full size", 1, "go run ./cmd/tso-lab sim --seed 3 --servers 60 --groups 2000 --tenants 40000 --clients 200")),
 		s.shell("seeds 1 to 2000", queue.AllCores, "go run ./cmd/tso-lab sim --seed 1 --count 2000"),
 		// Nobody knows which bug will take thousands of seeds, so these searches share the machine among themselves.
 		s.shell("planted-seeds", queue.AllCores, "go run ./internal/lab/planted -by seeds"),
@@ -49,7 +57,7 @@ func (s *suite) models() []queue.Job {
 		for search := range strings.Lines(searches) {
 			jobs = append(jobs, s.shell("models "+strings.TrimSpace(search), 1, "spec/check "+search)...)
 		}
-		return jobs
+		return fillers(jobs)
 	})
 }
 
@@ -63,7 +71,7 @@ func (s *suite) plantedBugs() []queue.Job {
 			job := queue.Job{Args: []string{planted, "-by", catcher, "-name", bug}, Dir: s.root, Cores: 1}
 			switch catcher {
 			case "scenarios":
-				jobs = append(jobs, s.check("planted-scenarios "+bug, job)...)
+				jobs = append(jobs, fillers(s.check("planted-scenarios "+bug, job))...)
 			case "tests":
 				job.Cores = clusterShare.cores
 				jobs = append(jobs, s.check("planted-tests "+bug, s.isolated(job))...)

@@ -48,7 +48,7 @@ func (s *suite) listTests(b testBinary) []queue.Job {
 		tests := listedTest.FindAllString(output, -1)
 		switch {
 		case b.dir == simulator:
-			return s.scenarios(b, tests)
+			return fillers(s.scenarios(b, tests))
 		case b.realProcesses:
 			return s.runEach("processes", b, tests, clusterShare)
 		}
