@@ -25,6 +25,8 @@ const (
 	retryPause    = 50 * time.Millisecond
 	longestPause  = 500 * time.Millisecond
 	pausesPerWait = 4
+	// longestFollowerPause replaces longestPause at a member that names a leader, since only an election can change its answer.
+	longestFollowerPause = 4 * longestPause
 	// unreachableAfter is when a call gives up if every address has failed and none has answered as a store member. A
 	// mistyped address then costs a few seconds instead of the whole timeout.
 	unreachableAfter = 3 * time.Second
@@ -130,10 +132,19 @@ func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func
 		}
 		select {
 		case answers <- answer[T]{from: conn.member, value: value, err: err}:
-			dial.Sleep(ctx, max(retryPause, c.LeastPause, dial.Jitter(min(time.Since(began)/pausesPerWait, longestPause))))
+			dial.Sleep(ctx, max(c.LeastPause, pauseAfter(err, time.Since(began))))
 		case <-ctx.Done():
 		}
 	}
+}
+
+// pauseAfter returns how long to leave a member alone after its answer to a call that has waited for some time.
+func pauseAfter(err error, waited time.Duration) time.Duration {
+	longest := longestPause
+	if notLeader(status.Convert(err)).GetLeader() != "" {
+		longest = longestFollowerPause
+	}
+	return max(retryPause, dial.Jitter(min(waited/pausesPerWait, longest)))
 }
 
 // needsSecondMember reports whether a response is too harmful, if false, to be taken on one member's word.
