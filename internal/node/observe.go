@@ -8,8 +8,12 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// statusMaxAge is how long the page and the metrics reuse a status, and how long any reader reuses the groups' usage.
-const statusMaxAge = 250 * time.Millisecond
+const (
+	// statusMaxAge is how long the page and the metrics reuse a status.
+	statusMaxAge = 250 * time.Millisecond
+	// usageMaxAge is how long readers reuse the ranking of groups. Servers report no more often.
+	usageMaxAge = time.Second
+)
 
 // Status implements api.Store.
 func (n *memberNode) Status() report.Status { return n.status.get(0, n.survey) }
@@ -24,7 +28,7 @@ func (n *memberNode) Outline(focus report.Focus) report.Status { return n.member
 
 // BusiestGroups implements api.Store.
 func (n *memberNode) BusiestGroups() []report.Usage {
-	return n.busiest.get(statusMaxAge, func() []report.Usage { return n.member.BusiestGroups(n.do) })
+	return n.busiest.get(usageMaxAge, func() []report.Usage { return n.member.BusiestGroups(n.do) })
 }
 
 var riskLabels = map[report.Risk]string{

@@ -167,22 +167,25 @@ func usage(reports []loadReport, choose func(*loadReport) iter.Seq[msg.Usage]) r
 		reports int // The reports that the sum spans.
 		last    int // How many reports the server had sent when it last listed the part.
 	}
-	sums, sent := map[report.Subject]sum{}, map[ids.Address]int{}
+	sums, sent := map[report.Subject]*sum{}, map[ids.Address]int{}
 	for i := range reports {
 		r := &reports[i]
 		sent[r.Server]++
 		for u := range choose(r) {
 			part := r.subjectOf(u)
 			total := sums[part.Itself()]
+			if total == nil {
+				total = new(sum)
+				sums[part.Itself()] = total
+			}
 			if total.Server != r.Server {
 				total.last = sent[r.Server] - 1
 			}
 			total.Add(describeLoad(u))
 			total.Subject, total.reports, total.last = part, total.reports+sent[r.Server]-total.last, sent[r.Server]
-			sums[part.Itself()] = total
 		}
 	}
-	var all []report.Usage
+	all := make([]report.Usage, 0, len(sums))
 	for _, total := range sums {
 		spanned := float64(total.reports + sent[total.Server] - total.last)
 		total.Rate, total.Values = tenths(total.Rate/spanned), tenths(total.Values/spanned)
