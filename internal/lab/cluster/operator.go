@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -18,18 +20,31 @@ const pollInterval = 25 * time.Millisecond
 // output. The error of a failed command quotes its standard error, and wraps an
 // *exec.ExitError. When ctx ends the command is killed.
 func (c *Cluster) Run(ctx context.Context, args ...string) (string, error) {
-	var stdout, stderr bytes.Buffer
+	var stdout strings.Builder
+	_, err := c.RunOn(ctx, nil, &stdout, args...)
+	return stdout.String(), err
+}
+
+// RunOn is Run on some CPUs, or on any, with a writer for the output. It returns the command's peak memory, as Linux counts
+// it: never less than what this process held when it started the command.
+func (c *Cluster) RunOn(ctx context.Context, cpus []int, stdout io.Writer, args ...string) (peakRSS int64, _ error) {
+	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
+	if len(cpus) > 0 { // To pin a process, launch moves a thread of ours to its CPUs, and a crowd of commands would starve that thread.
+		list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cpus), "[]"), " ", ",")
+		cmd = exec.CommandContext(ctx, "taskset", append([]string{"-c", list}, cmd.Args...)...)
+	}
 	cmd.Env = append(c.environment(), "TSO_STORE="+c.StoreFlag(), "TSO_TLS="+c.operator.Dir())
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	cmd.Stdout, cmd.Stderr = stdout, &stderr
 	err := launch(cmd, nil)
 	if err == nil {
 		err = cmd.Wait()
+		peakRSS = int64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss) << 10
 	}
 	if err != nil {
 		err = fmt.Errorf("tso %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
 	}
-	return stdout.String(), err
+	return peakRSS, err
 }
 
 // Init creates groups 1..groups, and deals tenants 1..tenants into them.
