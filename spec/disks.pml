@@ -1,17 +1,19 @@
 /* The store's members change, and the store restarts from disks of which one may be old. This model shows that a
- * restart always stops the store that was running, so that two stores never serve side by side. It also shows that a
- * restart finds every offset that was used, as saved.pml does for members that never change.
+ * restart always stops the store that was running, so that two stores never serve side by side.
+ *
+ * With the quorums of quorums.pml, these rules matter only once two disks are old. To keep the search small, this model counts
+ * no vacant seat, and its one old disk stands for two.
  *
  * From horizon.pml the model takes that a store which has restarted issues above all earlier ones. From members.pml it
  * takes that leases come only from the latest membership or the one before. */
 
 #define ADDRESSES 4
 #ifndef ENTRIES
-#define ENTRIES   3 /* The first log takes one, and so does each change, restart and announcement. One more restart follows. */
+#define ENTRIES   3 /* The first log takes one, and so does each change, restart and command. One more restart follows. */
 #endif
 
 /* One rule shows only in a longer story, so the search also follows this one order of entries, from three members: an
- * addition, a change, a restart that fails to open its era, an announcement. */
+ * addition, a change, a restart that fails to open its era, a command. */
 #define STORY_ENTRIES 5
 bool story;
 #define may_append(step) (story -> last == step : last < ENTRIES)
@@ -24,7 +26,6 @@ mtype = {
 	truly_destroyed, /* A disk that the operator has declared destroyed is never started again. */
 	agree_on_latest, /* In a restart, members vote only if they agree on the latest membership, and for no log that is older than it. */
 	latest_members,  /* Only members of that membership vote, and a log that holds it counts their votes by it, committed or not. */
-	offsets_wait,    /* An offset is not put in use until a removed member has saved its removal. */
 	one_old_disk     /* A disk goes back in time only if every other old disk has taken a leader's log since. */
 };
 
@@ -43,7 +44,6 @@ typedef Log {
 	unsigned prior : 3;    /* The log that made the change before. That change has settled. */
 	unsigned lineage : 7;  /* The logs that made all the changes. */
 	unsigned changed : 3;  /* The later of since and the last log with which a restart updated the membership. */
-	unsigned announced : 1
 };
 Log log[STORY_ENTRIES + 1];
 byte last;            /* The newest log. */
@@ -55,7 +55,6 @@ byte disk[ADDRESSES];
 byte sure;    /* The addresses whose disks say that their last entry is committed. */
 byte old;     /* The addresses whose disks have gone back in time. */
 byte running; /* The processes that take part in the era that opened last. */
-bool used;    /* The announced offset is in use. */
 #define applied(m) (has(sure, m) -> disk[m] : log[disk[m]].base)
 
 /* These last only for one step. */
@@ -71,7 +70,7 @@ inline choose(v, least, most) {
 }
 
 inline copy(to, from) {
-	log[to].era = log[from].era; log[to].announced = log[from].announced;
+	log[to].era = log[from].era;
 	log[to].members = log[from].members; log[to].previous = log[from].previous; log[to].unsaved = log[from].unsaved;
 	log[to].since = log[from].since; log[to].changed = log[from].changed;
 	log[to].prior = log[from].prior; log[to].lineage = log[from].lineage
@@ -188,7 +187,7 @@ inline restart() {
 #define survives(rest) (majority(rest, log[head].members) || majority(rest, log[committed].members) || majority(rest & each(lags), log[committed].previous))
 
 /* If a new era could open while the old store survives, the new store would serve one client and then the old store
- * another. If the new era lacked an offset, the tenant's timestamps would go back too. */
+ * another. */
 inline judge_restarts() {
 	for (m : 0 .. ADDRESSES - 1) {
 		for (latest : 1 .. last) {
@@ -197,7 +196,7 @@ inline judge_restarts() {
 			:: set == 0 -> break
 			:: else ->
 				if
-				:: elected(set) && may_open(set) && (survives(running & ~set) || used && !log[disk[m]].announced) ->
+				:: elected(set) && may_open(set) && survives(running & ~set) ->
 					receive(2, highest); receive(1, highest)
 				:: else
 				fi;
@@ -236,7 +235,6 @@ inline lead() {
 	if
 	:: committed == head ->
 		log[head].unsaved = log[head].unsaved & ~each(saved);
-		used = used || log[head].announced && !(log[head].members & ~each(follows)) && !(log[head].unsaved & removed && kept(offsets_wait))
 	:: else
 	fi
 }
@@ -255,7 +253,7 @@ end:	do
 	:: atomic {
 		if
 		:: (may_append(1) || may_append(2)) && committed == head && settled -> change()
-		:: may_append(4) && committed == head && !log[head].announced -> append(head, head); head = last; log[head].announced = 1
+		:: may_append(4) && committed == head -> append(head, head); head = last
 		:: may_append(3) -> restart()
 		:: replicate()
 		:: !story && committed == head && log[head].unsaved -> destroy()

@@ -1,8 +1,8 @@
 /* A tenant's timestamp is its group's value plus its own offset. The tenant is advanced, deleted and created,
  * while its primary's view lags, the store restarts, and a new store is restored from a backup.
  *
- * The model takes two results from other models. From saved.pml: a restart finds every offset that was ever used,
- * in use or announced. From horizon.pml: a restart or a restore can work out a horizon that no ceiling has passed. */
+ * The model takes two results from other models. From quorums.pml: a restart finds every offset that was ever used,
+ * though here perhaps only as announced. From horizon.pml: a restart or a restore can work out a horizon that no ceiling has passed. */
 
 #define TICKS    3
 #define ADVANCES 2 /* Different targets. The operator may repeat a command any number of times. */
@@ -17,8 +17,8 @@ mtype = {
 	create_lifts,      /* Creating a tenant above a target lifts the floor likewise. */
 	offset_kept,       /* A deleted tenant keeps its offset. */
 	restart_watermark, /* A restart lifts the watermark as well as the floors. */
-	suspend,           /* A restart suspends a tenant whose offset is announced and not in use. */
-	suspend_absent,    /* A restart suspends even a tenant that does not exist. */
+	restart_uses,      /* A restart puts an announced offset in use. */
+	uses_absent,       /* It does so even for a tenant that does not exist. */
 	backup_current,    /* A backup is read after a quorum read. */
 	backup_announced,  /* A backup holds an offset that is only announced. */
 	backup_absent,     /* A backup holds the offset of a tenant that does not exist. */
@@ -34,7 +34,7 @@ mtype = {
 byte now;
 
 /* The catalog. A tenant that does not exist is created in a group that has served nothing yet. */
-bool exists = true, suspended;
+bool exists = true;
 byte floor, ceiling, watermark;
 byte in_use, announced; /* They are equal unless an announcement waits. */
 byte sealed_for;        /* The target of the advance that has sealed the tenant, or zero. */
@@ -63,7 +63,7 @@ inline fence() {
 
 inline catch_up() {
 	if
-	:: exists && !suspended && !sealed_for -> above = floor; upto = ceiling; offset = in_use
+	:: exists && !sealed_for -> above = floor; upto = ceiling; offset = in_use
 	:: else -> fence()
 	fi
 }
@@ -113,7 +113,7 @@ inline carry() {
 
 /* The Saved entry needs no seal. */
 inline use() {
-	in_use = announced; suspended = false; ever_used = max(ever_used, in_use);
+	in_use = announced; ever_used = max(ever_used, in_use);
 	advanced_to = max(advanced_to, (in_use + now) * (backed_up && kept(logged_target)))
 }
 
@@ -145,7 +145,10 @@ inline restart() {
 	:: announced = ever_used
 	:: announced = ever_announced
 	fi;
-	suspended = announced > in_use && kept(suspend) && (exists || kept(suspend_absent))
+	if
+	:: announced > in_use && kept(restart_uses) && (exists || kept(uses_absent)) -> use()
+	:: else
+	fi
 }
 
 inline back_up() {
@@ -160,7 +163,7 @@ inline back_up() {
 inline restore() {
 	start_afresh(kept(restore_watermark));
 	in_use = max(backup_offset, past(advanced_to, backup_time) * kept(least_offset));
-	announced = in_use; ever_used = in_use; ever_announced = in_use; suspended = false;
+	announced = in_use; ever_used = in_use; ever_announced = in_use;
 	restored = true; backed_up = false; backup_offset = 0; backup_time = 0; advanced_to = 0
 }
 

@@ -5,7 +5,7 @@
 
 mtype = {
 	saved,      /* A majority without the revoked member has saved the revocation. */
-	one_disk,   /* One disk of an even store may have forgotten it, and none of an odd store. */
+	vacant_seat,/* That majority counts a vacant seat, so one disk may have forgotten it. */
 	undisputed, /* None of a credible group lists another as revoked. */
 	majority,   /* The group is a majority of the members. */
 	two_words,  /* It is so by the word of two of the group. */
@@ -37,11 +37,11 @@ init {
 	select(size : 2 .. 6);
 	choose(knows, 1);
 	if
-	:: kept(saved) && 2 * count(knows) <= size -> goto done
+	:: kept(saved) && 2 * count(knows) <= size + size % 2 * kept(vacant_seat) -> goto done
 	:: else
 	fi;
 	if
-	:: size % 2 == 0 || !kept(one_disk) -> select(i : 1 .. size - 1); knows = knows & ~(1 << i)
+	:: select(i : 1 .. size - 1); knows = knows & ~(1 << i)
 	:: skip
 	fi;
 	choose(heard, 0);

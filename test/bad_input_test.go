@@ -142,7 +142,7 @@ func TestBadFlagIsNamedAndStartsNothing(t *testing.T) {
 		{"group merge 2 3", "into"},
 		{"status now", "now"},
 		{"dev --members 2", "--members"},
-		{"dev --members 3", "--trust-clocks"},
+		{"dev --members 3", "4 or 6"},
 		{"frobnicate", "frobnicate"},
 	} {
 		rejects(t, c, bad.command, bad.mention)

@@ -18,7 +18,7 @@ func TestChaosUnderTLS(t *testing.T) { playChaos(t, cluster.Config{Members: 4, S
 
 func TestChaosWithOtherStores(t *testing.T) {
 	longTest(t)
-	withStores(t, playChaos, "six", "three trusting clocks", "five strict")
+	withStores(t, playChaos, "six", "four strict")
 }
 
 // Neither half of an even store is a majority, so nothing is owed during these faults. Order is, and so is a recovery.
@@ -36,7 +36,7 @@ func playChaosOf(t *testing.T, store cluster.Config, only []string) {
 	t.Parallel()
 	config := chaos.DefaultConfig()
 	config.Only = only
-	config.Members, config.Strict, config.TrustClocks, config.Secure = store.Members, store.Strict, store.TrustClocks, store.Secure
+	config.Members, config.Strict, config.Secure = store.Members, store.Strict, store.Secure
 	config.Binary, config.Env, config.Dir, config.Seed = binary, environment, evidenceDir(t), 1
 	config.Duration, config.Lease, config.Servers, config.Rate = 35*time.Second, 500*time.Millisecond, 4, 200
 	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Describe()) }

@@ -74,10 +74,6 @@ func TestEmptyMemberDoesNotGiveItsStoreAnotherClustersMembers(t *testing.T) {
 	}
 }
 
-func TestThreeEmptyDisksOfFiveFormNoNewCluster(t *testing.T) {
-	emptyTheFirstDisks(t, stores["three trusting clocks"])
-}
-
 func TestFourEmptyDisksOfSixFormNoNewCluster(t *testing.T) { emptyTheFirstDisks(t, stores["four"]) }
 
 // The store has grown by two members, and the first ones keep their command lines.

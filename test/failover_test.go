@@ -168,7 +168,7 @@ func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
 }
 
 func TestWithoutAStoreMajorityThereAreOnlyRefusals(t *testing.T) {
-	withStores(t, loseTheMajority, "four", "six", "three trusting clocks")
+	withStores(t, loseTheMajority, "four", "six")
 }
 
 // loseTheMajority leaves the store one member short of a majority.

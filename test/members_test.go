@@ -27,9 +27,6 @@ func (r *rig) hasVoters(count int) {
 	})
 }
 
-func TestStoreGrowsToFiveMembersAndShrinksBack(t *testing.T) {
-	growAndShrink(t, stores["three trusting clocks"])
-}
 
 func TestStoreGrowsToSixMembersAndShrinksBack(t *testing.T) { growAndShrink(t, stores["four"]) }
 
@@ -65,9 +62,9 @@ func TestEveryMemberIsReplacedByOneAtANewAddress(t *testing.T) {
 	replaceEveryMember(t, cluster.Config{})
 }
 
-func TestEveryMemberOfSixOrOfThreeIsReplacedByOneAtANewAddress(t *testing.T) {
+func TestEveryMemberOfSixIsReplacedByOneAtANewAddress(t *testing.T) {
 	longTest(t)
-	withStores(t, replaceEveryMember, "six", "three trusting clocks")
+	replaceEveryMember(t, stores["six"])
 }
 
 // Tickets last so briefly here that the clients need new ones from members that they were never told of.
@@ -80,7 +77,7 @@ func replaceEveryMember(t *testing.T, config cluster.Config) {
 	r := start(t, shape{Config: config, ahead: true})
 	first := r.Members()
 	first[0].Kill()
-	if len(first) == 4 { // The harder order. Three would confirm no addition beside a dead member, and six have no room.
+	if len(first) == 4 { // The harder order. Six have no room.
 		r.must(r.AddMember(deadline(t, patience), r.newMember()))
 		r.must(r.RemoveMember(deadline(t, patience), first[0]))
 	} else {

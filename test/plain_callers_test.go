@@ -110,7 +110,7 @@ def wait(_):
     return time.monotonic() - began
 waits = list(concurrent.futures.ThreadPoolExecutor(400).map(wait, range(12000)))
 print(sum(w > 10 for w in waits), "of", len(waits), "calls took over 10 s; the longest took %.1f s" % max(waits))`
-	r := &rig{Cluster: startCluster(t, cluster.Config{Members: 5, TrustClocks: true, Lease: time.Second}), t: t}
+	r := &rig{Cluster: startCluster(t, cluster.Config{Members: 6, Lease: time.Second}), t: t}
 	r.run("init --groups 1 --tenants 1")
 	for _, p := range without(r.Members(), r.leader())[:2] {
 		p.Pause()

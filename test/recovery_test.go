@@ -64,9 +64,9 @@ func TestStoreMemberReturnsWhateverBecameOfItsDisk(t *testing.T) {
 	}
 }
 
-// Under --trust-clocks two members of three would go ahead after two seconds, and so would three of four without --strict.
+// Without --strict, a majority would go ahead after two seconds.
 func TestStrictStoreRestartsOnlyWithEveryMember(t *testing.T) {
-	withStores(t, restartStrictly, "three strict", "four")
+	withStores(t, restartStrictly, "four strict", "six")
 }
 
 func restartStrictly(t *testing.T, config cluster.Config) {

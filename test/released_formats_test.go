@@ -76,7 +76,7 @@ func (l fieldList) addField(of reflect.Type, field reflect.StructField) {
 	since, _ := strconv.Atoi(field.Tag.Get("since"))
 	// A field with no key is encoded by its place, and such a struct may grow only if it has a layout of its own.
 	mayBeLeftOut := strings.Contains(key, ",omit") || key == "" && !isArray(of)
-	if !field.IsExported() || version.Cluster(since) > l.at && mayBeLeftOut {
+	if !field.IsExported() || key == "-" || version.Cluster(since) > l.at && mayBeLeftOut {
 		return
 	}
 	if key == "" && isArray(of) {

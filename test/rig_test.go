@@ -258,10 +258,7 @@ func majorityOf(members []*cluster.Process) int { return len(members)/2 + 1 }
 var stores = map[string]cluster.Config{
 	"four":                  {Members: 4},
 	"six":                   {Members: 6},
-	"three trusting clocks": {Members: 3, TrustClocks: true},
-	"five trusting clocks":  {Members: 5, TrustClocks: true},
-	"three strict":          {Members: 3, Strict: true},
-	"five strict":           {Members: 5, Strict: true},
+	"four strict": {Members: 4, Strict: true},
 }
 
 // withStores runs a subtest with each of the named stores. All but the first are long tests.

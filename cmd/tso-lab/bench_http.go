@@ -40,7 +40,7 @@ servers, and each sends one request after another. Three kinds of request follow
 	}
 	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
-	for _, name := range []string{"members", "strict", "trust-clocks", "servers", "lease", "server-procs"} {
+	for _, name := range []string{"members", "strict", "servers", "lease", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
 	flags.StringVar(&options.Cluster.Binary, "binary", "", "run the cluster from this tso binary, to compare releases (default: this one)")

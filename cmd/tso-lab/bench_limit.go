@@ -45,7 +45,7 @@ It exits 1 on a duplicate or backward timestamp.`,
 	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
 	options.AddLoadFlags(flags)
-	for _, name := range []string{"members", "strict", "trust-clocks", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs"} {
+	for _, name := range []string{"members", "strict", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
 	// --json gives a program the figures; there is nothing to measure. It is off because people read text more easily.

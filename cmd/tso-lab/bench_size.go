@@ -38,7 +38,7 @@ a lease. A member's steps delay log entries, but no grant.`,
 	}
 	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
-	for _, name := range []string{"members", "strict", "trust-clocks", "servers", "zones", "groups", "lease", "secure", "server-procs"} {
+	for _, name := range []string{"members", "strict", "servers", "zones", "groups", "lease", "secure", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
 	flags.IntVar(&options.Tenants, "tenants", 40_000, "tenants")

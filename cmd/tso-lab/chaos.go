@@ -33,11 +33,11 @@ A run with too little traffic, or whose faults hit nothing, fails too.
 The faults are: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 		Example: `  tso-lab chaos
   tso-lab chaos --duration 30m --lease 250ms --members 6
-  tso-lab chaos --members 3 --trust-clocks
+  tso-lab chaos --members 6
   tso-lab chaos --only kill-all,old-disk --seed 7 --dir logs`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			store := cluster.Config{Members: config.Members, Servers: config.Servers, Strict: config.Strict, TrustClocks: config.TrustClocks}
+			store := cluster.Config{Members: config.Members, Servers: config.Servers, Strict: config.Strict}
 			if err := cli.ValidateSize(store); err != nil {
 				return err
 			}
@@ -60,7 +60,7 @@ The faults are: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 	flags.Uint64Var(&config.Seed, "seed", 0, "fixes the faults and their times (default: a fresh one)")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "how long to go on beginning episodes")
 	flags.StringSliceVar(&config.Only, "only", nil, "draw only these `FAULTS`")
-	flags.IntVar(&config.Members, "members", config.Members, "store members: 4 or 6; or 3 or 5, with --strict or --trust-clocks")
+	flags.IntVar(&config.Members, "members", config.Members, "store members: 4 or 6")
 	flags.IntVar(&config.Servers, "servers", config.Servers, "timestamp servers")
 	flags.IntVar(&config.Groups, "groups", config.Groups, "tenant groups")
 	flags.IntVar(&config.Tenants, "tenants", config.Tenants, "tenants")
@@ -68,7 +68,6 @@ The faults are: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 	// These three put the faults on a cluster with that switch; what they find was not measured. They are off so that a
 	// plain run tests the defaults. Turn one on after a change to restarts or to security. See journal/decisions/chaos.md.
 	flags.BoolVar(&config.Strict, "strict", false, "run the store with --strict")
-	flags.BoolVar(&config.TrustClocks, "trust-clocks", false, "run the store with --trust-clocks")
 	flags.BoolVar(&config.Secure, "secure", false, cli.SecureUsage)
 	flags.IntVar(&config.Clients, "clients", config.Clients, "long-lived clients that use the Go library")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "requests a second, from all --clients together")

@@ -18,9 +18,6 @@ const (
 	// repeatTurn is how long a command that has reached the longest pause keeps its turn, if it is still busy. So up to 20
 	// such commands never wait for each other, and any more make no more log entries than those.
 	repeatTurn = longestBusyPause / 20
-
-	// replyTime is how long before its caller's deadline a command is reported as unconfirmed, so that the report arrives.
-	replyTime = 500 * time.Millisecond
 )
 
 // repeater repeats the commands that must wait. Each attempt is a log entry, which every member saves and a failover may queue
@@ -29,10 +26,8 @@ type repeater struct{ turn chan struct{} }
 
 func newRepeater() repeater { return repeater{make(chan struct{}, 1)} }
 
-// whileBusy repeats an attempt at a command until the catalog no longer refuses it as busy, or ctx ends. If the
-// command has taken effect and only lacks its confirmation, the result is the refusal that says so.
+// whileBusy repeats an attempt at a command until the catalog no longer refuses it as busy, or ctx ends.
 func (r repeater) whileBusy(ctx context.Context, attempt func(context.Context) error) error {
-	var unconfirmed error
 	for pause := firstBusyPause; ; pause = min(2*pause, longestBusyPause) {
 		var err error
 		if pause < longestBusyPause {
@@ -40,24 +35,12 @@ func (r repeater) whileBusy(ctx context.Context, attempt func(context.Context) e
 		} else {
 			err = r.inTurn(ctx, attempt)
 		}
-		if refusal, ok := errors.AsType[*catalog.Error](err); ok && refusal.Unconfirmed && unconfirmed == nil {
-			unconfirmed = err
-			if deadline, limited := ctx.Deadline(); limited {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithDeadline(ctx, deadline.Add(-replyTime))
-				defer cancel()
-			}
+		if !isBusy(err) {
+			return err
 		}
-		if isBusy(err) {
-			if dial.Sleep(ctx, pause) {
-				continue
-			}
-			err = ctx.Err()
+		if !dial.Sleep(ctx, pause) {
+			return ctx.Err()
 		}
-		if unconfirmed != nil && errors.Is(err, context.DeadlineExceeded) {
-			return unconfirmed
-		}
-		return err
 	}
 }
 

@@ -94,10 +94,10 @@ func askDirectly(n *serverNode) stamp.Timestamp {
 	return (<-replies).First
 }
 
-// startCluster runs three members and two servers, with one group and one tenant under the longest lease, until the test ends.
+// startCluster runs four members and two servers, with one group and one tenant under the longest lease, until the test ends.
 func startCluster(t *testing.T) (members []*memberNode, servers []*serverNode) {
-	addresses := freeAddresses(5)
-	peers := addresses[:3]
+	addresses := freeAddresses(6)
+	peers := addresses[:4]
 	startedMember, startedServer := make(chan *memberNode), make(chan *serverNode)
 	run := func(address ids.Address, process func(context.Context, Network) error) {
 		ctx, stop := context.WithCancel(context.Background())
@@ -108,11 +108,11 @@ func startCluster(t *testing.T) (members []*memberNode, servers []*serverNode) {
 	for _, address := range peers {
 		dir := t.TempDir()
 		run(address, func(ctx context.Context, network Network) error {
-			return RunMember(ctx, network, dir, store.Config{Peers: peers, TrustClocks: true, Lease: lease.Max, Log: quiet}, func(n api.Oracle) { startedMember <- n.(*memberNode) })
+			return RunMember(ctx, network, dir, store.Config{Peers: peers, Lease: lease.Max, Log: quiet}, func(n api.Oracle) { startedMember <- n.(*memberNode) })
 		})
 		members = append(members, <-startedMember)
 	}
-	for _, address := range addresses[3:] {
+	for _, address := range addresses[4:] {
 		run(address, func(ctx context.Context, network Network) error {
 			return RunServer(ctx, network, server.Config{Store: peers, Log: quiet}, func(n api.Oracle) { startedServer <- n.(*serverNode) })
 		})

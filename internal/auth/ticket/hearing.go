@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 )
 
 // A process that starts cannot tell a member from a thief with a revoked member's key. The thief can say that the others
@@ -103,7 +104,7 @@ func (h *hearing) expected(statements []*statement) []ids.Address {
 }
 
 func holdsMost(some, all []ids.Address) bool {
-	return 2*len(filter(all, func(a ids.Address) bool { return slices.Contains(some, a) })) > len(all)
+	return len(filter(all, func(a ids.Address) bool { return slices.Contains(some, a) })) >= quorum.Most(len(all))
 }
 
 func filter[T any](all []T, keep func(T) bool) []T {

@@ -32,8 +32,12 @@ const (
 
 // The rules that begin at the third version.
 const (
-	// VacantSeat counts an odd store as the next even one with a dead member, so any two quorums share two members.
-	VacantSeat = Third
+	// NoSuspension makes a restart of the store put an announced offset in use, and not suspend its tenant. That is safe once
+	// every process counts the vacant seat of package quorum, which needs no gate of its own: a larger quorum is always safe.
+	NoSuspension = Third
+
+	// SharedStrictness makes members tell each other of --strict, which then binds all that hear of it.
+	SharedStrictness = Third
 
 	// ClosingCeilings makes a planned change carry a bound on what its source took, and not the running ceiling.
 	ClosingCeilings = Third

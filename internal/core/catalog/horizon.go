@@ -113,5 +113,5 @@ func (c *Catalog) restart(r *Restart) {
 	// The reserve is kept for the next primaries. Put below the ceilings now, it would be skipped when they are promoted.
 	c.Horizon.AfterRestart = floor + restartReserve
 	c.Watermark = max(c.Watermark, floor)
-	c.suspendAnnounced()
+	c.settleAnnounced()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 const century = 100 * 365 * 24 * hour
@@ -48,7 +49,7 @@ func TestOffsetIsUsedOnlyOnceEnoughMembersHaveSavedItsAnnouncement(t *testing.T)
 }
 
 func TestNothingCallsAnAnnouncementOff(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.NoSuspension-1)
 	s.ask(advance(2, dawn+hour))
 	s.ask(remove(2))
 	s.confirm("s2")
@@ -67,7 +68,7 @@ func TestNothingCallsAnAnnouncementOff(t *testing.T) {
 }
 
 func TestOnlyTheLeaderThatAnnouncedAnOffsetWithdrawsIt(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.NoSuspension-1)
 	s.ask(advance(1, dawn+2*hour))
 	s.newEra()
 	s.ask(advance(1, dawn+3*hour))
@@ -76,7 +77,7 @@ func TestOnlyTheLeaderThatAnnouncedAnOffsetWithdrawsIt(t *testing.T) {
 	above.To = dawn + hour
 	s.ask(above)
 	s.commit(Command{Saved: &Saved{Withdraw: true}})
-	if s.Offsets[1].Announced == 0 || s.CanWithdraw() {
+	if s.Offsets[1].Announced == 0 {
 		t.Errorf("an earlier term's announcement, since raised, is now %s", show(s.Offsets[1]))
 	}
 	s.allSave()
@@ -156,4 +157,18 @@ func TestAdvanceIsNotConfirmedWhileItsAnnouncementWaitsThoughTimeHasReachedItsTa
 	}
 	s.allSave()
 	s.do(op)
+}
+
+func TestRestartPutsAnAnnouncedOffsetInUseAndSuspendsNobody(t *testing.T) {
+	s := small(t)
+	s.ask(advance(2, dawn+hour))
+	s.ask(advance(3, dawn+hour))
+	s.ask(remove(2))
+	s.confirm("s2")
+	s.newEra()
+	for _, tenant := range []ids.TenantID{2, 3} {
+		if offset, suspended := s.OffsetOf(tenant); offset != hour || suspended {
+			t.Errorf("the record of tenant %d is %s", tenant, show(s.Offsets[tenant]))
+		}
+	}
 }

@@ -22,44 +22,44 @@ func grant(h *Holder, r Round, members ...int) {
 }
 
 func TestStalledPrimaryWakesWithoutItsLease(t *testing.T) {
-	h := NewHolder(3)
-	grant(h, h.Begin(at(0), nonce, length), 0, 2) // However late they come, the lease is counted from the sending.
+	h := NewHolder(4)
+	grant(h, h.Begin(at(0), nonce, length), 0, 2, 3) // However late they come, the lease is counted from the sending.
 	if !h.Holds(at(length-1)) || h.Holds(at(length)) {
 		t.Fatal("the lease does not end one length after its round was sent")
 	}
-	grant(h, h.Begin(at(4*time.Second), nonce, length), 0, 1)
+	grant(h, h.Begin(at(4*time.Second), nonce, length), 0, 1, 3)
 	if !h.Holds(at(4 * time.Second)) {
 		t.Fatal("a lease that lapsed and was not revoked did not resume")
 	}
 }
 
 func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
-	h := NewHolder(5)
+	h := NewHolder(6)
 	first, second := h.Begin(at(0), nonce, length), h.Begin(at(1), nonce, length)
-	grant(h, first, 0, 1, 1, 0)
-	grant(h, second, 2, 3)
-	grant(h, 0, 0, 1, 2)
-	grant(h, h.Next(), 0, 1, 2)
+	grant(h, first, 0, 1, 5, 1, 0)
+	grant(h, second, 2, 3, 5)
+	grant(h, 0, 0, 1, 2, 5)
+	grant(h, h.Next(), 0, 1, 2, 5)
 	if h.Holds(at(2)) || h.Confirmed(first) {
 		t.Fatal("repeats, separate rounds or rounds never sent added up to a lease")
 	}
 	if !h.CountGrant(at(2), 4, first, nonce) || !h.Holds(at(2)) {
-		t.Fatal("three of five gave no lease")
+		t.Fatal("four of six gave no lease")
 	}
 }
 
 func TestLateGrantsCannotShortenTheLease(t *testing.T) {
-	h := NewHolder(3)
+	h := NewHolder(4)
 	first, second := h.Begin(at(0), nonce, length), h.Begin(at(time.Second), nonce, length)
-	grant(h, second, 0, 1)
-	grant(h, first, 0, 1)
+	grant(h, second, 0, 1, 3)
+	grant(h, first, 0, 1, 3)
 	if !h.Holds(at(length)) || !h.Confirmed(second) {
 		t.Fatal("an earlier round undid a later one")
 	}
 }
 
 func TestConfirmationNeedsARoundBegunAfterTheRequest(t *testing.T) {
-	h := NewHolder(3)
+	h := NewHolder(4)
 	inFlight := h.Begin(at(0), nonce, length)
 	needed := h.Next()
 	grant(h, inFlight, 0, 1, 2)
@@ -67,14 +67,14 @@ func TestConfirmationNeedsARoundBegunAfterTheRequest(t *testing.T) {
 		t.Fatal("confirmed by grants that may be older than a successor")
 	}
 	h.Begin(at(0), nonce, length) // Lost, and the clock is frozen.
-	grant(h, h.Begin(at(0), nonce, length), 1, 2)
+	grant(h, h.Begin(at(0), nonce, length), 1, 2, 3)
 	if !h.Confirmed(needed) {
 		t.Fatal("a later round did not confirm")
 	}
 }
 
 func TestUnansweredRoundsDoNotPileUp(t *testing.T) {
-	h := NewHolder(3)
+	h := NewHolder(4)
 	for d := time.Duration(0); d < time.Minute; d += Interval(length) {
 		h.Begin(at(d), nonce, length)
 	}
@@ -136,19 +136,19 @@ func TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry(t *testing.T) {
 }
 
 func TestLeaseIsThatOfTheLatestGrantedRoundThoughAnEarlierEndsLater(t *testing.T) {
-	h := NewHolder(3)
-	grant(h, h.Begin(at(0), nonce, AdaptiveCap), 0, 1)
-	grant(h, h.Begin(at(10*ms), nonce, Min), 0, 1)
+	h := NewHolder(4)
+	grant(h, h.Begin(at(0), nonce, AdaptiveCap), 0, 1, 3)
+	grant(h, h.Begin(at(10*ms), nonce, Min), 0, 1, 3)
 	if !h.Holds(at(10*ms+Min-1)) || h.Holds(at(10*ms+Min)) {
 		t.Fatal("the lease does not end with that of the latest round")
 	}
 }
 
 func TestLongerLeaseCountsOnlyOnceItIsGranted(t *testing.T) {
-	h := NewHolder(3)
+	h := NewHolder(4)
 	short := h.Begin(at(0), nonce, Min)
 	h.Begin(at(5*ms), nonce, AdaptiveCap)
-	grant(h, short, 0, 1)
+	grant(h, short, 0, 1, 3)
 	if h.Length() != Min || h.Holds(at(Min)) {
 		t.Fatalf("holds a lease of %v, and was granted %v", h.Length(), Min)
 	}

@@ -67,9 +67,6 @@ func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 		d.Summary += fmt.Sprintf(" It has been advanced, and its ceiling is %d (%s UTC).", d.Ceiling, d.Ceiling.Time().UTC().Format(time.DateTime))
 	}
 	r.describeLimit(&d)
-	if offset.Suspended {
-		d.Summary += " The tenant is suspended until enough store members have saved its advance."
-	}
 	return d, nil
 }
 

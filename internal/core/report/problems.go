@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 )
 
 // NoGroups is the problem of a cluster that awaits an init or a restore.
@@ -90,8 +91,6 @@ func (r Status) problems() []string {
 	}
 	cannotSave := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.CannotSave })
 	stuck := pick(r.Transfers, func(t Transfer) (ids.GroupID, bool) { return t.Source, t.Age() > StuckAfter })
-	suspended := pick(r.Offsets, func(o Offset) (ids.TenantID, bool) { return o.Tenant, o.Suspended })
-	advancing := pick(r.Offsets, func(o Offset) (ids.TenantID, bool) { return o.Tenant, o.Advancing && !o.Suspended })
 	remedy := "The balancer replaces one that has been down for 10 s."
 	if len(servers("alive")) < 2 {
 		remedy = "Start more servers."
@@ -99,15 +98,11 @@ func (r Status) problems() []string {
 		remedy = "`tso balancer resume` replaces those that are down."
 	}
 	note(&p, "No live primary: %s, with "+Count(r.Totals().Waiting, "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
-	note(&p, "Suspended: %s. The store restarted during an advance; service resumes when enough store members are up.", "tenant", suspended)
 	note(&p, "Ceiling running out: %s. Either the primary cannot reach the store's leader, so check the network and DNS; or the store is not saving, so check its disks.", "group", r.AtRisk(LowCeiling))
 	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)
 	note(&p, "Down: %s. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.", "server", servers("down"))
 	note(&p, "Running but unable to serve: %s. Check the network and DNS between it and the store, and the log there.", "server", servers("unready"))
 	note(&p, "Unreachable: %s. Restart with the same command line; if it runs, check the network and DNS.", "store member", members("unreachable"))
-	if len(members("unreachable")) > 0 {
-		note(&p, "Advance unfinished: %s. It takes effect when enough store members are up.", "tenant", advancing)
-	}
 	note(&p, "Cannot save: %s. The disk there is full, failing or hung. Make room or replace it, and stop or remove no other member meanwhile.", "store member", cannotSave)
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
 	if r.Store.MemberChange == "" {
@@ -122,8 +117,12 @@ func (r Status) problems() []string {
 	if r.Store.Leader != "" && len(r.Groups) == 0 && len(r.Store.Witnesses) == 0 {
 		p = append(p, NoGroups)
 	}
-	if r.Store.Odd() {
-		p = append(p, r.Store.costOfBeingOdd())
+	if quorum.Of(r.Store.Size()).HasVacantSeat() {
+		p = append(p, fmt.Sprintf("The store has %s Make it %d with `tso member add`.", CostOfAVacantSeat(r.Store.Size()), r.Store.Size()+1))
+	}
+	if slices.ContainsFunc(r.Store.Members, func(m Member) bool { return m.Strict }) {
+		lax := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.Voter && !m.Strict })
+		note(&p, "Without --strict, which others have: %s. A majority without it could restart alone after a blackout. Give it to all, or to none.", "store member", lax)
 	}
 	return p
 }
@@ -133,19 +132,13 @@ func (s Store) Size() int {
 	return len(where(s.Members, func(m Member) bool { return slices.Contains(MemberStates, m.State) }))
 }
 
-// Odd reports whether the store has an odd number of members. Two of its majorities may then share only one disk.
-func (s Store) Odd() bool { return s.Size()%2 == 1 }
-
-func (s Store) costOfBeingOdd() string {
-	restart := fmt.Sprintf("after a blackout tenants wait until %d are back", s.Enough)
-	switch {
-	case s.Strict:
-		restart = "with --strict, after a blackout tenants wait until all are back"
-	case s.TrustClocks:
-		restart = "with --trust-clocks, one old disk and wrong clocks can send timestamps back after a blackout"
+// CostOfAVacantSeat says what an odd number of members means. It completes a sentence such as "The store has".
+func CostOfAVacantSeat(members int) string {
+	rule, cost := quorum.Of(members), "all service stops while any of them is down"
+	if rule.Spare() > 0 {
+		cost = "it outlasts the loss of only one"
 	}
-	return fmt.Sprintf("The store has an odd number of members, %d. A command is confirmed only while %d are up; and %s. Make it %d with `tso member add`.",
-		s.Size(), s.Enough, restart, s.Size()+1)
+	return fmt.Sprintf("an odd number of members, %d, and a vacant seat, which counts as a dead member. A majority is %d, so %s.", members, rule.Size(), cost)
 }
 
 // AddShortage lists as a problem that some processes, if any, have lately closed connections for want of something.

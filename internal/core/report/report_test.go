@@ -41,7 +41,7 @@ func ExampleStatus_Text() {
 	// ! Down: server s:2. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.
 	// ! Unreachable: store member c:1. Restart with the same command line; if it runs, check the network and DNS.
 	// ! No live standby: group 1. Start more servers.
-	// ! The store has an odd number of members, 3. A command is confirmed only while 3 are up; and after a blackout tenants wait until 3 are back. Make it 4 with `tso member add`.
+	// ! The store has an odd number of members, 3, and a vacant seat, which counts as a dead member. A majority is 3, so all service stops while any of them is down. Make it 4 with `tso member add`.
 	//
 	// 9 tenants in 2 groups on 2 servers, 250 requests/s.
 	// Cluster 00000000000000c1, revision 812, lease 3s.

@@ -55,11 +55,11 @@ type Store struct {
 	Revision ids.Revision `json:"revision"`
 	LeaseMS  int64        `json:"lease_ms"` // The longest that a live server has last asked for, or the cap if none is live.
 	Time     time.Time    `json:"time"`     // By a majority of the members' clocks or, without one, by the reporter's.
-	// Enough is how many members must have saved a command before it is confirmed. In an odd store that is more than a majority.
+	// Enough is how many members make a majority, for which a vacant seat counts as a dead member.
 	Enough int `json:"enough"`
-	// The reporter's settings for a restart of the store. At most one is true.
+	// Strict says that the reporter would wait for every member before a restart.
 	Strict      bool `json:"strict"`
-	TrustClocks bool `json:"trust_clocks"`
+	TrustClocks bool `json:"trust_clocks"` // Always false. Release 0.1.0 had such a flag.
 	// Waiting says why the reporter is not serving, if it is not.
 	Waiting string `json:"waiting,omitempty"`
 	// MemberChange says what an operator's change of members is waiting for, if one is.
@@ -80,6 +80,7 @@ type Member struct {
 	Reachable     bool        `json:"reachable"`
 	State         string      `json:"state"`                 // One of MemberStates, "joining" or "leaving".
 	CannotSave    bool        `json:"cannot_save,omitempty"` // Reachable, but a save has been stuck for seconds.
+	Strict        bool        `json:"strict,omitempty"`      // It runs with --strict. Known from cluster version 3.
 	version.Build             // Zero if the reporter has not heard from the member.
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -98,9 +99,8 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 	for _, voter := range s.store.voters() {
 		accepted = append(accepted, voter.history.accepted)
 	}
-	slices.Sort(accepted)
 	before := c.exclusive
-	c.exclusive = max(before, accepted[len(accepted)-lease.Majority(len(accepted))])
+	c.exclusive = max(before, quorum.Highest(accepted))
 	return c.exclusive > before
 }
 
@@ -117,7 +117,7 @@ func (s *Server) handleFork(m *member) {
 			working++
 		}
 	}
-	if working >= lease.Majority(len(voters)) && m.forked.Within(forkInterval, s.now) {
+	if s.store.quorum().ReachedBy(working) && m.forked.Within(forkInterval, s.now) {
 		return
 	}
 	m.forked = s.now

@@ -39,7 +39,7 @@ func TestRestartedMemberCountsOnlyOnceTheOthersHaveGrantedALaterRound(t *testing
 	round := func(from ...ids.Address) {
 		s.pass(s.interval())
 		s.grantWith(func(g *msg.Grant) { g.Start = 7 }, "c")
-		s.grant(from...)
+		s.grant(append(from, "d")...)
 	}
 	s.ask(wire.Request{Tenant: 1})
 	round("a")
@@ -84,11 +84,11 @@ func TestServerThatMissedAMembershipRegistersAnew(t *testing.T) {
 			s.applyDelta(&catalog.Delta{Membership: &next})
 			s.renew()
 		}
-		change("a", "b", "c", "d")
+		change("a", "b", "c", "d", "e")
 		if grantedBetween {
 			s.grant(members...)
 		}
-		change("b", "c", "d")
+		change("b", "c", "d", "e")
 		if kept := s.current.incarnation == before; kept != grantedBetween {
 			t.Errorf("a round was granted between the changes: %t; the server has kept its incarnation: %t", grantedBetween, kept)
 		}
@@ -103,9 +103,9 @@ func TestSealIsConfirmedOnlyOnceALaterRoundIsExclusive(t *testing.T) {
 		s.noteRenewal()
 		return s.renewal.Fenced.Revision >= s.catalog.Groups[1].Seal.Revision
 	}
-	s.grant("a")
+	s.grant("a", "d")
 	if confirmed() {
-		t.Fatal("it confirms the seal, though only one member has granted a round since")
+		t.Fatal("it confirms the seal, though only two members have granted a round since")
 	}
 	s.grant("b")
 	if !confirmed() {

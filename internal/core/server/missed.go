@@ -39,7 +39,7 @@ func (s *Server) renewRoutinely() {
 		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
 		r.reported = s.missesToReport(r.missed)
 		// While only a bare majority grants, one lost packet fails a round, and means nothing.
-		if granted := r.granters(len(s.store.counted)); granted < lease.Majority(len(s.store.counted)) && (granted == 0 || granted+1 < before) {
+		if granted := r.granters(len(s.store.counted)); granted < s.store.quorum().Size() && (granted == 0 || granted+1 < before) {
 			r.noteFailure(s.now)
 		}
 	}
@@ -57,7 +57,7 @@ func (s *Server) renewRoutinely() {
 	if s.store.isolated {
 		// The round asks for no grants, so it can miss none. To report it would make one short break look like a bad link.
 		round.granted = math.MaxUint
-		if s.membersHeard()+1 < lease.Majority(len(s.store.counted)) {
+		if s.membersHeard()+1 < s.store.quorum().Size() {
 			r.noteFailure(s.now)
 		}
 	}
@@ -77,7 +77,7 @@ func (s *Server) missesToReport(missed uint) uint {
 			lost++
 		}
 	}
-	if lost >= 2 && granted < lease.Majority(len(s.store.voters())) {
+	if lost >= 2 && granted < s.store.quorum().Size() {
 		return math.MaxUint
 	}
 	return missed

@@ -43,7 +43,7 @@ func TestForwarderSaysWhichRevocationsItKnows(t *testing.T) {
 	t.Errorf("none of %d messages forwards the request under revision 7", len(s.Outbox.Messages))
 }
 
-// servesAfter lets time pass, and reports whether a request is then served in a round that "a" and "b" grant. The grant of
+// servesAfter lets time pass, and reports whether a request is then served in a round that a majority grants. The grant of
 // "a" says that the revoked keys last changed at some revision.
 func (s *fixture) servesAfter(d time.Duration, keysAt ids.Revision) bool {
 	s.pass(d)
@@ -52,7 +52,7 @@ func (s *fixture) servesAfter(d time.Duration, keysAt ids.Revision) bool {
 	for range 3 {
 		s.renew()
 		s.grantWith(func(g *msg.Grant) { g.KeysAt = keysAt }, "a")
-		s.grant("b")
+		s.grant("b", "d")
 	}
 	return slices.ContainsFunc(s.takeAnswers(), func(r wire.Reply) bool { return r.Verdict == wire.Issued })
 }

@@ -33,7 +33,7 @@ func (s *fixture) live(d time.Duration, answering ...ids.Address) {
 
 func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.T) {
 	s := begin(t)
-	s.live(leaseLength/2, "a")
+	s.live(leaseLength/2, "a", "d")
 	if s.sent(func(m *msg.Message) bool { return m.Renew != nil }).Renew.Ready {
 		t.Error("it calls itself well, with no round confirmed for half a lease")
 	}
@@ -45,12 +45,12 @@ func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.
 func TestRevokedServerTakesNoGroupsBackUntilItCouldHoldALease(t *testing.T) {
 	s := begin(t)
 	registration := func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Register != nil }
-	s.live(leaseLength, "a")
+	s.live(leaseLength, "a", "d")
 	s.revoke("me")
-	if s.live(time.Second, "a"); s.sent(registration) != nil {
-		t.Error("it registers while it reaches one member of three")
+	if s.live(time.Second, "a", "d"); s.sent(registration) != nil {
+		t.Error("it registers while it reaches two members of four")
 	}
-	if s.live(time.Second, "a", "b"); s.sent(registration) == nil {
+	if s.live(time.Second, "a", "b", "d"); s.sent(registration) == nil {
 		t.Error("it does not register, though it reaches a majority")
 	}
 }

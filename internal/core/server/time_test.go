@@ -58,13 +58,12 @@ func TestMemberWhoseClockHasJustFrozenSetsNoTimestampBehind(t *testing.T) {
 }
 
 func TestMemberWhoseClockRacesSetsNoTimestampAhead(t *testing.T) {
-	defer func(three []ids.Address) { members = three }(members)
-	members = []ids.Address{"a", "b", "c", "d"}
 	expectRacingMemberOutvoted(t)
 }
 
-// A round needs only two grants. They look the same if the other member and this server share a host that was paused.
 func TestMemberOfThreeWhoseClockRacesSetsNoTimestampAhead(t *testing.T) {
+	defer func(four []ids.Address) { members = four }(members)
+	members = members[:3]
 	expectRacingMemberOutvoted(t)
 }
 

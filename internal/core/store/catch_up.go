@@ -52,6 +52,6 @@ func (m *Member) takeSnapshot(from *peer, image raftlog.Image) {
 		return
 	}
 	if m.log.idle() && m.log.last.Revision < applied.Revision && !m.role.wantsLog {
-		_ = m.node.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &leader.id, To: &m.self.id, Term: m.log.hard.Term, Snapshot: image.Snapshot})
+		m.stepNode(&pb.Message{Type: pb.MsgSnap.Enum(), From: &leader.id, To: &m.self.id, Term: m.log.hard.Term, Snapshot: image.Snapshot})
 	}
 }

@@ -11,12 +11,12 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // A member's machine may be restored from a snapshot of its memory, and the original may still run. Such a copy cannot tell
-// that it is one. Two majorities of an even store share a second member, which outvotes whatever the copy has forgotten as
+// that it is one. Any two majorities share a second member, which outvotes whatever the copy has forgotten as
 // a voter. But Raft also takes a term and an index to name one entry, and two copies of a leader would write two. So:
 //
 //   - A leader appends an entry only once a majority has reserved its place for it. A member reserves no place for two
@@ -146,7 +146,7 @@ func (m *Member) appendReserved() {
 				reservations++
 			}
 		}
-		if reservations < lease.Majority(len(voters)) {
+		if !quorum.Of(len(voters)).ReachedBy(reservations) {
 			return
 		}
 		if m.node.Propose(u.data[0]) != nil {
@@ -202,7 +202,7 @@ func (m *Member) stepUnlessCopied(message *pb.Message, subject ids.Position) {
 	case kind == pb.MsgHeartbeat && (m.log.last.Term != term || message.GetCommit() > uint64(m.log.last.Revision)):
 		message.Commit = nil // Raft would not check that this log is the leader's up to there.
 	}
-	_ = m.node.Step(message) // Raft refuses only messages that no member should have sent.
+	m.stepNode(message)
 	if message.GetType() != pb.MsgVote {
 		return
 	}

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/tso/internal/base/assert"
@@ -11,23 +9,11 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// Raft takes two entries with one term and index for the same entry, so no two restarts may take the same era. A restart
-// from enough members sees every earlier era, and takes a higher one. Under --trust-clocks two restarts may share only
-// one member, whose disk has forgotten the first. So there an era names two members, each of which has saved it:
-//
-//   - The proposer picks the era's number, and enters an era that names only itself. Nobody is elected in that one.
-//   - Any other member seconds it, by entering the era that also names the seconder.
-//
-// Two restarts in one era would need both members to have forgotten it. spec/eras.pml models this.
-//
-// From its highest bits down, an era holds its number, the parity of the count of changes of members, the proposer and the
-// seconder. A member is named by its place in the membership, from 1, and the parity tells that membership from the one
-// before, which a restart may still go by. Any other era has only a number.
-const (
-	placeBits = 3
-	placeMask = 1<<placeBits - 1
-	namesBits = 2*placeBits + 1
-)
+// Raft takes two entries with one term and index for the same entry, so no two restarts may take the same era. Two restarts
+// share two members, of which one remembers the earlier era, and the later restart takes a higher one.
+
+// spareBits is how many of an era's lowest bits lie below its number. Release 0.1.0 could set them.
+const spareBits = 7
 
 const (
 	// eraGrain is the span of wall-clock time that one era number stands for. Members that restart one after another
@@ -38,14 +24,7 @@ const (
 	maxEraStep = 1 << 16
 )
 
-func numberOf(era ids.Era) uint64    { return uint64(era) >> namesBits }
-func proposerOf(era ids.Era) ids.Era { return era >> placeBits & placeMask }
-func unseconded(era ids.Era) bool    { return proposerOf(era) != 0 && era&placeMask == 0 }
-
-// place is this member's name in an era, or zero if it is not a member.
-func (m *Member) place() ids.Era {
-	return ids.Era(slices.Index(m.latest.Members, m.self.address) + 1)
-}
+func numberOf(era ids.Era) uint64 { return uint64(era) >> spareBits }
 
 // newEra returns the era in which this member begins a restart, given the latest that the store's time can be.
 func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
@@ -61,15 +40,11 @@ func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
 		// again. The step is small beside the lead, so that the clock still catches up.
 		number += m.config.Rand.Uint64N(min(max(lead/256, uint64(catalog.ClockSkew/eraGrain)), maxEraStep))
 	}
-	era := ids.Era(number << namesBits)
-	if m.config.TrustClocks && m.cluster != 0 {
-		era |= ids.Era(m.latest.Changes%2)<<(2*placeBits) | m.place()<<placeBits
-	}
-	return era
+	return ids.Era(number << spareBits)
 }
 
-// followIntoEra takes a member that is in Raft into the latest restart that another has begun, and seconds it if need be. A
-// call for votes may never come, since a candidate may be waiting for this member to enter first: see hasNoMore.
+// followIntoEra takes a member that is in Raft into the latest restart that another has begun. A call for votes may
+// never come, since only this member may hold a log that can win.
 func (m *Member) followIntoEra() {
 	if m.node == nil {
 		return
@@ -81,9 +56,6 @@ func (m *Member) followIntoEra() {
 			era = max(era, ids.EraOf(p.heartbeat.Term))
 		}
 	}
-	if unseconded(era) && proposerOf(era) != m.place() {
-		era |= m.place()
-	}
 	if era > own && !m.worksWithoutLaterEra() {
 		// Raft learns terms only from messages. It does nothing else with this one.
 		_ = m.node.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &m.self.id, To: &m.self.id, Term: new(era.FirstTerm())})
@@ -91,11 +63,11 @@ func (m *Member) followIntoEra() {
 	}
 }
 
-// announcedTerm is the term for this member's heartbeats. They keep back an era until it is saved, if it names members or if
+// announcedTerm is the term for this member's heartbeats. They keep back an era until it is saved, if
 // the others would stop granting for it (see room.go).
 func (m *Member) announcedTerm() uint64 {
 	term := m.log.hard.GetTerm()
-	if proposerOf(ids.EraOf(term)) == 0 && !(m.start.installing && m.start.room.hidesEra) {
+	if !m.start.installing || !m.start.room.hidesEra {
 		return term
 	}
 	saved, _, err := m.log.storage.InitialState()

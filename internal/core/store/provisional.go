@@ -14,7 +14,7 @@ import (
 )
 
 // While disks are full, a member that starts can neither join nor restart the store. If it then did nothing, the start of a
-// second member would leave too few to grant leases. So a member of an even store catches up in memory alone, and becomes
+// second member would leave too few to grant leases. So such a member catches up in memory alone, and becomes
 // provisional: it grants leases, answers other members' reads, and gives clients routes and the revoked keys, much as a
 // proven member with a full disk does. It stays out of Raft, releases no server, and calls no tenant unknown.
 //
@@ -54,7 +54,7 @@ func (m *Member) grants(p *peer) bool { return m.voter(p) || m.reachable(p) && p
 // mayBecomeProvisional reports whether only full disks keep this member from serving. One that is proven, and has left Raft to
 // save the log of a later era, need not withdraw first.
 func (m *Member) mayBecomeProvisional() bool {
-	starting := (!m.start.proven || m.start.installing && m.saveIsStuck() && !m.serving()) && m.node == nil && m.latest.Has(m.self.address) && even(m.latest.Members)
+	starting := (!m.start.proven || m.start.installing && m.saveIsStuck() && !m.serving()) && m.node == nil && m.latest.Has(m.self.address)
 	return starting && m.cluster != 0 && !m.blank() && !m.stale() && (m.start.installing && m.saveIsStuck() || m.restartIsPutOff())
 }
 
@@ -69,7 +69,7 @@ func (m *Member) isLeftBehind() bool {
 	commits := func(p *peer) bool {
 		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.serversToCover()
 	}
-	return m.start.proven && even(m.latest.Members) && m.saveIsStuck() && !m.log.savingSince.Within(fullAfter+2*min(m.log.saveTime, fullAfter), m.now) &&
+	return m.start.proven && m.saveIsStuck() && !m.log.savingSince.Within(fullAfter+2*min(m.log.saveTime, fullAfter), m.now) &&
 		m.hearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -80,7 +80,6 @@ type scan struct {
 type doubtful struct {
 	revision ids.Revision
 	keys     []ids.RevokedKey // That it revokes. The read counts them as revoked, as an operator has asked.
-	members  []ids.Address    // If it changes the members. They may have committed more, so the read asks them too.
 }
 
 // ConfirmRevokedKeys calls done, during this event or a later one. If current is true, then every key whose
@@ -186,6 +185,9 @@ func (m *Member) scanFor(c concern) scan {
 			s.found = positionOf(e)
 			break
 		}
+		if next := command.Membership; next != nil && m.catalog.Membership.Since.Before(next.Since) {
+			break // It follows a change that is not applied here, so its members may be two changes from the catalog's.
+		}
 		s.pass(positionOf(e), command)
 	}
 	return *s
@@ -194,70 +196,34 @@ func (m *Member) scanFor(c concern) scan {
 func (s *scan) pass(entry ids.Position, command *catalog.Command) {
 	s.passed = entry
 	if command.Membership != nil {
-		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision, members: command.Membership.Members})
+		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision})
 	} else if keys := command.KeysToRevoke(); len(keys) > 0 {
 		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision, keys: keys})
 	}
 }
 
 // isCurrent reports whether a majority had saved nothing that the catalog lacks, after a read arrived, apart from the
-// entries of this member's log up to passed. So must enough members of each membership that those entries lead to. A majority
-// of those would not do, since they may be odd, and one of them may have been restored from a snapshot of its memory.
-// A dormant removal is the exception.
-func (m *Member) isCurrent(r *read, passed ids.Revision, passedOver []doubtful) bool {
-	matches := func(members []ids.Address) (n int) {
-		for _, address := range members {
-			reply, known := r.replies[address]
-			saved, sameKeys := reply.Saved, r.concern == revokedKeys && reply.KeysAt != 0 && reply.KeysAt <= m.catalog.Applied.Revision
-			if known && (!m.catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && m.log.holds(saved)) {
-				n++
-			}
-		}
-		return n
-	}
-	voters := m.voters()
-	return matches(voters) >= lease.Majority(len(voters)) && !slices.ContainsFunc(passedOver, func(d doubtful) bool {
-		return d.members != nil && !slices.Equal(d.members, voters) && matches(d.members) < enough(len(d.members)) && !m.isDormant(d, r)
+// entries of this member's log up to passed. One of those may change the members. The new members need not be asked what
+// they have committed since, because each of their majorities shares two members with this one.
+func (m *Member) isCurrent(r *read, passed ids.Revision) bool {
+	return quorum.Among(m.voters(), func(address ids.Address) bool {
+		reply, known := r.replies[address]
+		saved, sameKeys := reply.Saved, r.concern == revokedKeys && reply.KeysAt != 0 && reply.KeysAt <= m.catalog.Applied.Revision
+		return known && (!m.catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && m.log.holds(saved))
 	})
-}
-
-// isDormant reports whether an entry removes a member, and a majority had not applied it after a read arrived. Even if it is
-// committed, the members that it leaves have then revoked no key (see mayRevokeKeys). Nor have they confirmed a command that
-// the read lacks: that takes enough of them, who share two members with any majority of the earlier ones.
-func (m *Member) isDormant(d doubtful, r *read) bool {
-	voters, unaware := m.voters(), 0
-	for _, address := range voters {
-		if reply, known := r.replies[address]; known && reply.Applied.Revision < d.revision {
-			unaware++
-		}
-	}
-	return len(d.members) < len(voters) && unaware >= lease.Majority(len(voters))
-}
-
-// mayRevokeKeys reports whether a majority of the members before the last removal have applied it, or been declared destroyed.
-// Until then a leader proposes no revocation of keys, since reads may pass it by. After an addition this asks for no more than
-// a commit does.
-func (m *Member) mayRevokeKeys() bool {
-	current, unaware := &m.catalog.Membership, 0
-	for _, address := range current.Unsaved {
-		if p := m.peerAt(address); p == nil || p.heartbeat.Membership.Applied != current.Since {
-			unaware++
-		}
-	}
-	return unaware <= len(current.Members)/2
 }
 
 // passOver reports whether a read is current once it passes over the saved entries that do not concern it. It passes over
 // as few doubtful entries as it can, and returns the keys that those revoke.
 func (m *Member) passOver(r *read) (pending []ids.RevokedKey, current bool) {
 	s := m.scanFor(r.concern)
-	for i, d := range s.doubtful {
-		if m.isCurrent(r, d.revision-1, s.doubtful[:i]) {
+	for _, d := range s.doubtful {
+		if m.isCurrent(r, d.revision-1) {
 			return pending, true
 		}
 		pending = append(pending, d.keys...)
 	}
-	return pending, m.isCurrent(r, s.passed.Revision, s.doubtful)
+	return pending, m.isCurrent(r, s.passed.Revision)
 }
 
 func (m *Member) finishReads() {
@@ -270,7 +236,7 @@ func (m *Member) finishReads() {
 			r.done(m.servedCatalog().RevokedKeys.Keys, true)
 		case !m.mayRead(r.concern) || late:
 			r.done(nil, false)
-		case m.isCurrent(r, m.catalog.Applied.Revision, nil):
+		case m.isCurrent(r, m.catalog.Applied.Revision):
 			r.done(nil, true)
 		case r.arrived.Within(commitPatience, m.now):
 			return false

@@ -100,16 +100,13 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 	}
 }
 
-// logOffsets logs how far an entry has advanced tenants, which an operator needs to know for a restore, and whether it
-// has suspended any. Every member logs this, since the leader's machine may be the one that is lost.
+// logOffsets logs how far an entry has advanced tenants, which an operator needs to know for a restore.
+// Every member logs this, since the leader's machine may be the one that is lost.
 func (m *Member) logOffsets(d *catalog.Delta) {
 	var furthest ids.TenantID
-	advanced, suspended := 0, 0
+	advanced := 0
 	for _, tenant := range slices.Sorted(maps.Keys(d.Offsets)) {
-		switch record := d.Offsets[tenant]; {
-		case record.Suspended:
-			suspended++
-		case record.Announced == 0 && !record.Withdrawn:
+		if record := d.Offsets[tenant]; record.Announced == 0 && !record.Withdrawn {
 			advanced++
 			if record.InUse > d.Offsets[furthest].InUse {
 				furthest = tenant
@@ -118,9 +115,6 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 	}
 	if advanced > 0 {
 		notice.Log(m.config.Log, "an advance took effect", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(m.catalog.Horizon.Time+d.Offsets[furthest].InUse))
-	}
-	if suspended > 0 {
-		m.config.Log.Warn("the store restarted during an advance; its tenants are suspended until enough members are up", "tenants", suspended)
 	}
 }
 

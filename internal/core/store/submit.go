@@ -116,7 +116,10 @@ func (m *Member) caughtUp() bool {
 
 // Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
 func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
-	return m.catalog.Plan(m.withMemberBuilds(op), m.absentMember())
+	if refusal := m.refuseForMembers(op); refusal != nil {
+		return nil, refusal
+	}
+	return m.catalog.Plan(m.withMemberBuilds(op), "")
 }
 
 // ConfirmLead finds out whether this member still leads. A deposed leader believes for a while that it leads, though
@@ -186,32 +189,25 @@ func (m *Member) proposeWaiting() {
 	if !s.waitingSince.Within(backlogLimit, m.now) {
 		for _, late := range s.waiting {
 			refusal := &catalog.Error{Problem: "commands come faster than the store can save them", Next: "repeat the command in a moment", Busy: true}
-			if !m.mayPropose(late) {
-				refusal.Problem = fmt.Sprintf("no key can be revoked until more of %v have heard of the last change of members", m.catalog.Membership.Unsaved)
-				refusal.Next = "bring one of them back, or destroy its disk and repeat `tso member remove` with --destroyed"
-			}
 			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: late.Request, Err: refusal})
 		}
 		s.waiting = nil
 	}
-	for len(s.proposed) < maxProposed {
-		at := slices.IndexFunc(s.waiting, m.mayPropose)
-		if at < 0 {
-			return
+	for len(s.proposed) < maxProposed && len(s.waiting) > 0 {
+		next := s.waiting[0]
+		// The check comes now, since the members may have changed while the command waited.
+		if refusal := m.refuseForMembers(next.Operations[0]); refusal != nil {
+			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: next.Request, Err: refusal})
+			s.waiting = slices.Delete(s.waiting, 0, 1)
+			continue
 		}
-		next := s.waiting[at]
-		next.Absent, next.Operations[0] = m.absentMember(), m.withMemberBuilds(m.catalog.Trim(next.Operations[0]))
+		next.Operations[0] = m.withMemberBuilds(m.catalog.Trim(next.Operations[0]))
 		if next.Operations[0].Kind == catalog.Restore && (len(s.proposed) > 0 || !m.caughtUp()) {
 			return // The log may hold a copy of this restore already, and has room for only one whole backup.
 		}
 		if !m.propose(&catalog.Command{Submit: next}) {
 			return
 		}
-		s.waiting, s.proposed = slices.Delete(s.waiting, at, at+1), append(s.proposed, next)
+		s.waiting, s.proposed = slices.Delete(s.waiting, 0, 1), append(s.proposed, next)
 	}
-}
-
-func (m *Member) mayPropose(next *catalog.Submit) bool {
-	command := catalog.Command{Submit: next}
-	return len(command.KeysToRevoke()) == 0 && !command.RestoresRevokedKeys() || m.mayRevokeKeys()
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"fmt"
 
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
@@ -36,4 +38,24 @@ func (m *Member) stopIfTooNew(err error) {
 	if tooNew, ok := errors.AsType[*version.TooNewError](err); ok {
 		m.failure = tooNew
 	}
+}
+
+// refuseToFinalize says why the store's members keep an upgrade from being finalized, or returns nil. Release 0.1.0 counted no
+// vacant seat. So in an odd store, or until a change has settled, what it did may rest on fewer members than the later rules assume.
+func (m *Member) refuseToFinalize() *catalog.Error {
+	switch current := &m.catalog.Membership; {
+	case m.catalog.Version >= version.Third:
+		return nil
+	case quorum.Of(len(current.Members)).HasVacantSeat() || len(current.Members) < fewestMembers:
+		return &catalog.Error{
+			Problem: fmt.Sprintf("the store has %d members, and an upgrade is finalized only with 4 or 6", len(current.Members)),
+			Next:    "fill the vacant seat with `tso member add`",
+		}
+	case len(current.Unsaved) > 0:
+		return &catalog.Error{
+			Problem: fmt.Sprintf("%v have yet to save the last change of the store's members", current.Unsaved),
+			Next:    "bring back any that is down, or destroy its disk and repeat that change with --destroyed",
+		}
+	}
+	return nil
 }

@@ -45,7 +45,6 @@ type Config struct {
 	Groups, Tenants  int
 	Lease            time.Duration
 	Strict, Secure   bool
-	TrustClocks      bool
 
 	Clients int
 	Rate    float64 // Requests a second.
@@ -125,7 +124,7 @@ func startCluster(ctx context.Context, config Config) (*cluster.Cluster, error) 
 	defer cancel()
 	layout := cluster.Config{
 		Binary: config.Binary, Env: config.Env, Dir: config.Dir, Network: true, Secure: config.Secure,
-		Members: config.Members, Servers: config.Servers, Lease: config.Lease, Strict: config.Strict, TrustClocks: config.TrustClocks,
+		Members: config.Members, Servers: config.Servers, Lease: config.Lease, Strict: config.Strict,
 	}
 	c, err := cluster.Start(ctx, layout)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
@@ -90,7 +91,7 @@ func (e *Episode) owed(tenant uint64, during span, store []string) bool {
 	// The judge does not know when each step of a replacement took effect, so it asks for a majority at every step.
 	majority := true
 	for _, members := range memberships(e.storeBefore, store) {
-		majority = majority && (members == nil || len(without(members, impaired)) > len(members)/2)
+		majority = majority && (members == nil || quorum.Of(len(members)).ReachedBy(len(without(members, impaired))))
 	}
 	member := len(without(impaired, slices.Concat(store, e.storeBefore))) < groupSize || len(without(e.members[tenant], impaired)) > 0
 	return majority && member

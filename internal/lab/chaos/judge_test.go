@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-var store = []string{"a", "b", "c"}
+var store = []string{"a", "b", "c", "d"}
 
 func seconds(start, end time.Duration) span { return span{start * time.Second, end * time.Second} }
 

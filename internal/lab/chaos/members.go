@@ -37,7 +37,12 @@ func (s *stage) replaceMember(victims []string, dead bool) *Fault {
 }
 
 // memberships returns the sets of members that an episode has passed through, given those before and after it.
-// If the old member was removed first, a majority of those before that leaves a majority of those in between.
+// Six have no seat for both the old member and the new. Four remove the old one first only if it is dead, and a majority of those
+// before that is then a majority of those in between.
 func memberships(before, after []string) [][]string {
-	return [][]string{before, append(without(after, before), before...), after}
+	between := append(without(after, before), before...)
+	if len(before) == cluster.MaxMembers {
+		between = without(before, without(before, after))
+	}
+	return [][]string{before, between, after}
 }

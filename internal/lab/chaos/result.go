@@ -91,9 +91,6 @@ func (c Config) Command() string {
 	if c.Strict {
 		command += " --strict"
 	}
-	if c.TrustClocks {
-		command += " --trust-clocks"
-	}
 	if c.Secure {
 		command += " --secure"
 	}

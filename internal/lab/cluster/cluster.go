@@ -30,8 +30,7 @@ type Config struct {
 	Zones   int           // Servers are spread over this many zones. With 0, they have no zone.
 	Lease   time.Duration // 0 leaves the binary's default.
 
-	// The members' --strict and --trust-clocks. Three or five members form a store only with one of them.
-	Strict, TrustClocks bool
+	Strict bool // The members' --strict.
 
 	Secure          bool          // Gives every process a certificate, from an authority of the cluster's own.
 	CertificateLife time.Duration // 0 is a year.
@@ -185,9 +184,6 @@ func (c *Cluster) addMemberFlags(p *Process, peers string) {
 	}
 	if c.config.Strict {
 		p.Args = append(p.Args, "--strict")
-	}
-	if c.config.TrustClocks {
-		p.Args = append(p.Args, "--trust-clocks")
 	}
 	p.Args = append(p.Args, c.config.MemberFlags...)
 }

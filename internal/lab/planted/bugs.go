@@ -40,7 +40,7 @@ var bugs = []bug{
 	plant("a lease is counted from the reply", "core/lease/holder.go",
 		"r, round.sent, round.length", "r, now, round.length").caughtBy("internal/core/lease", "TestStalledPrimaryWakesWithoutItsLease"),
 	plant("one member's grant is a lease", "core/lease/holder.go",
-		"majority: Majority(members)", "majority: 1").and("core/server/copies.go", "lease.Majority(len(accepted))", "1"),
+		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/copies.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))"),
 	plant("a server is revoked before its grants run out", "core/store/health.go",
 		"c.stopped || m.now >= m.releaseTime(s)", "true").caughtBy(simulator, waitedOut),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
@@ -95,7 +95,7 @@ var bugs = []bug{
 		"!m.blank() && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()").
 		and("core/store/join.go", "&& m.blank()", "&& false"), // The member would leave Raft again at once.
 	plant("a strict restart does not wait for every member", "core/store/member.go",
-		"\tm := &Member{", "\tconfig.TrustClocks, config.Strict = config.TrustClocks || config.Strict, false\n\tm := &Member{"),
+		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
 	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",
 		"(m.role.wantsLog || m.assumesCommitted(message))", "false").
 		caughtBy(simulator, "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
@@ -143,14 +143,8 @@ var bugs = []bug{
 	// Offsets.
 	plant("a primary adds no offset", "core/server/ask.go",
 		"first: first + offset,", "first: first + offset*0,"),
-	plant("an offset is used before enough members have saved it", "core/store/saved.go",
-		"ByEnough: m.safeRevision()", "ByEnough: m.catalog.Applied.Revision").
-		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a restart leaves an announced offset out", "core/catalog/horizon.go",
-		"c.suspendAnnounced()", "").
-		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
-	plant("a restart uses an announced offset", "core/catalog/offsets.go",
-		"record.Suspended = true", "record = Offset{InUse: record.Announced}").
+		"c.settleAnnounced()", "").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
 		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(t.Tenants[0], Offset{})"),

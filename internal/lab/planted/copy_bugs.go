@@ -3,7 +3,7 @@ package main
 // copyBugs break the rules by which a member that is restored from a snapshot does no harm: see copies.go in package store.
 var copyBugs = []bug{
 	plant("a restored leader appends without a reservation", "core/store/copies.go",
-		"if reservations < lease.Majority(len(voters)) {", "if false && reservations < lease.Majority(len(voters)) {").
+		"if !quorum.Of(len(voters)).ReachedBy(reservations) {", "if false && !quorum.Of(len(voters)).ReachedBy(reservations) {").
 		and("core/store/copies.go", "\tm.askToReserve(u.places[max(len(u.places)-reserveOverlap, 0):])\n", "\tm.appendReserved()\n").
 		caughtBy(simulator, "TestRestoredLeaderUndoesNothing").caughtBy(simulator, "TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand"),
 	plant("a restored leader gets a place that its original has", "core/store/copies.go",
@@ -21,12 +21,6 @@ var copyBugs = []bug{
 	plant("a read passes over a revocation", "core/store/reads.go",
 		"pending = append(pending, d.keys...)", "").
 		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
-	plant("a read that passes over a change of members asks only a majority of the new", "core/store/reads.go",
-		"< enough(len(d.members))", "< lease.Majority(len(d.members))").
-		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers"),
-	plant("a key is revoked behind a removal that few members have applied", "core/store/submit.go",
-		"|| m.mayRevokeKeys()", "|| true").
-		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleKeysBehindARemovalThatFewHaveApplied"),
 	plant("a provisional member grants from its own catalog", "core/store/provisional.go",
 		"if furthest.Applied.Before(r.Applied) {", "if false {").
 		caughtBy(simulator, "TestProvisionalMemberWithAnOldDiskGrantsToNoRevokedServer"),

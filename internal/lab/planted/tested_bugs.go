@@ -44,13 +44,6 @@ var testedBugs = []bug{
 		"return latest, most.Time().Sub(latest.Time())", "return min(least, latest), 0").caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
 	plant("a restore does not wait until the time is certain", "core/store/time.go",
 		"if command.BoundsThePast() {", "if false {").caughtBy(simulator, "TestRestoreWaitsUntilTheTimeIsCertain"),
-	plant("a restart does not wait out its doubt", "core/store/time.go",
-		"return latest, most.Time().Sub(latest.Time())", "return latest, 0").
-		caughtBy(simulator, "TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe"),
-	plant("a restart numbers its era by a clock that is in doubt", "core/store/restart.go",
-		"surely(max(p.heartbeat.SinceStart-wait, 0)) >= doubt", "doubt >= 0").caughtBy(simulator, "TestRestartByASlowClockBeginsAnEraAboveALostOne"),
-	plant("a leader opens an era though it has come to doubt the time", "core/store/restart.go",
-		"surely(leaseless) >= doubt", "surely(leaseless) >= 0*doubt").caughtBy(simulator, "TestClockThatStepsBackDuringARestartSendsNothingBack"),
 	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
 		"&& m.blank()", "&& false").caughtBy(simulator, "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/restart.go",
@@ -61,8 +54,6 @@ var testedBugs = []bug{
 	plant("a member that forms too late leaves Raft only at its next tick", "core/store/raft.go",
 		"&& m.formsTooLate()", "&& m.formsTooLate() && m.ticked == m.now").
 		caughtBy(simulator, "TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick"),
-	plant("a restart trusts a fast monotonic clock to time its doubt", "core/store/time.go",
-		"return d - d/20", "return d").caughtBy(simulator, "TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast"),
 	plant("a member's shell says that it started long ago", "node/member.go",
 		"store.New(config, clock.Now(), image)", "store.New(config, 1, image)").
 		caughtBy("test", "TestRestartedStoreHonoursTheLeaseThatItForgot"),
@@ -78,10 +69,6 @@ var testedBugs = []bug{
 	plant("a server tells a forwarder that a tenant is unknown", "core/server/ask.go",
 		"\tcase g == nil:\n", "\tcase g == nil && p.fromPeer: return s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})\n\tcase g == nil:\n").
 		caughtBy(simulator, "TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder"),
-	plant("one saved announcement puts every announced offset in use", "core/catalog/offsets.go",
-		"; saved.covers(record) {", "; all {").
-		and("core/catalog/offsets.go", "useSaved(saved *Saved) {", "useSaved(saved *Saved) { all := c.Awaits(*saved)").
-		caughtBy(simulator, "TestAdvanceIsNotUsedBecauseAnotherTenantsWasSaved"),
 	plant("a late change of members overtakes a command in the log", "core/store/submit.go",
 		" && !m.role.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator, "TestLateChangeOfMembersTakesNoStep"),
 	plant("a command under a completed ID reaches code that trusts it", "core/catalog/accepted.go",
@@ -99,7 +86,7 @@ var testedBugs = []bug{
 	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
 		"slices.Index(s.store.counted, m.address)", "slices.Index(s.store.members, m)").
 		and("core/server/ask.go", " || s.current.exclusive < p.taken.round", "").
-		and("core/server/renew.go", "return s.membersHeard() >= lease.Majority(len(s.store.voters()))", "return s.membersHeard() >= 1").
+		and("core/server/renew.go", "return s.store.quorum().ReachedBy(s.membersHeard())", "return s.membersHeard() >= 1").
 		caughtBy(simulator, "TestNewcomersGrantMakesNoLease"),
 	plant("a change of members does not wait for the leases from before the last", "core/store/members.go",
 		"lease.GrantLength(m.longestLease())", "0").
@@ -110,9 +97,6 @@ var testedBugs = []bug{
 	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
 		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
 		caughtBy(simulator, "TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore"),
-	plant("an offset is used before a removed member has saved its removal", "core/store/enough.go",
-		" + min(len(membership.Unsaved), 1)", "").
-		caughtBy(simulator, "TestAdvanceWaitsForARemovedMemberToSaveItsRemoval"),
 	plant("a restart goes by the members on the command line", "core/store/peers.go",
 		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
 		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
@@ -194,10 +178,6 @@ var testedBugs = []bug{
 		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
 	plant("values that were taken by a frozen clock are not taken again", "core/server/ask.go",
 		" && !s.outdated(&p.taken)", "").caughtBy("internal/core/server", "TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind"),
-	plant("values leave while two members of three disagree on the time", "core/server/ask.go",
-		"&& s.current.dispute.open:", "&& false:").caughtBy("internal/core/server", "TestServerThatWasPausedWithAMemberOfThreeIssuesNoTimestampBehind"),
-	plant("a dispute over the time waits for a dead member for ever", "core/server/dispute.go",
-		"d.open = d.began.Within(disputeLimit, s.now)", "d.open = true").caughtBy("internal/core/server", "TestDisputeThatNobodySettlesHoldsAnswersOnlyOnce"),
 	plant("busy servers renew as fast as the store answers", "core/server/renew.go",
 		"return s.store.pacer.Due()", "return 0").caughtBy(simulator, "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
 

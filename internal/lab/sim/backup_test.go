@@ -49,7 +49,7 @@ func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			survivor := s.follower()
 			s.begin(c.op)
 			s.until("the survivor has saved the entry", func() bool {
@@ -65,7 +65,7 @@ func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T)
 
 // The member has not heard that the entry is committed, and the last thing that it saves is its vote for the next leader.
 func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	leader, survivor := s.Leader(), s.follower()
 	each(where(s.Members, func(m *Machine) bool { return m != survivor }), func(m *Machine) { m.SlowDisk(20 * ms) })
 	s.begin(create(99))
@@ -82,7 +82,7 @@ func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *t
 
 // A leader that is cut off saves a delete which is never committed, while the others go on serving the tenant.
 func TestBackupOfADiskBoundsEveryTimestampThoughItsLastEntriesWereNeverCommitted(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	deposed := s.Leader()
 	s.cutOffButForReservations(deposed)
 	s.begin(catalog.Operation{Kind: catalog.Delete, Tenants: []ids.TenantID{1}})

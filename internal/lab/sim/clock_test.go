@@ -16,11 +16,11 @@ import (
 // members; see journal/decisions/store-time.md. The judge fails any scenario whose timestamps get 7.5 s ahead.
 
 func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T) {
-	for _, members := range []int{3, 5} {
+	for _, members := range []int{4, 6} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			s := newScenario(t, trusting(members))
+			s := newScenario(t, withMembers(members))
 			followers := s.followers()
-			down, reverted := followers[:s.majority()-1], followers[s.majority()-1]
+			down, reverted := followers[:s.majority()-2], together(followers[s.majority()-2:s.majority()])
 			snapshot, taken := reverted.Backup(), s.now
 			each(down, (*Machine).PowerOff)
 			s.Run(time.Minute)
@@ -28,9 +28,9 @@ func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T)
 			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 			s.Run(time.Second)
 			reverted.SwapDisk(snapshot)
-			reverted.SetWall(taken - s.now)
-			each(append(slices.Clone(down), reverted), (*Machine).Start)
-			s.Run(5 * time.Second) // No server is up, so the members cannot tell which clock is right.
+			reverted[0].SetWall(taken - s.now)
+			each(reverted.and(down...), (*Machine).Start)
+			s.Run(5 * time.Second) // No server is up to say which clock is right.
 			each(s.Servers, (*Machine).Start)
 			s.served()
 		})
@@ -40,9 +40,9 @@ func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T)
 func TestRestartOfABareMajorityWithOneWrongClockKeepsToRealTime(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			s.Members[0].SetWall(wrongBy)
-			s.restartWith(s.Members[:2]...)
+			s.restartWith(s.Members[:3]...)
 			s.served()
 			s.Run(20 * time.Second)
 			if s.Primary(2).timeBias == 0 {
@@ -56,7 +56,7 @@ func TestRestartOfABareMajorityWithOneWrongClockKeepsToRealTime(t *testing.T) {
 func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing.T) {
 	for name, slowOnes := range map[string]int{"one of two": 1, "both": 2} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			backup, _ := s.Catalog().Backup()
 			leader, followers := s.Leader(), s.followers()
 			followers[0].PowerOff()
@@ -77,23 +77,23 @@ func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing
 }
 
 func TestServerOnTheMachineOfAFastMemberDoesNotVouchForIt(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	neighbour := s.addMachine(string(s.Members[0].Address)+":2", startServer)
 	s.Servers = append(s.Servers, neighbour)
 	s.Members[0].SetWall(day)
 	neighbour.wallError = day // One clock with the member's, so the judge must allow nothing for it.
-	s.restartWith(s.Members[:2]...)
+	s.restartWith(s.Members[:3]...)
 	s.served()
 }
 
 // One virtual machine, which runs a member and a server, is reverted. Only one wall clock is wrong.
 // The other servers take 8 s longer to boot after the blackout.
 func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	followers := s.followers()
-	down, reverted := followers[0], followers[1]
+	down, reverted := followers[0], together{followers[1], followers[2]}
 	others := slices.Clone(s.Servers)
-	neighbour := s.addMachine(string(reverted.Address)+":2", startServer)
+	neighbour := s.addMachine(string(reverted[0].Address)+":2", startServer)
 	s.Servers = append(s.Servers, neighbour)
 	snapshot, taken := reverted.Backup(), s.now
 	down.PowerOff()
@@ -103,9 +103,9 @@ func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	s.Run(time.Second)
 	reverted.SwapDisk(snapshot)
-	reverted.SetWall(taken - s.now)
+	reverted[0].SetWall(taken - s.now)
 	neighbour.SetWall(taken - s.now)
-	each([]*Machine{down, reverted, neighbour}, (*Machine).Start)
+	each(reverted.and(down, neighbour), (*Machine).Start)
 	s.Run(8 * time.Second)
 	each(others, (*Machine).Start)
 	s.served()
@@ -116,7 +116,7 @@ func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
 func TestServersThatShareAFastMembersClockDragNothingAlong(t *testing.T) {
 	for sharers := 1; sharers <= 2; sharers++ {
 		t.Run(fmt.Sprint(sharers, " of 5 servers"), func(t *testing.T) {
-			s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 5 })
+			s := newScenario(t, func(s *Setup) { s.Servers = 5 })
 			down, fast := s.followers()[0], s.followers()[1]
 			each(s.Servers[:sharers], func(m *Machine) { m.ShareWall(fast) })
 			fast.SetWall(day)
@@ -137,9 +137,9 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 		alone   time.Duration
 	}{{1, 3 * time.Second}, {2, 3 * time.Second}, {2, time.Minute}} {
 		t.Run(fmt.Sprint(c.sharers, " of 4 servers, for ", c.alone), func(t *testing.T) {
-			s := newScenario(t, trusting(3))
-			down, reverted, sharers := s.followers()[0], s.followers()[1], s.Servers[4-c.sharers:]
-			each(sharers, func(m *Machine) { m.ShareWall(reverted) })
+			s := newScenario(t)
+			down, reverted, sharers := s.followers()[0], together{s.followers()[1], s.followers()[2]}, s.Servers[4-c.sharers:]
+			each(sharers, func(m *Machine) { m.ShareWall(reverted[0]) })
 			snapshot, taken := reverted.Backup(), s.now
 			down.PowerOff()
 			s.Run(2 * time.Minute)
@@ -148,13 +148,10 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 			s.Run(time.Second)
 			reverted.SwapDisk(snapshot)
-			reverted.SetWall(taken - s.now)
-			each(append([]*Machine{down, reverted}, sharers...), (*Machine).Start)
+			reverted[0].SetWall(taken - s.now)
+			each(append(reverted.and(down), sharers...), (*Machine).Start)
 			s.Run(c.alone)
 			each(s.Servers, (*Machine).Start)
-			if 2*c.sharers == len(s.Servers) { // The servers' vote is tied, so the restart waits out the difference of the clocks.
-				s.Run(doubtWait(reverted.wallError) - c.alone)
-			}
 			s.served()
 		})
 	}
@@ -162,9 +159,9 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 
 // The sharers are most of the servers that the old disks list, but few of those that run.
 func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.T) {
-	s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 3 })
-	down, reverted := s.followers()[0], s.followers()[1]
-	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted) })
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+	down, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
+	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted[0]) })
 	snapshot := reverted.Backup()
 	down.PowerOff()
 	for i := range 3 {
@@ -176,8 +173,8 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	s.Run(time.Second)
 	reverted.SwapDisk(snapshot)
-	reverted.SetWall(day)
-	each(append([]*Machine{down, reverted}, s.Servers...), (*Machine).Start)
+	reverted[0].SetWall(day)
+	each(append(reverted.and(down), s.Servers...), (*Machine).Start)
 	s.served()
 	s.Run(5 * time.Second)
 	s.expectRealTime()
@@ -185,9 +182,9 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.
 
 // The sharers are most of the listed servers, but one unlisted server that answers ties the vote until the rest are up.
 func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.T) {
-	s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 3 })
-	down, reverted := s.followers()[0], s.followers()[1]
-	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted) })
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+	down, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
+	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted[0]) })
 	snapshot, taken := reverted.Backup(), s.now
 	down.PowerOff()
 	for i := range 3 {
@@ -199,8 +196,8 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	s.Run(time.Second)
 	reverted.SwapDisk(snapshot)
-	reverted.SetWall(taken - s.now)
-	each([]*Machine{down, reverted, s.Servers[3]}, (*Machine).Start)
+	reverted[0].SetWall(taken - s.now)
+	each(reverted.and(down, s.Servers[3]), (*Machine).Start)
 	s.Run(time.Second)
 	each(s.Servers[1:3], (*Machine).Start)
 	s.Run(8 * time.Second)
@@ -210,10 +207,10 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.
 
 // A new leader asks for every clock anew, and the sharers answer first. See journal/bugs/first-clocks-decide.md.
 func TestServersThatOldDisksDoNotListCountBeforeTheirClocksAreRead(t *testing.T) {
-	s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 3 })
-	down, reverted := s.followers()[0], s.followers()[1]
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+	down, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	sharers := slices.Clone(s.Servers[1:])
-	each(sharers, func(m *Machine) { m.ShareWall(reverted) })
+	each(sharers, func(m *Machine) { m.ShareWall(reverted[0]) })
 	snapshot, taken := reverted.Backup(), s.now
 	down.PowerOff()
 	for i := range 3 {
@@ -225,10 +222,10 @@ func TestServersThatOldDisksDoNotListCountBeforeTheirClocksAreRead(t *testing.T)
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	s.Run(time.Second)
 	reverted.SwapDisk(snapshot)
-	reverted.SetWall(taken - s.now)
+	reverted[0].SetWall(taken - s.now)
 	others := where(s.Servers, func(m *Machine) bool { return !slices.Contains(sharers, m) })
 	s.Disturb(others, s.Members, Noise{Lag: 200 * ms, Only: func(m *msg.Message) bool { return m != nil && m.ClockAnswer != nil }})
-	each([]*Machine{down, reverted, s.Servers[3]}, (*Machine).Start)
+	each(reverted.and(down, s.Servers[3]), (*Machine).Start)
 	s.Run(time.Second)
 	each(sharers, (*Machine).Start)
 	s.Run(8 * time.Second)
@@ -240,18 +237,19 @@ func TestServersThatOldDisksDoNotListCountBeforeTheirClocksAreRead(t *testing.T)
 func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			thief := s.Servers[3]
 			thief.ShareWall(s.Members[0])
 			s.Members[0].SetWall(wrongBy)
 			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-			each(s.Members[:2], (*Machine).Start)
+			each(s.Members[:3], (*Machine).Start)
 			for range 6 {
 				thief.Kill()
 				thief.Start()
 				s.Run(500 * ms)
 			}
-			s.expect(!s.Members[1].member().Serving(), "one server has decided the time of a restart")
+			s.until("the store has restarted", s.Members[1].member().Serving)
+			s.expect((s.Catalog().Time.Time().Sub(origin)-s.now).Abs() < maxLead, "one server has decided the time of a restart")
 			each(s.Servers, (*Machine).Start)
 			s.served()
 			s.expectRealTime()
@@ -259,64 +257,28 @@ func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 	}
 }
 
-// One server cannot say which clock is right, so the restart waits until it does not matter.
 func TestOneServerIsEnoughForServiceThoughTheMembersClocksAreSecondsApart(t *testing.T) {
 	for _, wrongBy := range []time.Duration{5 * time.Second, -5 * time.Second} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			survivor := s.standby(2)
 			s.Members[0].SetWall(wrongBy)
 			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-			each([]*Machine{s.Members[0], s.Members[1], survivor}, (*Machine).Start)
+			each([]*Machine{s.Members[0], s.Members[1], s.Members[2], survivor}, (*Machine).Start)
 			s.get(s.Clients[0], 2)
 		})
 	}
 }
 
-// Both disks are a minute behind, and so is one clock. The only server that runs cannot say which.
-func TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	down, reverted := s.followers()[0], s.followers()[1]
-	snapshot, taken := reverted.Backup(), s.now
-	down.PowerOff()
-	s.Run(time.Minute)
-	s.served()
-	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-	reverted.SwapDisk(snapshot)
-	reverted.SetWall(taken - s.now)
-	each([]*Machine{down, reverted, s.Servers[1]}, (*Machine).Start)
-	s.Run(time.Minute)
-	s.get(s.Clients[0], 2)
-}
-
-// The members time their wait by monotonic clocks that run fast, which would cut a wait of ten minutes short by 23 s.
-func TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	down, reverted := s.followers()[0], s.followers()[1]
-	snapshot := reverted.Backup()
-	down.PowerOff()
-	s.Run(time.Minute)
-	s.served()
-	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-	reverted.SwapDisk(snapshot)
-	reverted.SetWall(-10 * time.Minute)
-	down.rate, reverted.rate = 1.04, 1.04
-	each([]*Machine{down, reverted, s.Servers[1]}, (*Machine).Start)
-	s.Await(doubtWait(reverted.wallError), down.member().Serving)
-	s.get(s.Clients[0], 2)
-}
-
-// One member waits before it enters the restart. The survivor must not go on granting meanwhile, or it would then wait as long again.
-func TestRestartBesideASurvivorWaitsOutItsDoubtOnlyOnce(t *testing.T) {
+func TestRestartBesideASurvivorDoesNotWaitForAWrongClock(t *testing.T) {
 	for _, wrongBy := range []time.Duration{20 * time.Second, -20 * time.Second} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			starter, lost, server := s.followers()[0], s.followers()[1], s.standby(2)
 			each(append(where(s.Servers, func(m *Machine) bool { return m != server }), lost, starter), (*Machine).PowerOff)
 			s.Run(10 * time.Second) // The lost member's clock is forgotten.
 			starter.SetWall(wrongBy)
 			starter.Start()
-			s.Run(doubtWait(wrongBy))
 			s.get(s.Clients[0], 2)
 		})
 	}
@@ -327,7 +289,7 @@ func TestRestoreWaitsUntilTheTimeIsCertain(t *testing.T) {
 	t.Parallel()
 	s := scenario{NewWorld(Setup{
 		Size: Size{Servers: 3, Groups: 1, Tenants: 1},
-		Seed: *scenarioSeed, Members: 3, TrustClocks: true, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, Restored: time.Second,
+		Seed: *scenarioSeed, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, Restored: time.Second,
 	}), t}
 	s.until("the servers register", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
 	each(append([]*Machine{s.Members[2]}, s.Servers[1:]...), (*Machine).PowerOff)
@@ -341,24 +303,24 @@ func TestRestoreWaitsUntilTheTimeIsCertain(t *testing.T) {
 
 // Had the first restart followed the fast clock, the second, which knows nothing of it, would send timestamps back a day.
 func TestRestartFollowsNoFastClockThatALaterOneCouldForget(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	fast, reverted, absent := s.Members[0], s.Members[1], s.Members[2]
+	s := newScenario(t)
+	fast, reverted, absent := s.Members[0], together{s.Members[1], s.Members[3]}, s.Members[2]
 	snapshot := reverted.Backup()
 	fast.SetWall(day)
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-	each([]*Machine{fast, reverted, s.Servers[1]}, (*Machine).Start)
+	each(reverted.and(fast, s.Servers[1]), (*Machine).Start)
 	s.Run(20 * time.Second)
 
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	reverted.SwapDisk(snapshot)
-	each(append([]*Machine{reverted, absent}, s.Servers...), (*Machine).Start)
+	each(append(reverted.and(absent), s.Servers...), (*Machine).Start)
 	s.served()
 }
 
 // The member that starts has never heard the third, and waits its doubt out. The other, which is to lead, still has the
 // third's clock and forgets it only after that wait. If it then began a wait of its own, service would take over 10 s.
 func TestMemberThatForgetsAThirdClockDuringARestartDoesNotWaitAnew(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	leader, starter, lost, survivor := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
 	starter.SetWall(-3 * time.Second)
 	starter.PowerOff()
@@ -378,18 +340,18 @@ func (s scenario) expectRealTime() {
 // One member's clock is slow by just ClockSkew, so with the delay of a heartbeat the other sees a disagreement and it sees
 // none. The only server reaches the slow member alone, as one whose command line names no other does.
 func TestRestartGoesAheadThoughOnlyAMemberThatSeesNoDisagreementHearsAServer(t *testing.T) {
-	s := newScenario(t, trusting(3), func(s *Setup) { s.Latency = 20 * ms })
+	s := newScenario(t, func(s *Setup) { s.Latency = 20 * ms })
 	slow, other := s.Members[0], s.Members[1]
 	slow.SetWall(-time.Second)
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-	s.Cut(s.Servers, []*Machine{other})
-	each([]*Machine{slow, other, s.Servers[0]}, (*Machine).Start)
+	s.Cut(s.Servers, s.Members[1:])
+	each([]*Machine{slow, other, s.Members[2], s.Servers[0]}, (*Machine).Start)
 	s.until("both members serve", func() bool { return slow.member().Serving() && other.member().Serving() })
 }
 
 // Late copies of a dead member's grants make the server believe that it hears a majority, so it asks the survivor for more.
 func TestSurvivorsGrantsDoNotMakeARestartWaitOutItsDoubtTwice(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	dead, restarted, server := s.followers()[0], s.followers()[1], s.Primary(2)
 	s.replayLate(dead)
 	each(where(s.Servers, func(m *Machine) bool { return m != server }), (*Machine).PowerOff)
@@ -400,49 +362,37 @@ func TestSurvivorsGrantsDoNotMakeARestartWaitOutItsDoubtTwice(t *testing.T) {
 	s.get(s.Clients[0], 2)
 }
 
-// Seed 9154004988 at 389ce9f: a member that had just been added began the whole wait again.
-func TestBriefCutDoesNotMakeARestartWaitOutItsDoubtAfresh(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	server := s.standby(2)
-	s.Members[0].SetWall(-20 * time.Second)
-	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-	each([]*Machine{s.Members[0], s.Members[1], server}, (*Machine).Start)
-	s.Run(18 * time.Second)
-	s.After(time.Second, s.cutOff(s.Members[0]))
-	s.get(s.Clients[0], 2)
-}
-
-// The clocks agree when the members enter the restart, so only the leader's wait before it opens the era is left.
+// The clocks agree when the members enter the restart.
 func TestClockThatStepsBackDuringARestartSendsNothingBack(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	down, reverted := s.followers()[0], s.followers()[1]
+	s := newScenario(t)
+	down, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	snapshot := reverted.Backup()
 	down.PowerOff()
 	s.Run(time.Minute)
 	s.served()
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	reverted.SwapDisk(snapshot)
-	each([]*Machine{down, reverted, s.Servers[1]}, (*Machine).Start)
-	s.until("the restart has a leader", func() bool { return down.member().Leading() || reverted.member().Leading() })
-	reverted.SetWall(-30 * time.Second)
-	s.Run(doubtWait(reverted.wallError))
+	each(reverted.and(down, s.Servers[1]), (*Machine).Start)
+	s.until("the restart has a leader", func() bool {
+		return slices.ContainsFunc(reverted.and(down), func(m *Machine) bool { return m.member().Leading() })
+	})
+	reverted[0].SetWall(-30 * time.Second)
 	s.get(s.Clients[0], 2)
 }
 
 // Eras are numbered by the clock. With a lower number, the later era's entries would lose to the lost era's in the next restart.
 func TestRestartByASlowClockBeginsAnEraAboveALostOne(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	first, reverted, absent := s.Members[0], s.Members[1], s.Members[2]
+	s := newScenario(t)
+	first, reverted, absent := s.Members[0], together{s.Members[1], s.Members[3]}, s.Members[2]
 	snapshot := reverted.Backup()
-	s.restartWith(first, reverted)
+	s.restartWith(reverted.and(first)...)
 	s.served()
 	lost := s.Catalog().Era
 
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	reverted.SwapDisk(snapshot)
-	reverted.SetWall(-20 * time.Second)
-	each([]*Machine{absent, reverted, s.Servers[1]}, (*Machine).Start)
-	s.Run(doubtWait(reverted.wallError))
+	reverted[0].SetWall(-20 * time.Second)
+	each(reverted.and(absent, s.Servers[1]), (*Machine).Start)
 	s.until("the store serves", absent.member().Serving)
 	era := absent.member().Catalog().Era
 	s.expect(era > lost, "era %d follows era %d", era, lost)
@@ -464,8 +414,8 @@ func TestLateGrantsDoNotSetTimestampsBehindRealTime(t *testing.T) {
 func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
 	for name, wrongEarly := range map[string]bool{"a member's": false, "the servers'": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, trusting(3))
-			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
+			s := newScenario(t)
+			forgetful, absent, survivor := together{s.Leader(), s.followers()[2]}, s.followers()[0], s.followers()[1]
 			if wrongEarly {
 				survivor.SetWall(-day)
 				s.Run(2 * time.Second)
@@ -480,10 +430,10 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
 			s.Run(20 * ms)
 			s.served()
 
-			each(append([]*Machine{forgetful, absent}, s.Servers...), (*Machine).PowerOff)
+			each(append(forgetful.and(absent), s.Servers...), (*Machine).PowerOff)
 			forgetful.SwapDisk(backup)
 			survivor.SetWall(-day)
-			each(append([]*Machine{forgetful}, s.Servers...), (*Machine).Start)
+			each(append(forgetful.and(), s.Servers...), (*Machine).Start)
 			heal()
 			if wrongEarly {
 				s.After(4*time.Second, s.Cut([]*Machine{survivor}, s.Servers))
@@ -496,7 +446,7 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
 // Seed 71234500010883. The member ignored every server, and so waited for a day.
 func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testing.T) {
 	t.Parallel()
-	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Seed: *scenarioSeed, Members: 3, TrustClocks: true, Latency: ms / 4, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Seed: *scenarioSeed, Members: 4, Latency: ms / 4, Sync: ms}), t}
 	early, other := s.Members[0], s.Members[1]
 	s.until("it has saved an entry", func() bool { return ids.EraOf(early.drive.last.Term) != 0 })
 	backup := early.Backup()
@@ -504,10 +454,10 @@ func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testi
 	s.served()
 	s.Run(time.Second)
 	each(s.Members, (*Machine).PowerOff)
-	s.Run(100 * ms) // No heartbeat is still on its way with the third clock.
+	s.Run(100 * ms) // No heartbeat is still on its way with the fourth clock.
 	early.SwapDisk(backup)
 	early.SetWall(day)
-	each([]*Machine{early, other}, (*Machine).Start)
+	each([]*Machine{early, other, s.Members[2]}, (*Machine).Start)
 	s.served()
 	s.expect(s.Verdict() == nil, "%v", s.Verdict())
 }
@@ -516,8 +466,8 @@ func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testi
 func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
 	for name, ofServers := range map[string]bool{"a member's": false, "the servers'": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, trusting(3))
-			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
+			s := newScenario(t)
+			forgetful, absent, survivor := together{s.Leader(), s.followers()[2]}, s.followers()[0], s.followers()[1]
 			s.Run(4 * time.Second)
 			if ofServers {
 				survivor.SetWall(-day)
@@ -532,7 +482,7 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
 			s.Run(40 * time.Second)
 			s.served()
 
-			each(append([]*Machine{forgetful}, s.Servers...), (*Machine).PowerOff)
+			each(append(forgetful.and(), s.Servers...), (*Machine).PowerOff)
 			forgetful.SwapDisk(backup)
 			if ofServers {
 				absent.PowerOff()
@@ -546,7 +496,7 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
 				s.Run(1600 * ms)
 				survivor.SetWall(-44 * time.Second) // Its wall clock stopped with it.
 				logs := func(m *msg.Message) bool { return m != nil && m.JoinReply != nil }
-				s.After(time.Second, s.Disturb([]*Machine{survivor}, []*Machine{forgetful}, Noise{Loss: 1, Only: logs}))
+				s.After(time.Second, s.Disturb([]*Machine{survivor}, forgetful.and(), Noise{Loss: 1, Only: logs}))
 			}
 			heal()
 			survivor.Resume()
@@ -561,8 +511,8 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
 func TestRestartDoesNotGoByAClockReadingThatArrivesAfterItsLeadersFreeze(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed += seed })
-			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
+			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+			forgetful, absent, survivor := together{s.Leader(), s.followers()[2]}, s.followers()[0], s.followers()[1]
 			s.Run(4 * time.Second)
 			backup := forgetful.Backup()
 			s.do(catalog.Operation{Kind: catalog.Pause})
@@ -584,7 +534,7 @@ func TestRestartDoesNotGoByAClockReadingThatArrivesAfterItsLeadersFreeze(t *test
 			s.Run(40 * time.Second)
 			s.served()
 
-			each(append([]*Machine{forgetful}, s.Servers...), (*Machine).PowerOff)
+			each(append(forgetful.and(), s.Servers...), (*Machine).PowerOff)
 			forgetful.SwapDisk(backup)
 			absent.HangDisk()
 			forgetful.Start()
@@ -593,7 +543,7 @@ func TestRestartDoesNotGoByAClockReadingThatArrivesAfterItsLeadersFreeze(t *test
 			s.Run(1600 * ms)
 			survivor.SetWall(-44 * time.Second)
 			logs := func(m *msg.Message) bool { return m != nil && m.JoinReply != nil }
-			s.After(time.Second, s.Disturb([]*Machine{survivor}, []*Machine{forgetful}, Noise{Loss: 1, Only: logs}))
+			s.After(time.Second, s.Disturb([]*Machine{survivor}, forgetful.and(), Noise{Loss: 1, Only: logs}))
 			heal()
 			survivor.Resume()
 			s.After(4*time.Second, s.Cut([]*Machine{survivor}, s.Servers))

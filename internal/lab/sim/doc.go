@@ -33,16 +33,15 @@
 //     until its member is proven again. At least one disk has not forgotten.
 //  3. A disk is "old" if it has forgotten but still reads as a log, which damage to its last
 //     record also causes. A restart may lose confirmed commands if a disk is old, another has forgotten too (in a strict
-//     store, a majority has), and no process in reach remembers them. An odd store that trusts its clocks may lose other
-//     entries to one old disk. Timestamps still do not go back, provided that no more than one machine's wall clock is set back.
+//     store, a majority has), and no process in reach remembers them. Timestamps still do not go back,
+//     provided that no more than one machine's wall clock is set back.
 //  4. If a disk is old while a majority have forgotten, every copy of an entry may be gone.
 //     Timestamps still do not go back, provided also that no tenant has been advanced and --lease is not changed.
-//  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time,
-//     and if it may be old and the store has a flag, a disk that the operator declares destroyed really is.
+//  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time.
 //  6. Two forgotten disks of an earlier membership may start a second store while no process in reach knows better (plots.go). A call
 //     is not judged if such a store, or a server that follows it, answered its client during the call, directly or by a forwarder.
-//  7. Some runs of four or six members restore them from snapshots of their memory (snapshots.go). No other member has then
-//     forgotten anything, until a new process has been proven on the restored machine. The members do not change.
+//  7. Some runs restore members from snapshots of their memory (snapshots.go). No other member has then
+//     forgotten anything, until a new process has been proven on the restored machine. The members may change meanwhile.
 //
 // # When service is owed
 //

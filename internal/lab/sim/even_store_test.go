@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -77,7 +78,7 @@ func TestEvenStoreSurvivesTheLossOfHalfItsDisks(t *testing.T) {
 // One follower of three takes 2.5 s over each sync. It saves every entry within a few seconds.
 func TestCommandIsConfirmedThoughOneDiskIsSlow(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		s := newStory(t, trusting(3))
+		s := newStory(t, withMembers(3))
 		s.b.SlowDisk(map[bool]time.Duration{true: 2500 * ms, false: 200 * ms}[fault])
 		s.Run(5 * time.Second)
 		if !s.confirmedWithin(5*time.Minute, create(99)) {
@@ -100,27 +101,27 @@ func TestRemovingOneOfTwoDeadMembersStopsNoConfirmation(t *testing.T) {
 	}
 }
 
-// loseAnEra restarts the store from A and B, and then from C and an old disk of B. A comes back, and a primary dies.
+// loseAnEra restarts the store from A and the pair, and then from C and old disks of the pair. A comes back, and a primary dies.
 // The judge would take the lost era for the real one, so the story ends unjudged.
 func (s story) loseAnEra(wallInLostEra time.Duration) {
 	s.blackout()
-	disk := s.b.Backup()
+	disk := s.pair.Backup()
 	each(s.machines, func(m *Machine) { m.SetWall(wallInLostEra) })
-	s.powerOn(s.a, s.b)
+	s.powerOn(s.pair.and(s.a)...)
 	s.Run(5 * time.Second)
 	s.blackout()
 	each(s.machines, func(m *Machine) { m.SetWall(0) })
-	s.b.SwapDisk(disk)
-	s.powerOn(s.b, s.c)
+	s.pair.SwapDisk(disk)
+	s.powerOn(s.pair.and(s.c)...)
 	s.unjudged(10*time.Second, nil)
 	s.a.Start()
 	s.unjudged(20*time.Second, nil)
 
-	s.at[s.b.member().Catalog().GroupOf(2).Primary].PowerOff()
+	s.at[s.pair[0].member().Catalog().GroupOf(2).Primary].PowerOff()
 	call := s.Clients[0].Call(2, 1, 2*time.Minute)
 	s.unjudged(3*time.Minute, func() bool { return call.Ended })
 	if call.Outcome != history.Issued {
-		s.t.Errorf("tenant 2 was not served in 2 minutes; the members' errors are %v, %v and %v", s.a.member().Ready(), s.b.member().Ready(), s.c.member().Ready())
+		s.t.Errorf("tenant 2 was not served in 2 minutes; the members' errors are %v, %v and %v", s.a.member().Ready(), s.pair[0].member().Ready(), s.c.member().Ready())
 	}
 }
 
@@ -130,7 +131,7 @@ func TestErasFollowTheClockOnceItHasCaughtUp(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				s := newStory(t, trusting(3), func(s *Setup) { s.Seed += seed })
+				s := newStory(t, func(s *Setup) { s.Seed += seed })
 				for _, wall := range []time.Duration{30 * time.Second, 0} {
 					if fault {
 						each(s.machines, func(m *Machine) { m.SetWall(wall) })
@@ -149,7 +150,7 @@ func TestErasFollowTheClockOnceItHasCaughtUp(t *testing.T) {
 // The clocks were a minute fast in the lost era.
 func TestLostEraWithAHigherNumberStopsNoFailover(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		newStory(t, trusting(3)).loseAnEra(map[bool]time.Duration{true: time.Minute}[fault])
+		newStory(t).loseAnEra(map[bool]time.Duration{true: time.Minute}[fault])
 	})
 }
 
@@ -208,8 +209,7 @@ func TestEvenStoreRestartsUnderAnyClocks(t *testing.T) {
 	})
 }
 
-// A restart between an advance's two steps suspends the tenant only for a moment.
-func TestEvenStoreEndsASuspensionWithABareMajority(t *testing.T) {
+func TestBareMajorityServesATenantWhoseAdvanceARestartInterrupted(t *testing.T) {
 	forEvenStores(t, func(t *testing.T, members int) {
 		s := newStory(t, withMembers(members))
 		present := s.followers()[:members/2+1]
@@ -241,14 +241,17 @@ func TestReplacingAMemberOfFourSendsNoTimestampBack(t *testing.T) {
 			lagging := begin(s)
 			s.Run(time.Second)
 			disk := s.b.Backup()
+			before := s.get(s.Clients[0], 2)
 			each(lagging, (*Machine).PowerOff)
 			s.Run(time.Minute)
-			before := s.get(s.Clients[0], 2)
+			before = max(before, stamp.Timestamp(s.ask(s.Clients[0], 2).First))
 			s.blackout()
 			s.b.SwapDisk(disk)
 			each(s.machines, func(m *Machine) { m.SetWall(-time.Minute) })
 			s.powerOn(append(lagging, s.b)...)
 			s.expectAbove(before, s.ask(s.Clients[0], 2))
+			s.powerOn(s.Members...)
+			s.expectStillAbove(before, s.Clients[0])
 		})
 	}
 }
@@ -261,7 +264,7 @@ func TestVotesFromBeforeTwoOldDisksElectNobody(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
 		for seed := range uint64(8) { // The late call must come after the candidate is heard again, and before its next turn.
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				newStory(t, func(s *Setup) { s.Seed, s.TrustClocks = s.Seed+seed, seed > 0 }).voteAcrossTwoOldDisks(fault, 80*ms+time.Duration(seed/2)*40*ms)
+				newStory(t, func(s *Setup) { s.Seed += seed }).voteAcrossTwoOldDisks(fault, 80*ms+time.Duration(seed/2)*40*ms)
 			})
 		}
 	})

@@ -71,7 +71,7 @@ func TestNewLeaderOfMembersThatAreFarApartBeginsARevocationAtOnce(t *testing.T) 
 }
 
 func TestMembersThatAreFarApartRestartInTime(t *testing.T) {
-	for name, option := range map[string]func(*Setup){"four": withMembers(4), "three that trust their clocks": trusting(3)} {
+	for name, option := range map[string]func(*Setup){"four": withMembers(4), "three": withMembers(3)} {
 		t.Run(name, func(t *testing.T) {
 			s := newOrderScenario(t, option, withLease(lease.Max))
 			s.Disturb(s.Members, s.Members, Noise{Lag: 275 * ms})

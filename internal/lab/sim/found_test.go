@@ -50,7 +50,7 @@ func TestLateMessagesOfItsEarlierIncarnationDoNotKeepAMemberOut(t *testing.T) {
 }
 
 func TestLateGrantsOfADeadMemberDoNotPutOffARestart(t *testing.T) {
-	s := newScenario(t, trusting(3), withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	dead, restarted := s.Members[0], s.Members[1]
 	era := s.Catalog().Era
 	s.replayLate(dead)
@@ -63,7 +63,7 @@ func TestLateGrantsOfADeadMemberDoNotPutOffARestart(t *testing.T) {
 }
 
 func TestLeaderOutsideTheReachableMajorityIsCutOffFromPartOfIt(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	leader, follower := s.Leader(), s.follower()
 	s.Cut([]*Machine{leader}, append(slices.Concat(s.Servers, s.Clients), follower))
 	each(s.Servers, (*Machine).Kill) // Their new incarnations need a grant from the follower.
@@ -108,7 +108,7 @@ func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
 }
 
 func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	followers := s.followers()
 	followers[0].HangDisk()
 	for i := range 50 {
@@ -123,7 +123,7 @@ func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.
 }
 
 func TestDetourAvoidsAMemberWhoseConnectionsAreStuck(t *testing.T) {
-	s := newScenario(t, trusting(5))
+	s := newScenario(t, withMembers(6))
 	leader := s.Leader()
 	followers := s.followers()
 	s.disturb(followers[0], Noise{Loss: 1, Only: connections})
@@ -258,7 +258,7 @@ func TestRestartUnderFastClocksBeforeInitLeavesRoomToCount(t *testing.T) {
 // Two histories in one era would give different entries the same positions, and
 // a server that had followed the first would take its view for one of the second.
 func TestEraOfALostHistoryIsNotUsedAgain(t *testing.T) {
-	s := newScenario(t, trusting(5))
+	s := newScenario(t, withMembers(6))
 	each(s.Servers, (*Machine).PowerOff) // They would remember the lost entries.
 	var backups [][]byte
 	each(s.Members, func(m *Machine) { backups = append(backups, m.Backup()) })
@@ -315,7 +315,7 @@ func TestUnprovenMemberWithTheBestLogStandsInAStrictRestart(t *testing.T) {
 }
 
 func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing.T) {
-	s := newScenario(t, trusting(3), withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members, (*Machine).Start)
 	s.until("one is elected", func() bool { return s.Leader() != nil })
@@ -334,7 +334,7 @@ func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing
 
 // Two whole leases and a stall must fit in the 10 s.
 func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
-	s := newScenario(t, trusting(3), withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	followers := s.followers()
 	primary, began, era := s.Primary(1), s.now, s.Catalog().Era
 	followers[0].HangDisk()
@@ -351,7 +351,7 @@ func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
 // Each direction between two members is a connection of its own. With nothing in the log to
 // acknowledge, a follower whose own has failed still seems to have a working leader.
 func TestServerRegistersThoughItsUpstreamCannotReachTheLeader(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	for _, m := range s.Servers {
 		m.Terminate()
 	}
@@ -366,7 +366,7 @@ func TestServerRegistersThoughItsUpstreamCannotReachTheLeader(t *testing.T) {
 }
 
 func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	slow, era := s.Members[0], s.Catalog().Era
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members, (*Machine).Start)
@@ -411,7 +411,7 @@ func TestServerThatLearnsOfItsRevocationDoesNotMakeItsSuccessorWaitOutItsLease(t
 }
 
 func TestLeaderWhoseDiskHangsGivesWayThoughItsSuccessorCannotStand(t *testing.T) {
-	s := newScenario(t, trusting(5))
+	s := newScenario(t, withMembers(6))
 	leader, successor := s.Leader(), s.follower()
 	leader.HangDisk()
 	s.begin(move(2, 1))

@@ -17,13 +17,13 @@ var frozenSeeds = flag.Uint64("frozen.seeds", 20, "how many timings to try")
 func TestMemberThatFreezesAtAnyMomentOfARestartSendsNothingBack(t *testing.T) {
 	for seed := range *frozenSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed += seed })
-			frozen, reverted, lost := s.Leader(), s.followers()[0], s.followers()[1]
-			copies := [][]byte{reverted.Backup()}
+			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+			frozen, reverted, lost := s.Leader(), together{s.followers()[0], s.followers()[2]}, s.followers()[1]
+			copies := [][][]byte{reverted.Backup()}
 			lost.PowerOff()
 			s.Run(time.Second)
 			each(s.Members, (*Machine).PowerOff)
-			each([]*Machine{frozen, reverted}, (*Machine).Start)
+			each(reverted.and(frozen), (*Machine).Start)
 			s.After(s.between(ms, 4*time.Second), lost.Start)
 			if s.chance(0.5) {
 				s.Await(4*time.Second, frozen.member().Leading)
@@ -41,7 +41,7 @@ func TestMemberThatFreezesAtAnyMomentOfARestartSendsNothingBack(t *testing.T) {
 			s.Run(25 * time.Second)
 			s.served()
 
-			each(slices.Concat([]*Machine{reverted, lost}, s.Servers), (*Machine).PowerOff)
+			each(slices.Concat(reverted.and(lost), s.Servers), (*Machine).PowerOff)
 			reverted.SwapDisk(pick(s.rand, copies...))
 			reverted.Start()
 			s.Run(s.between(ms, 5*time.Second))

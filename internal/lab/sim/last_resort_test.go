@@ -60,7 +60,7 @@ func TestClientsSendNoMoreInAnOutageThanBeforeIt(t *testing.T) {
 			t.Parallel()
 			const callsASecond = 25
 			size := Size{Servers: 24, Groups: 120, Tenants: 120, Clients: 4}
-			s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, TrustClocks: true, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+			s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
 			s.Form()
 			for _, client := range s.Clients {
 				for tenant := range size.Tenants {

@@ -39,9 +39,7 @@ func (r *run) operateUntidily(op catalog.Operation, then func(catalog.Outcome)) 
 		if opposite, found := opposites[op.Kind]; found {
 			rival = catalog.Operation{Kind: opposite, Tenants: op.Tenants}
 		}
-		if rival.To == 0 { // An advance that nobody confirms would excuse its tenant's suspension.
-			late(r.Abandon(rival))
-		}
+		late(r.Abandon(rival))
 		r.Submit(op, then)
 	case 1:
 		others := where(r.Catalog().Accepted, func(a catalog.Accepted) bool { return a.Kind != op.Kind })

@@ -47,7 +47,7 @@ func TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten(t *testing.T) {
 func TestLateChangeOfMembersTakesNoStep(t *testing.T) {
 	for name, settle := range map[string]time.Duration{"after the later command": time.Second, "while that is in the log": 0} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			s.Run(2 * time.Second) // Any earlier, no change of members may begin.
 			member, confirmed := s.follower(), false
 			deliver := s.Abandon(removeMember(member))
@@ -76,27 +76,4 @@ func TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder(t *testing
 	s.HealNetwork()
 	s.until("the call ends", func() bool { return call.Ended })
 	s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
-}
-
-// One member saves the first of two announcements, and never hears of the second. So only the first may be used.
-func TestAdvanceIsNotUsedBecauseAnotherTenantsWasSaved(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
-	followers := s.followers()
-	lost, swapped := followers[0], followers[1]
-	backup := swapped.Backup()
-	lost.SlowDisk(50 * ms)
-	s.begin(s.advance(3, day))
-	s.Run(10 * ms)
-	heal := s.Disturb(s.Others(lost), []*Machine{lost}, Noise{Loss: 1})
-	s.begin(s.advance(2, day))
-	s.until("the first offset is in use", func() bool { return s.Catalog().Offsets[3].InUse != 0 })
-	lost.PowerOff()
-	lost.RepairDisk()
-	heal()
-	s.Run(time.Second) // The tenant's primary may have followed the catalog through the lost member.
-	s.get(s.Clients[0], 2)
-
-	swapped.SwapDisk(backup)
-	s.restartWith(lost, swapped)
-	s.get(s.Clients[0], 2)
 }

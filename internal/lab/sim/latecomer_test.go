@@ -35,7 +35,7 @@ func TestNewStoreFormsThoughTheOnlyMemberThatKnowsItsNameHasAHungDisk(t *testing
 // A bare majority restarts the store. The other members start at some moment during that, and the restart's leader may die
 // just before it opens its era. The 10 s count from when the majority that is left was complete.
 func TestMemberThatStartsDuringARestartDelaysNobody(t *testing.T) {
-	for name, setup := range map[string]func(*Setup){"four": withMembers(4), "six": withMembers(6), "three trusting": trusting(3)} {
+	for name, setup := range map[string]func(*Setup){"four": withMembers(4), "six": withMembers(6)} {
 		for late := 250 * ms; late < 4*time.Second; late += 500 * ms {
 			for _, leaderDies := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s, %v late, leader dies: %v", name, late, leaderDies), func(t *testing.T) {

@@ -33,23 +33,23 @@ func TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow(t *testing.T) {
 	})
 }
 
-// The store restarts from A and B under fast clocks, and then from C and an old disk of B under right ones. The only
+// The store restarts from A and the pair under fast clocks, and then from C and old disks of the pair under right ones. The only
 // server that is left has run since the first restart. In the control it is restarted.
 func TestServerThatRanInALostEraServesInTheNext(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		s := newStory(t, trusting(3))
+		s := newStory(t)
 		s.blackout()
-		disk := s.b.Backup()
+		disk := s.pair.Backup()
 		each(s.machines, func(m *Machine) { m.SetWall(time.Minute) })
-		s.powerOn(s.a, s.b)
+		s.powerOn(s.pair.and(s.a)...)
 		s.Run(5 * time.Second)
 		survivor := s.Primary(2)
 		heal := s.cutOff(survivor)
-		each(append(where(s.Servers, func(m *Machine) bool { return m != survivor || !fault }), s.a, s.b), (*Machine).PowerOff)
+		each(append(where(s.Servers, func(m *Machine) bool { return m != survivor || !fault }), s.pair.and(s.a)...), (*Machine).PowerOff)
 		s.Run(time.Second)
 		each(s.machines, func(m *Machine) { m.SetWall(0) })
-		s.b.SwapDisk(disk)
-		each([]*Machine{s.b, s.c}, (*Machine).Start)
+		s.pair.SwapDisk(disk)
+		each(s.pair.and(s.c), (*Machine).Start)
 		s.unjudged(10*time.Second, nil) // The judge would take the lost era for the real one.
 		s.a.Start()
 		s.unjudged(10*time.Second, nil)
@@ -110,7 +110,7 @@ func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.
 	}
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newStory(t, trusting(3), func(s *Setup) { s.Seed += seed })
+			s := newStory(t, func(s *Setup) { s.Seed += seed })
 			each(s.machines, func(m *Machine) { m.SetWall(2 * time.Minute) })
 			s.restartStore()
 			each(s.machines, func(m *Machine) { m.SetWall(0) })

@@ -8,26 +8,26 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// A is cut off, and keeps running, while B and C restart the store without entries that A has applied. When the cut
+// A is cut off, and keeps running, while the pair and C restart the store without entries that A has applied. When the cut
 // heals, Raft would have A acknowledge its commit index without comparing the logs. A leader with a shorter log would
 // then take itself for a copy and leave, and one with a longer log would never bring A up to date.
 func TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost(t *testing.T) {
 	for name, overtaken := range map[string]bool{"the new log is shorter": false, "the new log is longer": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(t, trusting(3))
-			disk := s.b.Backup()
+			s := newStory(t)
+			disk := s.pair.Backup()
 			s.c.PowerOff()
 			for tenant := range ids.TenantID(100) {
-				s.begin(create(100 + tenant)) // Committed, but never confirmed while C is down.
+				s.begin(create(100 + tenant))
 				s.Run(10 * ms)
 			}
 			heal := s.cutOff(s.a)
 			each(s.Others(s.a), (*Machine).PowerOff) // No witness is left in reach.
 			s.Run(time.Second)
 			lost := s.a.member().Catalog().Applied
-			s.b.SwapDisk(disk)
-			s.powerOn(s.b, s.c)
-			s.until("the store has restarted", func() bool { return s.b.member().Serving() && s.c.member().Serving() })
+			s.pair.SwapDisk(disk)
+			s.powerOn(s.pair.and(s.c)...)
+			s.until("the store has restarted", func() bool { return s.pair[0].member().Serving() && s.c.member().Serving() })
 			for tenant := ids.TenantID(200); overtaken && s.Catalog().Applied.Revision <= lost.Revision; tenant++ {
 				s.begin(create(tenant))
 				s.Run(10 * ms)
@@ -45,7 +45,7 @@ func TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost(t *testing.T) {
 			hasNewLog := func() bool { return !s.a.member().Catalog().Applied.Before(restarted) }
 			s.expect(s.Await(time.Second, hasNewLog), "A has not taken the new log")
 			s.expect(s.a.member().Catalog().Owners[100] == 0, "A still has a tenant that the restart lost")
-			s.do(create(99)) // All three must save it.
+			s.do(create(99))
 			s.expect(s.Catalog().Applied.Term == restarted.Term, "A's return cost the store its leader")
 		})
 	}

@@ -12,19 +12,19 @@ import (
 
 // This is TestServerThatRanInALostEraServesInTheNext with every server, and a client that has routes from the lost era.
 func TestFleetAndClientThatRanInALostEraOutliveAFailoverInTheNext(t *testing.T) {
-	s := newStory(t, trusting(3))
+	s := newStory(t)
 	s.blackout()
-	disk := s.b.Backup()
+	disk := s.pair.Backup()
 	each(s.machines, func(m *Machine) { m.SetWall(time.Minute) })
-	s.powerOn(s.a, s.b)
+	s.powerOn(s.pair.and(s.a)...)
 	client := s.Clients[0]
 	s.get(client, 2)
 	heal := s.Cut(s.Servers, s.Members)
-	each([]*Machine{s.a, s.b}, (*Machine).PowerOff)
+	each(s.pair.and(s.a), (*Machine).PowerOff)
 	s.Run(time.Second)
 	each(s.machines, func(m *Machine) { m.SetWall(0) })
-	s.b.SwapDisk(disk)
-	each([]*Machine{s.b, s.c}, (*Machine).Start)
+	s.pair.SwapDisk(disk)
+	each(s.pair.and(s.c), (*Machine).Start)
 	s.unjudged(10*time.Second, nil) // The judge would take the lost era for the real one.
 	heal()
 
@@ -36,32 +36,8 @@ func TestFleetAndClientThatRanInALostEraOutliveAFailoverInTheNext(t *testing.T) 
 	}
 }
 
-// The disk that will go back is the same in both restarts, and so is the wall clock: it has been set back between them.
-func TestTwoRestartsAtOneReadingOfTheClockTakeDifferentEras(t *testing.T) {
-	for seed := range uint64(16) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newStory(t, trusting(3), func(s *Setup) { s.Seed += seed })
-			s.blackout()
-			disk, began := s.b.Backup(), s.now
-			restart := func(partner *Machine) {
-				each([]*Machine{s.b, partner}, (*Machine).Start)
-				s.unjudged(recoveryLimit, partner.member().Serving)
-				s.expect(partner.member().Serving(), "the store has not restarted")
-			}
-			restart(s.a)
-			first := s.a.member().Catalog().Era
-			each(s.Members, (*Machine).PowerOff)
-			s.b.SwapDisk(disk)
-			s.unjudged(time.Second, nil)
-			each(s.machines, func(m *Machine) { m.SetWall(began - s.now) })
-			restart(s.c)
-			s.expect(s.c.member().Catalog().Era != first, "both restarts took era %d", first)
-		})
-	}
-}
-
-// The clocks were once a day fast, so they no longer number eras. Two restarts of an even store share only two disks that
-// go back. Such a store's eras name no members, so only a random step tells them apart.
+// The clocks were once a day fast, so they no longer number eras. Two restarts share only two disks that
+// go back, so only a random step tells them apart.
 func TestTwoRestartsFromTwoOldDisksTakeDifferentErasThoughClocksWereAhead(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

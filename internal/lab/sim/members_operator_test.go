@@ -9,7 +9,7 @@ import (
 )
 
 func TestTwoAdditionsAtOnceBothFinish(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	newcomers := []*Machine{s.NewMember(), s.NewMember()}
 	for end := s.now + recoveryLimit; s.now < end && len(s.Members) < 5; {
 		for _, newcomer := range newcomers {
@@ -21,14 +21,14 @@ func TestTwoAdditionsAtOnceBothFinish(t *testing.T) {
 }
 
 func TestNewcomerThatHasStoppedBlocksNoOtherAddition(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	s.halfAdd().Retire()
 	s.do(addMember(s.NewMember()))
 }
 
 // In the other order the store would have four members, of which two have no log, and would wait for a restore.
 func TestStoreSurvivesLosingTheSuccessorOfADeadMemberThatWasRemovedFirst(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	dead := s.follower()
 	dead.Retire()
 	s.do(removeDead(dead))
@@ -40,7 +40,7 @@ func TestStoreSurvivesLosingTheSuccessorOfADeadMemberThatWasRemovedFirst(t *test
 }
 
 func TestMemberStartsThoughAnotherClusterHasTakenTheAddressesOnItsCommandLine(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	kept, replaced := s.Members[0], s.Members[1:]
 	each(replaced, s.replace)
 	kept.Kill()

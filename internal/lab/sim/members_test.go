@@ -79,32 +79,33 @@ func (s scenario) expectMoveOnlyOn(holders ...*Machine) {
 }
 
 func TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced(t *testing.T) {
-	s := newScenario(t, trusting(3), withLease(lease.Min))
+	s := newScenario(t, withLease(lease.Min))
 	s.Run(time.Second)
 	first, epoch, calls := s.Members, s.group(1).Epoch, len(s.judge.calls)
-	fourth := s.NewMember()
-	s.do(addMember(fourth))
 	fifth := s.NewMember()
 	s.do(addMember(fifth))
-	s.expect(len(s.Members) == 5, "the store has %v", s.Members)
-	s.do(removeMember(fourth))
+	sixth := s.NewMember()
+	s.do(addMember(sixth))
+	s.expect(len(s.Members) == 6, "the store has %v", s.Members)
 	s.do(removeMember(fifth))
+	s.do(removeMember(sixth))
 	s.Leader().Retire()
 	for _, old := range slices.Concat(where(first, func(m *Machine) bool { return m.retired }), where(first, (*Machine).running)) {
 		s.replace(old)
 	}
 	s.served()
-	s.expect(len(s.Members) == 3 && !slices.ContainsFunc(first, func(m *Machine) bool { return slices.Contains(s.Members, m) }), "the store has %v", s.Members)
+	s.expect(len(s.Members) == 4 && !slices.ContainsFunc(first, func(m *Machine) bool { return slices.Contains(s.Members, m) }), "the store has %v", s.Members)
 	s.expect(s.group(1).Epoch == epoch, "a group has changed its primary")
 	longest := history.LongestWaits(s.judge.calls[calls:]).Longest()
 	s.expect(longest.Wait() <= 10*ms, "a caller waited %v: %v", longest.Wait(), longest)
 	for _, client := range s.Clients {
-		s.expect(slices.Equal(slices.Sorted(slices.Values(client.process.(*clientShell).Store())), addressesOf(s.Members)), "%v has not learned the members", client)
+		known := client.process.(*clientShell).Store() // A reply has room for as many addresses as a group has.
+		s.expect(len(known) == ids.GroupSize && len(where(known, s.Catalog().Membership.Has)) == len(known), "%v takes the members for %v", client, known)
 	}
 }
 
 func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	idle, cut, stopped := s.NewClient(), s.Servers[0], s.Servers[1]
 	for tenant := range ids.TenantID(3) {
 		s.get(idle, tenant+1)
@@ -128,7 +129,7 @@ func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
 }
 
 func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	first := s.Members
 	s.replace(first[1])
 	s.replace(first[2])
@@ -138,7 +139,7 @@ func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *tes
 }
 
 func TestChangeWaitsRatherThanLeaveTheStoreWithoutAMajority(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	followers := s.followers()
 	followers[0].Kill()
 	s.Run(time.Second)
@@ -148,7 +149,7 @@ func TestChangeWaitsRatherThanLeaveTheStoreWithoutAMajority(t *testing.T) {
 }
 
 func TestNewcomerThatServersCannotReachIsNotAdded(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	s.follower().Kill() // Every lease would need the newcomer's grant.
 	newcomer := s.NewMember()
 	heal := s.Cut([]*Machine{newcomer}, s.Servers[:1])
@@ -158,21 +159,21 @@ func TestNewcomerThatServersCannotReachIsNotAdded(t *testing.T) {
 }
 
 func TestNewcomersGrantMakesNoLease(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
-	s.cutOff(s.halfAdd(), s.follower(), s.Primary(1), s.Clients[0])
+	s := newOrderScenario(t)
+	s.cutOff(s.halfAdd(), s.followers()[0], s.followers()[1], s.Primary(1), s.Clients[0])
 	s.askBothSides(2 * time.Second)
 }
 
-// The primary's view still shows the first three members. Two of those go on granting, while two of the latest three revoke it.
+// The primary's view still shows the first four members. Three of those go on granting, while three of the latest four revoke it.
 func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
+	s := newOrderScenario(t)
 	s.missTwoChanges()
 	s.askBothSides(2 * time.Second)
 }
 
 // A member or another server would give the client a milestone, and that alone would keep it from the old primary.
 func TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
+	s := newOrderScenario(t)
 	s.get(s.Clients[0], 1)
 	s.Cut(s.Clients[:1], s.Members)
 	s.Clients[0].Pause()
@@ -182,19 +183,19 @@ func TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo(t *testing.T
 }
 
 func (s scenario) missTwoChanges() {
-	primary, removed, kept := s.Primary(1), s.followers()[0], s.followers()[1]
+	primary, removed, kept := s.Primary(1), s.followers()[0], together(s.followers()[1:])
 	newcomer := s.halfAdd()
 	s.Cut([]*Machine{removed}, where(s.Others(removed), func(m *Machine) bool { return m != primary }))
 	s.Run(time.Second)
 	s.Disturb(s.stores, []*Machine{primary}, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Grant == nil }})
 	s.do(addMember(newcomer))
 	s.do(removeDead(removed))
-	s.cutOff(primary, removed, kept, s.Clients[0])
+	s.cutOff(kept.and(primary, removed, s.Clients[0])...)
 }
 
 // The primary's long lease comes from two members, and neither is among the two that revoke it two changes later.
 func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
-	s := newOrderScenario(t, trusting(3), withLease(lease.Max))
+	s := newOrderScenario(t, withLease(lease.Max))
 	primary, leader, removed := s.Primary(1), s.Leader(), s.follower()
 	newcomer := s.halfAdd()
 	s.Cut([]*Machine{primary}, []*Machine{leader, newcomer})
@@ -215,21 +216,21 @@ func (s scenario) newMemberHiddenFrom(m *Machine) *Machine {
 	return newcomer
 }
 
-// restartBeside starts a store from an old disk and the disk of a member that has been cut off, beside the real store.
-func (s scenario) restartBeside(missed, reverted *Machine, old []byte) {
+// restartBeside starts a store from two old disks and the disk of a member that has been cut off, beside the real store.
+func (s scenario) restartBeside(missed *Machine, reverted together, old [][]byte) {
 	server := where(s.Servers, func(m *Machine) bool { return m != s.Primary(1) })[0]
 	s.HealNetwork()
-	s.cutOff(missed, reverted, server, s.Clients[0])
+	s.cutOff(reverted.and(missed, server, s.Clients[0])...)
 	s.Run(10 * ms) // A message that was still on its way would give the real store away.
 	reverted.SwapDisk(old)
 	each([]*Machine{missed, server, s.Clients[0]}, (*Machine).Kill)
-	each([]*Machine{missed, server, s.Clients[0], reverted}, (*Machine).Start)
+	each(reverted.and(missed, server, s.Clients[0]), (*Machine).Start)
 	s.askBothSides(8 * time.Second)
 }
 
-func TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
-	missed, reverted := s.followers()[0], s.followers()[1]
+func TestTwoOldDisksAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) {
+	s := newOrderScenario(t)
+	missed, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	old := reverted.Backup()
 	s.cutOff(missed)
 	s.do(addMember(s.newMemberHiddenFrom(missed)))
@@ -237,9 +238,9 @@ func TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) {
 	s.restartBeside(missed, reverted, old)
 }
 
-func TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
-	missed, reverted := s.followers()[0], s.followers()[1]
+func TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.T) {
+	s := newOrderScenario(t)
+	missed, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	old := reverted.Backup()
 	s.cutOff(missed)
 	s.try(time.Second, removeMember(missed))
@@ -247,9 +248,9 @@ func TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.T
 	s.restartBeside(missed, reverted, old)
 }
 
-func TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
-	current, reverted := s.followers()[0], s.followers()[1]
+func TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore(t *testing.T) {
+	s := newOrderScenario(t)
+	current, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	old := reverted.Backup()
 	s.do(addMember(s.NewMember()))
 	s.do(addMember(s.NewMember()))
@@ -258,19 +259,8 @@ func TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore(t *testing.T)
 	s.expect(s.Catalog().Era == era, "the store has restarted")
 }
 
-func TestAdvanceWaitsForARemovedMemberToSaveItsRemoval(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	removed := s.follower()
-	removed.HangDisk()
-	s.expect(!s.try(time.Second, removeMember(removed)), "the removal was confirmed, though the member has not saved it")
-	advance := s.advance(2, time.Hour)
-	s.expect(!s.try(time.Second, advance), "the advance was confirmed")
-	s.do(removeDead(removed))
-	s.do(advance)
-}
-
 func TestForgottenServerLeavesItsGroupsAndMayRegisterAgain(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	server := s.Primary(1)
 	forget := catalog.Operation{Kind: catalog.RemoveServer, Server: server.Address}
 	s.expect(!s.try(2*time.Second, forget), "a running server was forgotten")
@@ -284,7 +274,7 @@ func TestForgottenServerLeavesItsGroupsAndMayRegisterAgain(t *testing.T) {
 }
 
 func TestMemberThatWasAddedAgainVotesFromTheDiskOfItsRemoval(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	returning, dead := s.Members[0], s.Members[1]
 	s.do(removeMember(returning))
 	s.Run(time.Second)
@@ -300,7 +290,7 @@ func TestMemberThatWasAddedAgainVotesFromTheDiskOfItsRemoval(t *testing.T) {
 
 // Seed 600019123 at e7674b8: the old majority committed entries after a removal, and a strict restart lost them.
 func TestNothingAfterARemovalIsCommittedByTheOldMajority(t *testing.T) {
-	s := newScenario(t, func(setup *Setup) { setup.Members, setup.Strict = 3, true })
+	s := newScenario(t, func(setup *Setup) { setup.Strict = true })
 	s.Run(2 * time.Second)
 	leaving, hung := s.followers()[0], s.followers()[1]
 	hung.HangDisk()
@@ -308,9 +298,9 @@ func TestNothingAfterARemovalIsCommittedByTheOldMajority(t *testing.T) {
 	s.begin(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{98}}) // The next entries share one sync, behind this one.
 	s.begin(removeMember(leaving))
 	s.begin(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
-	s.until("the member is removed", func() bool { return len(s.Members) == 2 })
+	s.until("the member is removed", func() bool { return len(s.Members) == 3 })
 	s.Run(time.Second)
-	s.expect(s.Catalog().Applied == s.Catalog().Membership.Since, "only one of the two members has saved entry %d", s.Catalog().Applied.Revision)
+	s.expect(s.Catalog().Applied == s.Catalog().Membership.Since, "only two of the three members has saved entry %d", s.Catalog().Applied.Revision)
 	hung.RepairDisk()
 	s.served()
 }
@@ -318,13 +308,13 @@ func TestNothingAfterARemovalIsCommittedByTheOldMajority(t *testing.T) {
 func TestRepeatOfAChangeCanNameAnotherDestroyedDisk(t *testing.T) {
 	for _, kind := range []catalog.Kind{catalog.AddMember, catalog.RemoveMember} {
 		t.Run(fmt.Sprint(kind), func(t *testing.T) {
-			s := newScenario(t, withMembers(5), func(s *Setup) { s.TrustClocks = true })
+			s := newScenario(t, withMembers(map[catalog.Kind]int{catalog.AddMember: 4, catalog.RemoveMember: 6}[kind]))
 			first, second := s.followers()[0], s.followers()[1]
-			first.Kill()
 			op := removeDead(first)
 			if kind == catalog.AddMember {
 				op = addMember(s.NewMember())
-				op.Members = []ids.Address{first.Address}
+			} else {
+				first.Kill()
 			}
 			second.Kill()
 			s.try(4*time.Second, op)

@@ -159,7 +159,7 @@ func TestClientThatWasServedOnlyBeforeAChangeSettledStaysOutOfASecondStore(t *te
 	if knownbug.Expect(t, wentBack) {
 		return
 	}
-	s := newStory(t, trusting(3))
+	s := newStory(t)
 	first, disks, client := s.Members, disksOf(s.Members), s.Clients[0]
 	s.get(client, 2)
 	s.do(s.advance(2, time.Hour))

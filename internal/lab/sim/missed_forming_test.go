@@ -31,7 +31,7 @@ func TestWipedMemberRestartsTheStoreWithOneThatMissedTheForming(t *testing.T) {
 // The store restarts, and a wiped member hears of that before it can join. Then the others lose power. Their logs hold the
 // entry that ended the restart, but their disks do not say that it was committed. Only the wiped member knows.
 func TestWipedMemberTellsTheOthersOfARestartThatTheyHaveForgotten(t *testing.T) {
-	s := newStory(t, strict)
+	s := newStory(t, strict, withMembers(4))
 	wiped, others, era := s.Members[0], s.Members[1:], s.Catalog().Era
 	each(s.Servers, (*Machine).Kill) // Their entries would take the news to every disk.
 	s.blackout()

@@ -14,11 +14,11 @@ import (
 
 // Each scenario here is the cause of a seed that missed the 10 s, at 490ba75 unless it says otherwise. See journal/decisions/last-misses.md.
 
-// Seed 9419019328. The members went by the lost era's three, and Raft by the log's four, so the fourth never came to vote.
+// If the members went by the lost era's four, and Raft by the log's five, the fifth would never come to vote.
 func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	newcomer := s.halfAdd()
-	leader, forgetful, other := s.Leader(), s.followers()[0], s.followers()[1]
+	leader, forgetful, other := s.Leader(), together{s.followers()[0], s.followers()[2]}, s.followers()[1]
 	backup, era := forgetful.Backup(), s.Catalog().Era
 	heal := s.Disturb([]*Machine{leader}, s.Others(leader), Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Raft != nil }})
 	s.begin(addMember(newcomer))
@@ -26,25 +26,25 @@ func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T
 	each(s.Others(s.Clients...), (*Machine).PowerOff)
 	heal()
 
-	each([]*Machine{forgetful, other}, (*Machine).Start)
+	each(forgetful.and(other), (*Machine).Start)
 	s.until("a restart has lost the addition", func() bool { return s.Catalog().Era != era })
 	s.do(catalog.Operation{Kind: catalog.Pause}) // So that the disks know the restart to be committed.
 	s.Run(100 * ms)
-	each([]*Machine{forgetful, other}, (*Machine).PowerOff)
+	each(forgetful.and(other), (*Machine).PowerOff)
 	forgetful.SwapDisk(backup)
 
-	each([]*Machine{forgetful, leader}, (*Machine).Start)
+	each(forgetful.and(leader), (*Machine).Start)
 	s.until("a second restart has committed it", func() bool { return slices.Contains(leader.member().Members(), newcomer.Address) })
-	forgetful.PowerOff()
+	forgetful[0].PowerOff()
 	each(append([]*Machine{other, newcomer}, s.Servers...), (*Machine).Start)
 	s.served()
 }
 
-// Seed 51841017936939, at 2a01f48. The members went by the lost era's four, though the restart had committed an entry with three.
+// The members must not go by the lost era's five, once the restart has committed an entry with four.
 func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	newcomer := s.halfAdd()
-	leader, forgetful, absent := s.Leader(), s.followers()[0], s.followers()[1]
+	leader, forgetful, absent := s.Leader(), together{s.followers()[0], s.followers()[2]}, s.followers()[1]
 	backup, era := forgetful.Backup(), s.Catalog().Era
 	absent.PowerOff() // So the addition never settles.
 	s.begin(addMember(newcomer))
@@ -54,10 +54,10 @@ func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T
 	forgetful.SwapDisk(backup)
 	s.Run(100 * ms) // No heartbeat is still on its way to tell of the addition.
 
-	each([]*Machine{forgetful, absent}, (*Machine).Start)
+	each(forgetful.and(absent), (*Machine).Start)
 	s.until("a restart has lost the addition", func() bool { return s.Catalog().Era > era })
-	each([]*Machine{forgetful, absent}, (*Machine).PowerOff) // No disk knows yet that the era has opened.
-	each(append([]*Machine{forgetful, leader}, s.Servers...), (*Machine).Start)
+	each(forgetful.and(absent), (*Machine).PowerOff) // No disk knows yet that the era has opened.
+	each(append(forgetful.and(leader), s.Servers...), (*Machine).Start)
 	s.served()
 }
 
@@ -152,7 +152,7 @@ func TestClientDialsThePrimaryThoughAStandbyWithoutALeaseRedirectsOtherCalls(t *
 // Seed 9510000333 at 2f40ccb. The survivor still knew the time, by clocks that had fallen silent, and so went on granting.
 // Once it had forgotten them, the restart waited out its doubt from the last of those grants.
 func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	survivor, hidden, restarted, standby := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
 	survivor.SetWall(12 * time.Second)
 	s.Run(2 * time.Second)
@@ -166,7 +166,7 @@ func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testin
 // Seed 63170003028149 at 32babac. Two of three members had heard of a removal, but their Raft still counted by four.
 // The removed member had the latest log, so it voted for neither, and it could not be elected itself.
 func TestMembersThatHearOfARemovalElectWithoutTheRemovedMember(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	s.do(addMember(s.NewMember()))
 	s.Run(2 * time.Second)
 	leader, removed, others := s.Leader(), s.followers()[0], s.followers()[1:]

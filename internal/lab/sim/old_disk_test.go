@@ -3,7 +3,6 @@ package sim
 import (
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,18 +11,36 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-// These tests judge only what clients and operators are told. An odd store may pass them by waiting, or by not
-// confirming a command, and an even store may not. Each has a control, which is the same story without one of its faults.
+// These tests judge only what clients and operators are told. Each
+// has a control, which is the same story without one of its faults.
 
 // story is a scenario in which nobody asks unless the test does, and no server's time is biased.
 type story struct {
 	scenario
 	a, b, c *Machine // The first leader, and two followers.
-	// lagging is C and as many more followers as the store can spare. With B, and one more in an even store, they make bare.
+	// lagging is C and as many more followers as the store can spare. With B and one more, they make bare.
 	lagging, bare []*Machine
+	pair together // B and the last follower, which are what two majorities of four share.
+}
+
+// together are members that fail as one, as those on one host do. It takes two old disks to lose a committed entry.
+type together []*Machine
+
+func (t together) and(others ...*Machine) []*Machine { return slices.Concat(others, t) }
+func (t together) Start() { each(t, (*Machine).Start) }
+func (t together) PowerOff() { each(t, (*Machine).PowerOff) }
+
+func (t together) Backup() (disks [][]byte) {
+	each(t, func(m *Machine) { disks = append(disks, m.Backup()) })
+	return disks
+}
+
+func (t together) SwapDisk(disks [][]byte) {
+	for i, m := range t {
+		m.SwapDisk(disks[i])
+	}
 }
 
 func newStory(t *testing.T, changes ...func(*Setup)) story {
@@ -35,13 +52,12 @@ func newStory(t *testing.T, changes ...func(*Setup)) story {
 	if *tracing {
 		setup.Trace = os.Stdout
 	}
-	s := scenario{NewWorld(setup), t}
+	s := formStore(t, setup)
 	t.Cleanup(func() {
 		if s.failure != nil {
 			t.Error(s.failure)
 		}
 	})
-	s.Form()
 	s.do(catalog.Operation{Kind: catalog.Pause})
 	s.Run(4 * time.Second)
 	return s.cast()
@@ -50,7 +66,8 @@ func newStory(t *testing.T, changes ...func(*Setup)) story {
 // cast gives the present members their parts.
 func (s scenario) cast() story {
 	followers := s.followers()
-	return story{s, s.Leader(), followers[0], followers[1], followers[1 : 1+len(s.Members)-s.majority()], followers[:s.majority()]}
+	lagging, bare := followers[1:1+len(s.Members)-s.majority()], append(s.followers(), s.Leader())[:s.majority()]
+	return story{s, s.Leader(), followers[0], followers[1], lagging, bare, together{followers[0], followers[len(followers)-1]}}
 }
 
 func strict(s *Setup) { s.Members, s.Strict = 3, true }
@@ -72,24 +89,18 @@ func newOddStory(t *testing.T, members int, changes ...func(*Setup)) story {
 
 // stores begin a story with each kind of store.
 var stores = map[string]func(*testing.T) story{
-	"four":           func(t *testing.T) story { return newStory(t) },
-	"six":            func(t *testing.T) story { return newStory(t, withMembers(6)) },
-	"three of four":  func(t *testing.T) story { return newOddStory(t, 3) },
-	"five of four":   func(t *testing.T) story { return newOddStory(t, 5) },
-	"three, strict":  func(t *testing.T) story { return newStory(t, strict) },
-	"three trusting": func(t *testing.T) story { return newStory(t, trusting(3)) },
-	"five trusting":  func(t *testing.T) story { return newStory(t, trusting(5)) },
+	"four":          func(t *testing.T) story { return newStory(t) },
+	"six":           func(t *testing.T) story { return newStory(t, withMembers(6)) },
+	"three of four": func(t *testing.T) story { return newOddStory(t, 3) },
+	"five of four":  func(t *testing.T) story { return newOddStory(t, 5) },
+	"three, strict": func(t *testing.T) story { return newStory(t, strict) },
 }
 
-// inEveryStore tells a story of each kind of store, with its decisive fault and without it. If knownBug is not empty, it
-// is the failure that no design can avoid under --trust-clocks.
-func inEveryStore(t *testing.T, knownBug string, tell func(s story, fault bool)) {
+// inEveryStore tells a story of each kind of store, with its decisive fault and without it.
+func inEveryStore(t *testing.T, tell func(s story, fault bool)) {
 	for name, begin := range stores {
 		t.Run(name, func(t *testing.T) {
 			withAndWithout(t, func(t *testing.T, fault bool) {
-				if fault && knownBug != "" && strings.HasSuffix(name, "trusting") && knownbug.Expect(t, knownBug) {
-					return
-				}
 				tell(begin(t), fault)
 			})
 		})
@@ -106,7 +117,7 @@ func withAndWithout(t *testing.T, tell func(t *testing.T, fault bool)) {
 func (s story) confirmed(op catalog.Operation) bool {
 	outcome, ok := s.Do(3*time.Second, op)
 	confirmed := ok && outcome.Err == nil
-	s.expect(confirmed || len(s.Members)%2 != 0, "an even store did not confirm the %s: %v", op.Kind, outcome.Err)
+	s.expect(confirmed, "the store did not confirm the %s: %v", op.Kind, outcome.Err)
 	return confirmed
 }
 
@@ -120,8 +131,8 @@ func (s story) ask(client *Machine, tenant ids.TenantID) *Call {
 
 func (s story) expectNoWait(call *Call) {
 	s.t.Helper()
-	if call.Outcome == history.GaveUp && len(s.Members)%2 == 0 {
-		s.t.Errorf("an even store did not serve tenant %d within 10 s", call.Tenant)
+	if call.Outcome == history.GaveUp {
+		s.t.Errorf("the store did not serve tenant %d within 10 s", call.Tenant)
 	}
 }
 
@@ -132,7 +143,7 @@ func (s story) expectAbove(earlier stamp.Timestamp, call *Call) {
 	}
 }
 
-// expectKnown demands that a tenant is not called unknown, and that an even store serves it.
+// expectKnown demands that a tenant is not called unknown, and that the store serves it.
 func (s story) expectKnown(call *Call) {
 	s.t.Helper()
 	s.expectNoWait(call)
@@ -160,7 +171,7 @@ func revertIf(fault bool, m *Machine, disk []byte) {
 
 const wentBack = `and then \d+, which is \S+ earlier`
 
-// expectStillAbove asks for tenant 2, which an even store must serve.
+// expectStillAbove asks for tenant 2, which the store must serve.
 func (s story) expectStillAbove(earlier stamp.Timestamp, client *Machine) {
 	s.t.Helper()
 	call := s.ask(client, 2)
@@ -170,7 +181,7 @@ func (s story) expectStillAbove(earlier stamp.Timestamp, client *Machine) {
 
 // C is down while three commands are confirmed. After a blackout B has an old disk, and A is 10 s late.
 func TestOldDiskUndoesNoConfirmedCommand(t *testing.T) {
-	inEveryStore(t, "", func(s story, fault bool) {
+	inEveryStore(t, func(s story, fault bool) {
 		disk := s.b.Backup()
 		each(s.lagging, (*Machine).PowerOff)
 		key := ids.RevokedKey{Key: 7, Until: origin.Add(365 * day).UnixMilli()}
@@ -198,7 +209,7 @@ func TestOldDiskUndoesNoConfirmedCommand(t *testing.T) {
 
 // The same, with no copy of a disk. One bit of B's last record flips, which passes for a torn write.
 func TestOneFlippedBitUndoesNoConfirmedCommand(t *testing.T) {
-	inEveryStore(t, "", func(s story, fault bool) {
+	inEveryStore(t, func(s story, fault bool) {
 		each(s.lagging, (*Machine).PowerOff)
 		s.Run(time.Second)
 		created := s.confirmed(create(99))
@@ -215,7 +226,7 @@ func TestOneFlippedBitUndoesNoConfirmedCommand(t *testing.T) {
 
 // The same, with no blackout. A partition leaves A and every server but one on the far side, and B's machine is reverted.
 func TestOldDiskBehindAPartitionUndoesNoConfirmedCommand(t *testing.T) {
-	inEveryStore(t, "", func(s story, fault bool) {
+	inEveryStore(t, func(s story, fault bool) {
 		disk := s.b.Backup()
 		heal := s.cutOff(append(s.Servers[:1:1], s.lagging...)...)
 		created := s.confirmed(create(99))
@@ -240,7 +251,7 @@ func TestOldDiskWithClocksSetBackSendsNoTimestampBack(t *testing.T) {
 		"all members but one, and most servers": func(s story) []*Machine { return append(s.Servers[:3:3], s.bare[1:]...) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			inEveryStore(t, wentBack, func(s story, fault bool) {
+			inEveryStore(t, func(s story, fault bool) {
 				disk := s.b.Backup()
 				each(s.lagging, (*Machine).PowerOff)
 				s.Run(time.Minute)
@@ -267,7 +278,7 @@ func TestOldDiskAfterClocksJumpedAheadSendsNoTimestampBack(t *testing.T) {
 		s.Run(5 * time.Second)
 	}
 	t.Run("while a member is down", func(t *testing.T) {
-		inEveryStore(t, wentBack, func(s story, fault bool) {
+		inEveryStore(t, func(s story, fault bool) {
 			disk := s.b.Backup()
 			each(s.lagging, (*Machine).PowerOff)
 			jump(s)
@@ -280,7 +291,7 @@ func TestOldDiskAfterClocksJumpedAheadSendsNoTimestampBack(t *testing.T) {
 	})
 	// Every disk has saved the jump. Two restarts that know nothing of each other then choose the same floor.
 	t.Run("before the disk was copied", func(t *testing.T) {
-		inEveryStore(t, wentBack, func(s story, fault bool) {
+		inEveryStore(t, func(s story, fault bool) {
 			jump(s)
 			s.blackout()
 			disk := s.b.Backup()
@@ -298,7 +309,7 @@ func TestOldDiskAfterClocksJumpedAheadSendsNoTimestampBack(t *testing.T) {
 // Every member is up when the operator gives the command, which needs --force only because the jump is over a day.
 // C dies in that moment.
 func TestOldDiskUndoesNoForcedAdvance(t *testing.T) {
-	inEveryStore(t, "", func(s story, fault bool) {
+	inEveryStore(t, func(s story, fault bool) {
 		disk := s.b.Backup()
 		op := s.advance(2, 2*day)
 		op.Force = true
@@ -350,7 +361,10 @@ func TestOldDisksWaitOutALeaseThatTheyNeverKnew(t *testing.T) {
 // C is down, is falsely declared destroyed, and is replaced. It is then repaired, and B has an old disk. Those two are cut
 // off with a server and a client, and with any other member that was down.
 func TestRemovedMemberAndOneOldDiskStartNoSecondStore(t *testing.T) {
-	inEveryStore(t, wentBack, func(s story, fault bool) {
+	inEveryStore(t, func(s story, fault bool) {
+		if len(s.lagging) == 0 {
+			return // A store of three can spare no member, and so removes no dead one.
+		}
 		disk, server, stray := s.b.Backup(), s.Servers[3], s.Clients[1]
 		each(s.lagging, (*Machine).PowerOff)
 		s.Run(time.Second)
@@ -370,9 +384,9 @@ func TestRemovedMemberAndOneOldDiskStartNoSecondStore(t *testing.T) {
 	})
 }
 
-// One wall clock is ten minutes slow. Members that trust their clocks time their wait for it by monotonic clocks, which run fast.
+// One wall clock is ten minutes slow. The monotonic clocks run fast.
 func TestFastClocksInARestartFromOldDisksSendNothingBack(t *testing.T) {
-	inEveryStore(t, wentBack, func(s story, fault bool) {
+	inEveryStore(t, func(s story, fault bool) {
 		disk := s.b.Backup()
 		each(s.lagging, (*Machine).PowerOff)
 		s.Run(time.Minute)
@@ -382,9 +396,6 @@ func TestFastClocksInARestartFromOldDisksSendNothingBack(t *testing.T) {
 		s.b.SetWall(-10 * time.Minute)
 		each(s.bare, func(m *Machine) { m.rate = map[bool]float64{true: 1.2, false: 1.04}[fault] })
 		each(append(s.Servers[1:2:2], s.bare...), (*Machine).Start)
-		if s.setup.TrustClocks {
-			s.Await(doubtWait(s.b.wallError), s.c.member().Serving)
-		}
 		s.expectStillAbove(before, s.Clients[0])
 	})
 }

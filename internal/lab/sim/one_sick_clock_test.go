@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // leaveBareMajority switches off every follower that the store can spare.
@@ -62,14 +61,6 @@ func TestBareMajorityOfAnEvenStoreOutvotesOneWrongClock(t *testing.T) {
 	forWrongClocks(t, scenario.goOnWithOneWrongClock)
 }
 
-// Two members cannot tell a slow clock from a fast one, and following a fast one would drag timestamps along for good.
-func TestTwoMembersOfThreeKeepRealTimeThoughOneClockIsSlow(t *testing.T) {
-	if knownbug.Expect(t, `tenant 2 is -\S+ from real time`) {
-		return
-	}
-	newScenario(t, trusting(3)).goOnWithOneWrongClock(-day)
-}
-
 func TestDeadStandbyIsReplacedAfterTheClocksAreSetBack(t *testing.T) {
 	s := newScenario(t)
 	s.do(catalog.Operation{Kind: catalog.Resume})
@@ -95,7 +86,7 @@ func TestSlowLeaderWhoseClocksCatchUpDoesNotMoveTheHorizon(t *testing.T) {
 	const behind = 10 * time.Minute
 	for name, jump := range map[string]time.Duration{"exactly": behind, "and overshoot": 2 * behind} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			s.leaveBareMajorityAndOneServer()
 			sick := s.Leader()
 			sick.SetWall(-behind)

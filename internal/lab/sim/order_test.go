@@ -217,7 +217,7 @@ func TestMixedCountsThroughAForwarderShareNoValue(t *testing.T) {
 func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 	for name, ahead := range map[string]time.Duration{"a day ahead": day, "a day behind": -day} {
 		t.Run(name, func(t *testing.T) {
-			s := newOrderScenario(t, trusting(3))
+			s := newOrderScenario(t)
 			s.Members[0].SetWall(ahead)
 			s.Run(3 * time.Second)
 			s.Members[2].PowerOff() // Now the wrong clock is one of a bare majority.
@@ -231,7 +231,7 @@ func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 }
 
 func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
+	s := newOrderScenario(t)
 	young := NewWorld(s.setup) // The same world again, up to its first entry.
 	young.Await(recoveryLimit, func() bool {
 		return len(where(young.Members, func(m *Machine) bool { return m.drive.last.Revision == 2 })) == len(young.Members)
@@ -249,8 +249,8 @@ func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
 
 // The store may lose entries here, as nobody who is up has seen them. It must still not go back.
 func TestOldDiskCompletesAMajorityAndEveryoneWhoSawTheEntriesIsGone(t *testing.T) {
-	s := newOrderScenario(t, trusting(3))
-	laggard, swapped := s.Members[0], s.Members[1]
+	s := newOrderScenario(t)
+	laggard, swapped := s.Members[0], together{s.Members[1], s.Members[3]}
 	laggard.PowerOff()
 	backup := swapped.Backup()
 	s.do(move(1, 2)) // Tenant 2 is now close to the ceiling of group 1, and only lost entries will know.
@@ -259,7 +259,7 @@ func TestOldDiskCompletesAMajorityAndEveryoneWhoSawTheEntriesIsGone(t *testing.T
 	each(s.Servers, (*Machine).PowerOff)
 	s.Run(time.Second)
 	swapped.SwapDisk(backup)
-	each(append([]*Machine{laggard, swapped}, s.Servers...), (*Machine).Start)
+	each(append(swapped.and(laggard), s.Servers...), (*Machine).Start)
 	s.Run(4 * time.Second)
 	s.served()
 	s.expect(s.group(2).ID == 2, "the move was not lost, so the scenario has missed its point")

@@ -51,7 +51,7 @@ func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 }
 
 func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
-	s := newScenario(t, withLease(3*time.Second), trusting(5))
+	s := newScenario(t, withLease(3*time.Second), withMembers(6))
 	leader, followers := s.Leader(), s.followers()
 	s.disturbBoth([]*Machine{leader}, followers[1:], Noise{Loss: 1, Only: allButReservations})
 	s.begin(move(2, 1))
@@ -89,7 +89,7 @@ func TestMemberWhoseDiskWasOnceSlowStandsAtOnce(t *testing.T) {
 }
 
 func TestStragglerDoesNotBringItsEraToAStoreThatHasRestarted(t *testing.T) {
-	s := newScenario(t, trusting(3), withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	straggler, era := s.Members[0], s.Catalog().Era
 	each(s.Members, reboot)
 	heal := s.disturb(straggler, Noise{Loss: 1, Only: connections})

@@ -24,7 +24,7 @@ const quietCallsPerClient, quietTenantsPerClient, quietPacketsPerServer = 12, 10
 
 func newQuietFleet(t *testing.T) *quietFleet {
 	size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
-	setup := Setup{Size: size, Seed: *scenarioSeed, Members: 3, TrustClocks: true, Zones: 3, Lease: 250 * ms, Latency: ms / 10, Sync: ms}
+	setup := Setup{Size: size, Seed: *scenarioSeed, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 10, Sync: ms}
 	f := &quietFleet{scenario: scenario{NewWorld(setup), t}}
 	f.Form()
 	for range size.Clients * quietTenantsPerClient {

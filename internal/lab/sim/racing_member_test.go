@@ -21,30 +21,25 @@ func (s scenario) expectNoLeadWhileRacing(racing *Machine) {
 }
 
 func TestRacingMemberOfThreeSetsNoTimestampAhead(t *testing.T) {
-	for _, dead := range []bool{false, true} {
-		t.Run(fmt.Sprint("third member dead: ", dead), func(t *testing.T) {
-			s := newScenario(t, trusting(3), withLease(adaptive))
+	for _, lag := range []time.Duration{0, 150 * ms} {
+		t.Run(fmt.Sprint("the third member's lag is ", lag), func(t *testing.T) {
+			s := newScenario(t, withMembers(3), withLease(adaptive))
 			followers := s.followers()
-			if dead {
-				followers[1].Kill()
-			}
+			s.disturbBoth(s.Servers, followers[1:], Noise{Lag: lag})
 			s.expectNoLeadWhileRacing(followers[0])
 		})
 	}
 }
 
-// So few rounds fit in a dispute that all may miss the moments at which the two members agree.
-func TestRacingMemberOfThreeSetsNoTimestampAheadAtAFarServerThoughAnotherIsDead(t *testing.T) {
-	s := newScenario(t, trusting(3), withLease(3*time.Second)) // Its routine rounds are rare.
-	followers := s.followers()
-	followers[1].Kill()
+func TestRacingMemberOfThreeSetsNoTimestampAheadAtAFarServer(t *testing.T) {
+	s := newScenario(t, withMembers(3), withLease(3*time.Second)) // Its routine rounds are rare.
 	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 25 * ms})
-	s.expectNoLeadWhileRacing(followers[0])
+	s.expectNoLeadWhileRacing(s.follower())
 }
 
 // The two far members' grants are old when they arrive, and agree with each other.
 func TestTwoFarMembersOfThreeDoNotOutvoteTheNearOnesTime(t *testing.T) {
-	s := newScenario(t, trusting(3), withLease(3*time.Second))
+	s := newScenario(t, withMembers(3), withLease(3*time.Second))
 	s.Run(2 * maxLead)
 	s.Disturb(s.followers(), s.Servers, Noise{Lag: 1200 * ms})
 	s.Run(15 * time.Second)

@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // reads tells which reads a member completes within a second.
@@ -201,8 +200,8 @@ func TestRevokedKeysAreConfirmedThoughALargeEntryIsStuck(t *testing.T) {
 	s.expect(keys && backup != nil, "the revoked keys were confirmed: %v; a backup: %v", keys, backup != nil)
 }
 
-// The leader's original commits a removal. With one other member, which is a majority of the three that are left, it then revokes
-// a key. The copy hears the two members that lack the revocation: a majority of the four, and of the three.
+// The leader's original commits a removal. It then tries to revoke a key with one other member, which makes two of the three that
+// are left. The copy hears the two members that lack the revocation.
 func TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers(t *testing.T) {
 	s := newStory(t)
 	followers := s.followers()
@@ -219,14 +218,15 @@ func TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers(t *testing.T) {
 	each([]*Machine{removed, behind}, (*Machine).HangDisk)
 	heal()
 	s.submitAt(s.a, catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
-	s.until("the revocation is committed", func() bool { return len(partner.member().Catalog().RevokedKeys.Keys) > 0 })
+	revoked := s.Await(300*ms, func() bool { return len(partner.member().Catalog().RevokedKeys.Keys) > 0 })
+	s.expect(len(s.Members) == 3, "the removal was not committed")
 
 	partner.PowerOff()
 	loseAcknowledgements()
 	s.Run(ms)
 	snapshot.Restore(false)
 	keys, current := s.revokedKeys(s.a)
-	s.expect(!current || len(keys) > 0, "stale catalog: it lacks a revocation that was committed")
+	s.expect(!current || !revoked || len(keys) > 0, "stale catalog: it lacks a revocation that was committed")
 }
 
 // Unlike in the story above, no member has applied the removal.
@@ -274,36 +274,8 @@ func TestRestoredLeaderConfirmsNoStaleKeysBehindARemovalThatFewHaveApplied(t *te
 	s.expect(!current || len(keys) >= revoked, "stale catalog: it lacks a revocation that was committed")
 }
 
-// The removed member is dead, and another dies before it hears that the removal is committed.
-func TestRevocationThatWaitsForARemovalToSpreadHoldsUpNoOtherCommand(t *testing.T) {
-	s := newStory(t)
-	followers := s.followers()
-	removed, late := followers[0], followers[1]
-	removed.Kill()
-	s.Run(2 * time.Second)
-	s.submitAt(s.a, removeMember(removed))
-	s.until("the change is saved", func() bool { return late.drive.view().Membership.Changes == 1 })
-	late.Kill()
-	s.Run(time.Second)
-	revoke := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}}
-	s.submitAt(s.a, revoke)
-	s.submitAt(s.a, creation(100))
-	s.Run(time.Second)
-	s.expect(s.a.member().Catalog().GroupOf(100) != nil, "the later command waited")
-	s.expect(len(s.a.member().Catalog().RevokedKeys.Keys) == 0, "the key was revoked")
-
-	remove := removeMember(removed)
-	remove.Members = []ids.Address{removed.Address}
-	s.submitAt(s.a, remove)
-	s.submitAt(s.a, revoke)
-	s.until("the key is revoked", func() bool { return len(s.a.member().Catalog().RevokedKeys.Keys) > 0 })
-}
-
-// Three members are a majority of the four and of the five, but not enough of the five.
+// Three of the four share two members with any majority of the five.
 func TestRevokedKeysAreConfirmedThoughAnAdditionIsStuckAndTheNewcomerIsDead(t *testing.T) {
-	if knownbug.Expect(t, `did not confirm its revoked keys`) {
-		return
-	}
 	s := newStory(t)
 	newcomer := s.NewMember()
 	s.Run(time.Second)

@@ -36,7 +36,7 @@ type storeStorm struct {
 }
 
 // One disk at a time is empty or old. No confirmed command may be lost, and no timestamp go back. Any wall clocks may be
-// wrong, but only one where an old disk meets --trust-clocks.
+// wrong.
 func TestRestartStorm(t *testing.T) {
 	for seed := *restartsFirst; seed < *restartsFirst+*restartsSeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -44,7 +44,7 @@ func TestRestartStorm(t *testing.T) {
 			s := newStoreStorm(seed)
 			s.guard(s.play)
 			if err := s.Verdict(); err != nil {
-				t.Errorf("%d members, strict %t, trusting %t, changing %t: %v", s.setup.Members, s.setup.Strict, s.setup.TrustClocks, s.changes, err)
+				t.Errorf("%d members, strict %t, changing %t: %v", s.setup.Members, s.setup.Strict, s.changes, err)
 			}
 		})
 	}
@@ -62,7 +62,7 @@ func newStoreStorm(seed uint64) *storeStorm {
 	}
 	s := &storeStorm{World: NewWorld(setup), copies: map[*Machine][][]byte{}, next: 100}
 	s.oldDisks, s.changes = s.chance(0.8), s.chance(0.6)
-	s.anyClocks = s.chance(0.5) && !(s.oldDisks && setup.TrustClocks)
+	s.anyClocks = s.chance(0.5)
 	s.onMoment = func(m moment, _ *Machine) { s.moment[m]++ }
 	s.judge.wallsAhead = 400 * day // How far timestamps lead is not judged.
 	return s
@@ -128,16 +128,14 @@ func (s *storeStorm) changeMembers() {
 	var op catalog.Operation
 	outsiders := where(s.stores, func(m *Machine) bool { return !slices.Contains(s.Members, m) })
 	switch {
-	case len(s.Members) > 2 && (len(s.Members) == catalog.MaxMembers || s.chance(0.5)):
+	case len(s.Members) > fewestMembers && (len(s.Members) == catalog.MaxMembers || s.chance(0.5)):
 		op = removeMember(pick(s.rand, s.followers()...))
 	case len(outsiders) > 0 && (len(s.stores) >= 8 || s.chance(0.5)):
 		op = addMember(pick(s.rand, outsiders...))
 	default:
 		op = addMember(s.NewMember())
 	}
-	if !s.oldDisks || !s.setup.TrustClocks && !s.setup.Strict {
-		op.Members = addressesOf(s.stores) // Every disk is declared destroyed, and none is.
-	}
+	op.Members = addressesOf(s.stores) // Every disk is declared destroyed, and none is.
 	op = s.named(op)
 	giveUp, done := s.now+s.between(time.Second, 10*time.Second), false
 	var again func()

@@ -7,11 +7,11 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // Each machine here is restored from a snapshot of its memory. As a control, a story is also told without the restore.
@@ -209,25 +209,21 @@ func TestServerWhoseOriginalStillRunsRepeatsNothing(t *testing.T) {
 	})
 }
 
-// A member helps to revoke a primary, forgets that, and joins those that never heard of it. Two majorities of three may
-// share only that member. Those of four or six share another.
+// A member helps to revoke a primary, forgets that, and joins those that never heard of it. But for the vacant seat, two
+// majorities of three or five could share only that member.
 func TestRestoredMemberSendsNothingBack(t *testing.T) {
 	t.Parallel()
-	for _, members := range []int{3, 4, 6} {
+	for _, members := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			if members == 3 && knownbug.Expect(t, `backward timestamp`) {
-				return
-			}
-			s := newScenario(t, func(setup *Setup) { setup.Members, setup.Strict = members, members == 3 })
-			member, unaware := s.followers()[0], s.followers()[1:1+members-lease.Majority(members)]
+			s := newScenario(t, withMembers(members))
+			member, unaware := s.followers()[0], s.followers()[1:1+members-quorum.Most(members)]
 			old, client := s.Primary(2), s.NewClient()
 			s.get(client, 2)
 			snapshot := member.Snapshot()
 
 			side := append([]*Machine{old, client}, unaware...)
 			reconnect := s.cutOff(side...)
-			s.failOver(2, old)
-			s.get(s.Clients[0], 2)
+			s.askBeside(old)
 
 			s.Run(100 * ms)
 			snapshot.Restore(true)
@@ -241,13 +237,10 @@ func TestRestoredMemberSendsNothingBack(t *testing.T) {
 // A member's machine is cut off and taken for dead, and a new one is started at its address. The primary reaches only the old one.
 func TestTwoProcessesAtOneMembersAddressSendNothingBack(t *testing.T) {
 	t.Parallel()
-	for _, members := range []int{3, 4, 6} {
+	for _, members := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			if members == 3 && knownbug.Expect(t, `backward timestamp`) {
-				return
-			}
-			s := newScenario(t, func(setup *Setup) { setup.Members, setup.Strict = members, members == 3 })
-			member, unaware := s.followers()[0], s.followers()[1:1+members-lease.Majority(members)]
+			s := newScenario(t, withMembers(members))
+			member, unaware := s.followers()[0], s.followers()[1:1+members-quorum.Most(members)]
 			old, client := s.Primary(2), s.NewClient()
 			s.get(client, 2)
 			s.until("its disk is idle", func() bool { return member.drive.saving == nil })
@@ -259,8 +252,7 @@ func TestTwoProcessesAtOneMembersAddressSendNothingBack(t *testing.T) {
 
 			side := append([]*Machine{old, client}, unaware...)
 			s.cutOff(side...)
-			s.failOver(2, old)
-			s.get(s.Clients[0], 2)
+			s.askBeside(old)
 
 			s.Run(100 * ms)
 			s.until("its disk is idle", func() bool { return member.drive.saving == nil })
@@ -302,4 +294,17 @@ func TestRestoredLeaderUndoesNothing(t *testing.T) {
 			s.get(s.NewClient(), 100)
 		})
 	}
+}
+
+// askBeside asks for tenant 2 on the side of a cut that has most of the members, and lacks the primary. In an odd store those
+// members are no majority, so the call need not be served.
+func (s scenario) askBeside(old *Machine) {
+	if quorum.Of(len(s.Members)).HasVacantSeat() {
+		s.Run(2 * time.Second)
+		s.Clients[0].Call(2, 1, time.Second)
+		s.Run(time.Second)
+		return
+	}
+	s.failOver(2, old)
+	s.get(s.Clients[0], 2)
 }

@@ -44,13 +44,12 @@ func newScenario(t *testing.T, changes ...func(*Setup)) scenario {
 	if *tracing {
 		setup.Trace = os.Stdout
 	}
-	s := scenario{NewWorld(setup), t}
+	s := formStore(t, setup)
 	t.Cleanup(func() {
 		if err := s.Verdict(); err != nil {
 			t.Error(err)
 		}
 	})
-	s.Form()
 	s.do(catalog.Operation{Kind: catalog.Pause})
 	s.do(s.advance(1, time.Hour))
 	s.Primary(1).BiasTime(time.Hour)
@@ -68,9 +67,18 @@ func newOrderScenario(t *testing.T, changes ...func(*Setup)) scenario {
 	return s
 }
 
-// trusting makes an odd store that restarts from a bare majority.
-func trusting(members int) func(*Setup) {
-	return func(s *Setup) { s.Members, s.TrustClocks = members, true }
+// formStore forms a world's cluster. An odd number of members is what is left once one has been removed.
+func formStore(t *testing.T, setup Setup) scenario {
+	members := setup.Members
+	setup.Members += members % 2
+	s := scenario{NewWorld(setup), t}
+	s.Form()
+	if len(s.Members) > members {
+		removed := s.follower()
+		s.do(removeMember(removed))
+		removed.Retire()
+	}
+	return s
 }
 
 func withLease(d time.Duration) func(*Setup) { return func(s *Setup) { s.Lease = d } }

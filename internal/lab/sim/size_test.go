@@ -61,7 +61,7 @@ func TestAServerKeepsToAnUpstreamWhoseGrantsWaitBehindALargeDelta(t *testing.T) 
 }
 
 func TestAFleetDoesNotAllFollowTheMemberThatAnsweredFirst(t *testing.T) {
-	s := newScenario(t, func(setup *Setup) { setup.Servers, setup.Lease = 30, 250*ms }, trusting(3))
+	s := newScenario(t, func(setup *Setup) { setup.Servers, setup.Lease = 30, 250*ms })
 	for _, m := range s.Servers {
 		m.Kill()
 	}

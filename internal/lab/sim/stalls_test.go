@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -73,7 +74,7 @@ func restartAndFailTwoPrimaries(t *testing.T, seeds uint64, firstLasts time.Dura
 			}
 			each(s.Members, (*Machine).PowerOff)
 			s.Run(100 * ms)
-			each(s.Members[:lease.Majority(len(s.Members))], (*Machine).Start)
+			each(s.Members[:quorum.Of(len(s.Members)).Size()], (*Machine).Start)
 			s.get(client, 2)
 		})
 	}

@@ -21,7 +21,7 @@ func TestFailoverDoesNotWaitOutAnElectionTimeoutWhenTheLeaderFailsToo(t *testing
 	} {
 		for lost := 1; lost <= 2; lost++ {
 			t.Run(fmt.Sprintf("%d members %s", lost, name), func(t *testing.T) {
-				s := newScenario(t, withLease(100*ms), trusting(5))
+				s := newScenario(t, withLease(100*ms), withMembers(6))
 				s.Run(2 * time.Second)
 				primary, term, began := s.Primary(1), s.Catalog().Applied.Term, s.now
 				for _, m := range append(s.followers()[:lost-1], s.Leader(), primary) {

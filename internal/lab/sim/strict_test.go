@@ -10,39 +10,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// A store of two adds a third, which is how a dead member is replaced. B dies when it has saved the addition, and
-// before it hears that it is committed. A and the newcomer confirm a create. Then A has an old disk, and A and B take
-// themselves for all the members.
-func TestStrictRestartWaitsForAMemberThatItsLogAdds(t *testing.T) {
-	withAndWithout(t, func(t *testing.T, fault bool) {
-		s := newStory(t, strict)
-		s.do(removeMember(s.c))
-		s.c.Retire()
-		s.Run(time.Second)
-		a, b, newcomer := s.Leader(), s.follower(), s.NewMember()
-		disk, add := a.Backup(), s.named(addMember(newcomer))
-		saved := func() bool { return len(b.drive.membership().Members) == 3 }
-		for end := s.now + recoveryLimit; !saved() && s.now < end; {
-			s.begin(add)
-			s.Await(100*ms, saved)
-		}
-		b.PowerOff()
-		s.Run(time.Minute)
-		created, before := s.confirmed(create(99)), s.get(s.Clients[0], 2)
-
-		s.blackout()
-		revertIf(fault, a, disk)
-		each([]*Machine{a, b}, func(m *Machine) { m.SetWall(-time.Minute) }) // The create is lost with right clocks too.
-		s.powerOn(a, b)
-		s.expectAbove(before, s.ask(s.Clients[0], 2))
-		newcomer.Start()
-		s.Run(10 * time.Second)
-		if call := s.ask(s.Clients[0], 99); created {
-			s.expectKnown(call)
-		}
-	})
-}
-
 // The leader A is slow to save a create, which B has saved already. B comes back with an old disk, and C restarts
 // too. All three hear each other, and A's heartbeats name only what it has saved. If B or C is elected while A leads, A's save
 // ends, it counts what B acknowledged in its last life, and it confirms the create.
@@ -50,7 +17,7 @@ func TestRestartLosesNothingThatAReachableLeaderIsStillSaving(t *testing.T) {
 	for _, isStrict := range []bool{true, false} {
 		t.Run(fmt.Sprint("strict ", isStrict), func(t *testing.T) {
 			withAndWithout(t, func(t *testing.T, fault bool) {
-				s := newStory(t, trusting(3), func(s *Setup) { s.Strict = isStrict })
+				s := newStory(t, func(s *Setup) { s.Strict = isStrict })
 				disk, era, created := s.b.Backup(), s.Catalog().Era, false
 				s.c.Kill()
 				s.a.HangDisk()
@@ -75,24 +42,25 @@ func TestRestartLosesNothingThatAReachableLeaderIsStillSaving(t *testing.T) {
 	}
 }
 
-// C missed the last restart, and B's disk goes back to before it. All three members hear each other, but for a second
+// C missed the last restart, and two other disks go back to before it. All four members hear each other, but for a second
 // A's datagrams that name the membership are lost. A must not count as present while its log counts for nothing.
 func TestStrictRestartComparesTheLogOfAMemberThatDisagrees(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		s := newStory(t, strict)
-		disks := map[*Machine][]byte{s.a: s.a.Backup(), s.b: s.b.Backup(), s.c: s.c.Backup()}
+		s := newStory(t, strict, withMembers(4))
+		disks := map[*Machine][]byte{}
+		each(s.Members, func(m *Machine) { disks[m] = m.Backup() })
 		s.blackout()
 		s.powerOn(s.Members...)
 		s.until("the restart has a leader", func() bool { return s.Leader() != nil })
-		a, b, c := s.Leader(), s.followers()[0], s.followers()[1]
+		a, pair, c := s.Leader(), together(s.followers()[:2]), s.followers()[2]
 		c.PowerOff()
 		s.Run(5 * time.Second)
 		created := s.confirmed(create(99))
 
 		s.blackout()
-		b.SwapDisk(disks[b])
+		each(pair, func(m *Machine) { m.SwapDisk(disks[m]) })
 		if fault {
-			s.After(time.Second, s.Disturb([]*Machine{a}, []*Machine{b, c}, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Membership != nil }}))
+			s.After(time.Second, s.Disturb([]*Machine{a}, pair.and(c), Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Membership != nil }}))
 		}
 		each(s.Members, (*Machine).Start)
 		s.Run(5 * time.Second)

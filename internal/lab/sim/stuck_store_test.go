@@ -20,11 +20,11 @@ func (s story) expectServed(client *Machine, tenant ids.TenantID) {
 	}
 }
 
-// A dead member has been removed, and its successor is not added yet. One of the two others comes back with an empty
-// disk. The other has never stopped, and holds every committed entry, since a majority of two is both.
-func TestStoreOfTwoSurvivesOneEmptyDisk(t *testing.T) {
+// A dead member has been removed, and its successor is not added yet. One of the three others comes back with an empty
+// disk. The other two have never stopped, and hold every committed entry.
+func TestStoreOfThreeSurvivesOneEmptyDisk(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		s := newStory(t, trusting(3))
+		s := newStory(t)
 		s.c.Retire()
 		s.do(removeDead(s.c))
 		s.b.Kill()
@@ -42,7 +42,7 @@ func TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
 		for seed := range uint64(4) { // About half of all seeds take that course.
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				s := newStory(t, trusting(3), func(s *Setup) { s.Seed += seed })
+				s := newStory(t, func(s *Setup) { s.Seed += seed })
 				if fault {
 					each(s.machines, func(m *Machine) { m.SetWall(day) })
 				}
@@ -95,7 +95,7 @@ func (s story) unjudged(limit time.Duration, done func() bool) {
 // Every disk is wiped, and a new cluster forms at the same addresses. Then two of the old cluster's heartbeats arrive.
 func TestLateHeartbeatsOfAnEarlierClusterStopNoMember(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		s := newStory(t, trusting(3))
+		s := newStory(t)
 		old := s.Catalog().Cluster
 		late := func(m *msg.Message) bool { return fault && m != nil && m.Heartbeat != nil && m.Cluster == old }
 		release := s.Disturb([]*Machine{s.b, s.c}, []*Machine{s.a}, Noise{Stall: true, Only: late})

@@ -16,31 +16,33 @@ func fences(m *msg.Message) bool {
 	return m != nil && m.Forward != nil && m.Forward.Proposal != nil && m.Forward.Proposal.Fenced != 0
 }
 
-// eras has three members. The laggard is down, and the leader's disk has been copied since.
+// In eras the laggard is down, and the disks of the leader and one more have been copied since.
 type eras struct {
 	scenario
 	leader, holder, laggard *Machine
-	backup                  []byte
+	reverted                together
+	backup                  [][]byte
 }
 
 func newEras(t *testing.T) eras {
-	s := newOrderScenario(t, trusting(3))
+	s := newOrderScenario(t)
 	e := eras{scenario: s, leader: s.Leader(), holder: s.followers()[0], laggard: s.followers()[1]}
+	e.reverted = together{e.leader, s.followers()[2]}
 	e.laggard.PowerOff()
 	s.Run(2 * time.Second)
-	e.backup = e.leader.Backup()
+	e.backup = e.reverted.Backup()
 	s.Run(30 * time.Second)
 	return e
 }
 
-// restart restarts the store from the leader's old disk and the laggard's, while one running server is cut off.
+// restart restarts the store from the old disks and the laggard's, while one running server is cut off.
 func (e eras) restart(survivor *Machine, others ...*Machine) {
 	era := e.Catalog().Era
 	heal := e.Cut([]*Machine{survivor}, e.Others(survivor))
 	each(where(slices.Concat(e.Members, e.Servers), func(m *Machine) bool { return m != survivor && !m.paused }), (*Machine).PowerOff)
-	e.leader.SwapDisk(e.backup)
+	e.reverted.SwapDisk(e.backup)
 	e.Run(10 * ms)
-	each(append(others, e.leader, e.laggard), (*Machine).Start)
+	each(e.reverted.and(append(others, e.laggard)...), (*Machine).Start)
 	e.until("the store has restarted", func() bool { return e.Catalog().Era > era })
 	heal()
 	e.until("the server has registered", func() bool { return e.Catalog().Servers[survivor.Address].State == catalog.Live })
@@ -62,7 +64,7 @@ func TestFenceFromBeforeARestartConfirmsNoLaterSeal(t *testing.T) {
 
 			// The primary's process restarts during a move, and reaches only one member. So it follows the catalog, and does not register.
 			server.Kill()
-			heal := e.Cut([]*Machine{server}, []*Machine{e.leader})
+			heal := e.Cut([]*Machine{server}, e.reverted)
 			e.begin(move(target, tenant))
 			server.Start()
 			e.until("it sees the seal", func() bool {
@@ -122,7 +124,7 @@ func TestServerThatStoppedBeforeARestartServesAfterIt(t *testing.T) {
 			e.restart(server) // The other servers stay down.
 			call := e.Clients[0].Call(ids.TenantID(2), 1, 5*time.Minute)
 			if !e.Await(5*time.Minute, func() bool { return call.Ended }) || call.Wait() > recoveryLimit {
-				t.Errorf("two members and %v are up and linked, and it leads %d groups, but: %v", server, e.Catalog().Leads(server.Address), call.Call)
+				t.Errorf("three members and %v are up and linked, and it leads %d groups, but: %v", server, e.Catalog().Leads(server.Address), call.Call)
 			}
 		})
 	}

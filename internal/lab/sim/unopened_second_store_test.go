@@ -12,8 +12,8 @@ func TestMemberLeavesASecondStoreThatHasYetToOpenItsEra(t *testing.T) {
 	const hiccup = 800 * ms
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newScenario(t, trusting(3), func(s *Setup) { s.Seed += seed })
-			dead, reverted := s.followers()[0], s.followers()[1]
+			s := newScenario(t, func(s *Setup) { s.Seed += seed })
+			dead, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
 			snapshot := reverted.Backup()
 			dead.PowerOff()
 			s.do(removeDead(dead))
@@ -21,12 +21,12 @@ func TestMemberLeavesASecondStoreThatHasYetToOpenItsEra(t *testing.T) {
 			s.do(addMember(added))
 			s.confirmACreateAndAnAdvance()
 
-			heal := s.cutOff(dead, reverted)
+			heal := s.cutOff(reverted.and(dead)...)
 			s.Run(time.Second)
 			reverted.SwapDisk(snapshot)
 			dead.retired = false
-			each([]*Machine{dead, reverted}, (*Machine).Start)
-			s.until("the second store has committed an entry", func() bool { return reverted.process.(*member).Catalog().Restarting() })
+			each(reverted.and(dead), (*Machine).Start)
+			s.until("the second store has committed an entry", func() bool { return reverted[0].process.(*member).Catalog().Restarting() })
 			s.Run(300 * ms)
 			reconnect := s.cutOff(added)
 			s.Run(hiccup / 2)
@@ -37,7 +37,7 @@ func TestMemberLeavesASecondStoreThatHasYetToOpenItsEra(t *testing.T) {
 			s.Run(5 * time.Second)
 			s.expect(s.events-before < 100_000, "5 s took %d events; the usual number is 17,000", s.events-before)
 			s.served()
-			s.until("the member has caught up", func() bool { return reverted.process.(*member).Catalog().Era == s.Catalog().Era })
+			s.until("the member has caught up", func() bool { return reverted[0].process.(*member).Catalog().Era == s.Catalog().Era })
 		})
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -213,12 +213,11 @@ func (w *World) judgeElection(winner *Machine) {
 }
 
 // mayStartSecondStore reports whether one of some members has an old disk, and another has forgotten too and holds
-// a log. For an odd number that trust their clocks, the other may also be one that was falsely declared destroyed.
+// a log.
 func (w *World) mayStartSecondStore(members []ids.Address) bool {
-	trusting := w.setup.TrustClocks && !w.setup.Strict && len(members)%2 != 0
 	old := where(w.storesAt(members), func(m *Machine) bool { return m.drive.old })
 	either := where(w.storesAt(members), func(m *Machine) bool {
-		return m.drive.forgot && ids.EraOf(m.drive.last.Term) != 0 || trusting && w.judge.lineage.declared[m.Address]
+		return m.drive.forgot && ids.EraOf(m.drive.last.Term) != 0
 	})
 	return len(old) >= 1 && len(either) >= 2
 }
@@ -302,7 +301,7 @@ func (w *World) mayStop(m *Machine, err error) bool {
 			return other != m && slices.Contains(addresses, other.Address) &&
 				slices.ContainsFunc(other.clusters, func(c ids.ClusterID) bool { return wire.Foreign(c, m.member().Cluster()) })
 		})
-		return len(foreign) >= lease.Majority(len(addresses))
+		return len(foreign) >= quorum.Most(len(addresses))
 	}
 	return strings.Contains(err.Error(), "not of the same cluster") && !slices.Contains(w.Members, m) &&
 		!w.judge.membership.Follows(m.Address) && (mostlyForeign(m.storeFlag) || mostlyForeign(m.member().Members()))

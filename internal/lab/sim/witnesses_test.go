@@ -24,7 +24,7 @@ func (s scenario) confirmACreateAndAnAdvance() {
 
 // No link is cut, and no process of the real cluster stops. Two snapshots of former members are booted.
 func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	s.replace(s.Members[0])
 	s.Run(time.Second)
 	former := s.Members
@@ -46,14 +46,14 @@ func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing
 	}
 }
 
-// The first three members' volumes fail to mount for a while. Their command lines do not name the fourth, which has lost its disk.
+// The first four members' volumes fail to mount for a while. Their command lines do not name the fifth, which has lost its disk.
 func TestEmptyMemberWaitsThoughItsPeersHaveOtherCommandLines(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	first, fourth := s.Members, s.NewMember()
-	s.do(addMember(fourth))
+	s := newScenario(t)
+	first, fifth := s.Members, s.NewMember()
+	s.do(addMember(fifth))
 	s.Run(time.Second)
 	each(s.Members, (*Machine).Kill)
-	disks := [][]byte{first[0].Backup(), first[1].Backup(), first[2].Backup()}
+	disks := together(first).Backup()
 	each(s.Members, func(m *Machine) { m.SwapDisk(nil); m.Start() })
 	s.Run(3 * time.Second)
 
@@ -62,11 +62,11 @@ func TestEmptyMemberWaitsThoughItsPeersHaveOtherCommandLines(t *testing.T) {
 		m.Start()
 	}
 	s.served()
-	s.until("the fourth has rejoined", func() bool { return fourth.member().Ready() == nil })
+	s.until("the fifth has rejoined", func() bool { return fifth.member().Ready() == nil })
 }
 
 func TestMemberWithMistypedPeersSaysWhyNoClusterForms(t *testing.T) {
-	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 3, TrustClocks: true, Zones: 3, Latency: ms, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 4, Zones: 3, Latency: ms, Sync: ms}), t}
 	odd := s.Members[0]
 	odd.Kill()
 	odd.storeFlag = []ids.Address{odd.Address, s.Members[1].Address, "typo"}
@@ -78,7 +78,7 @@ func TestMemberWithMistypedPeersSaysWhyNoClusterForms(t *testing.T) {
 
 // The server's command line is right. But the first member to answer it has an old disk, which names former members.
 func TestNewServerJoinsNoOtherClusterAtAddressesThatAnOldDiskNames(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	kept, strays, server := s.Members[0], slices.Clone(s.Members[1:]), s.Servers[0]
 	snapshot := kept.Backup()
 	each(strays, s.replace)
@@ -97,7 +97,7 @@ func TestNewServerJoinsNoOtherClusterAtAddressesThatAnOldDiskNames(t *testing.T)
 
 // A dead member is replaced by the book, and is later repaired. One other disk goes back. Those two are cut off for 4 s.
 func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	current, dead, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	dead.PowerOff()
@@ -124,7 +124,7 @@ func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 // A deposed leader's log is the longer, but its last entries were never committed. It restarts with an old disk beside
 // it, and only the servers remember what the next leader committed.
 func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	deposed, holder, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot, heal := reverted.Backup(), s.cutOffButForReservations(deposed)
 	for range 100 {
@@ -148,7 +148,7 @@ func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
 
 // Every disk is lost. The empty members form a cluster while the one server that remembers the old cluster is cut off.
 func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	leftover := s.Servers[0]
 	heal := s.cutOff(leftover)
 	each(s.Others(leftover), (*Machine).Kill)
@@ -167,7 +167,7 @@ func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
 
 // The real store has settled two changes that the old disks lack, and is in the middle of a third.
 func TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	dead, reverted := s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	dead.PowerOff()
@@ -190,12 +190,12 @@ func TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished(t *testing.
 
 // The members that restart have never heard of the long lease that a server, cut off from them, still holds.
 func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	holder, down, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	s := newScenario(t)
+	holder, down, reverted := s.Leader(), s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	snapshot, before := reverted.Backup(), s.setup.Lease
 	down.PowerOff()
 	s.setup.Lease = lease.Max
-	each([]*Machine{holder, reverted}, func(m *Machine) { m.Kill(); m.Start() })
+	each(reverted.and(holder), func(m *Machine) { m.Kill(); m.Start() })
 	s.Run(20 * time.Second)
 	spare := s.Primary(2)
 	s.do(handover(s.group(2).ID, s.standby(2)))
@@ -204,7 +204,7 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 	// One virtual machine goes back, command line and all, and the member that was down returns.
 	s.setup.Lease = before
 	old, era := s.Primary(2), s.Catalog().Era
-	side := []*Machine{down, reverted, spare, s.Clients[1]}
+	side := reverted.and(down, spare, s.Clients[1])
 	s.cutOff(side...)
 	s.Run(10 * ms)
 	reverted.SwapDisk(snapshot)
@@ -221,7 +221,7 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 
 // All three members hear each other, and the one that holds the operation merely syncs slowly.
 func TestRestartLosesNothingThatAReachableMemberHolds(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	holder, laggard, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	laggard.PowerOff()
@@ -243,14 +243,10 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 		"the leader stays dead":        (*Machine).Kill,
 		"the leader has an empty disk": func(leader *Machine) { leader.SwapDisk(nil); leader.Start() },
 	} {
-		for seed := range uint64(200) { // Without --trust-clocks, about one seed in ten takes that course.
+		for seed := range uint64(200) { // About one seed in ten takes that course.
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
-				store := withMembers(4)
-				if seed < 100 {
-					store = trusting(3)
-				}
-				s := newScenario(t, store, withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
-				if len(s.Members) == 3 {
+				s := newScenario(t, withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
+				if name == "the leader stays dead" { // Three members could not spare it.
 					s.do(addMember(s.NewMember()))
 				}
 				s.Run(2 * time.Second)
@@ -273,17 +269,19 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 	}
 }
 
-// secondStore replaces a dead member by the book. It then starts that member's disk and an old copy of another, cut off
+// secondStore replaces a dead member by the book. It then starts that member's disk and old copies of two others, cut off
 // from all but one new server, and waits until that server has a lease from them.
 func (s scenario) secondStore() (members []*Machine, server *Machine, heal func()) {
-	dead, reverted, server := s.followers()[0], s.followers()[1], s.Servers[3]
+	dead, reverted, server := s.followers()[0], together{s.followers()[1], s.followers()[2]}, s.Servers[3]
 	snapshot := reverted.Backup()
 	dead.PowerOff()
 	s.do(removeDead(dead))
-	s.do(addMember(s.NewMember()))
+	for range 3 { // So that the real store can spare the two.
+		s.do(addMember(s.NewMember()))
+	}
 	s.confirmACreateAndAnAdvance()
 
-	side := []*Machine{dead, reverted, server}
+	side := reverted.and(dead, server)
 	heal = s.cutOff(side...)
 	server.Kill()
 	s.Run(time.Second)
@@ -292,11 +290,11 @@ func (s scenario) secondStore() (members []*Machine, server *Machine, heal func(
 	each(side, (*Machine).Start)
 	s.until("the second store grants a lease", func() bool { return server.process.(*timestampServer).Ready(server.clock()) == nil })
 	server.Pause() // No client may reach it, since nothing could keep two stores in order.
-	return side[:2], server, heal
+	return reverted.and(dead), server, heal
 }
 
 func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	members, server, heal := s.secondStore()
 	heal()
 	s.until("the old disk has been replaced", func() bool { return members[1].drive.catalog().Owners[99] != 0 })
@@ -313,13 +311,13 @@ func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
 
 // While the member followed the second store, it expected the real store's servers to catch up with that one's log.
 func TestMemberThatHasLeftASecondStoreTakesPartInFailovers(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	members, _, heal := s.secondStore()
 	returned := members[1]
 	heal()
 	s.until("the old disk has been replaced", func() bool { return returned.drive.catalog().Owners[99] != 0 })
 	s.Run(5 * time.Second)
-	where(s.followers(), func(m *Machine) bool { return m != returned })[0].Kill()
+	each(where(s.followers(), func(m *Machine) bool { return m != returned })[:2], (*Machine).Kill)
 	s.Primary(1).Kill()
 	s.served()
 }
@@ -327,7 +325,7 @@ func TestMemberThatHasLeftASecondStoreTakesPartInFailovers(t *testing.T) {
 // The servers remember the cluster, and every disk holds the entry that formed it. But no disk knows that entry to be committed.
 func TestClusterSurvivesABlackoutJustAfterItHasFormed(t *testing.T) {
 	t.Parallel()
-	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1}, Seed: *scenarioSeed, Members: 3, TrustClocks: true, Latency: ms / 4, Sync: 200 * ms})
+	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1}, Seed: *scenarioSeed, Members: 4, Latency: ms / 4, Sync: 200 * ms})
 	remembers := func(m *Machine) bool { return m.process.(*timestampServer).View().Cluster != 0 }
 	w.Await(recoveryLimit, func() bool { return w.Catalog().Cluster != 0 })
 	each(w.Members, (*Machine).HangDisk)
@@ -348,7 +346,7 @@ func TestClusterSurvivesABlackoutJustAfterItHasFormed(t *testing.T) {
 
 // The server can be heard, but hears nothing, so nobody can tell it that it has followed a second store.
 func TestDeafServerOfASecondStoreIsNoWitnessAgainstTheRealOne(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	members, server, heal := s.secondStore()
 	s.Disturb(s.Others(server), []*Machine{server}, Noise{Loss: 1})
 	heal()
@@ -363,7 +361,7 @@ func TestDeafServerOfASecondStoreIsNoWitnessAgainstTheRealOne(t *testing.T) {
 
 // The thief names members of its own, in a change that seems to have settled long after anything that the store has seen.
 func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	thief, endOfTime := s.Servers[3], ids.Position{Term: math.MaxUint64}
 	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}, Changes: 1, Since: endOfTime, Updated: endOfTime}}
 	var keepLying func()
@@ -401,7 +399,7 @@ func (s scenario) replaceAllMembers() (former []*Machine) {
 // With every member present a restart waits only half a second, and the servers must be asked in that time. They renew
 // only with the later members, which are down.
 func TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	former := s.replaceAllMembers()
 	present := s.Members
 	each(present, (*Machine).PowerOff)
@@ -413,9 +411,9 @@ func TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers(t *testin
 
 // A member passes on what it has heard, so two members can go on remembering a restart after its last copy is lost.
 func TestMembersThatHeardOfALostEntryAreNamedAndCanBeOverruled(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	holder, reverted := s.Members[0], s.Members[1:]
-	snapshots := [][]byte{reverted[0].Backup(), reverted[1].Backup()}
+	snapshots := together(reverted).Backup()
 	s.restartStore()
 	s.served()
 	each(slices.Concat(s.Servers, reverted), (*Machine).Kill)
@@ -439,7 +437,7 @@ func TestMembersThatHeardOfALostEntryAreNamedAndCanBeOverruled(t *testing.T) {
 
 // An operator removes a member of a second store, so each store has a settled change that the other lacks.
 func TestRivalStoresBothStopUntilOneIsSwitchedOff(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	absent := s.Leader()
 	members, server, heal := s.secondStore()
 	remove := s.named(removeDead(absent))
@@ -467,7 +465,7 @@ func TestRivalStoresBothStopUntilOneIsSwitchedOff(t *testing.T) {
 
 // Only the servers can lead an old disk to the present members, and a thief testifies far more often than they do.
 func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	old, thief := s.replaceAllMembers()[0], s.Servers[3]
 	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}}}
 	old.Start()
@@ -479,19 +477,19 @@ func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
 
 // As in TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut, but the member that holds those entries is present, and overruled.
 func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
-	s := newScenario(t, trusting(3))
-	holder, down, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	s := newScenario(t)
+	holder, down, reverted := s.Leader(), s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	snapshot, before := reverted.Backup(), s.setup.Lease
 	down.PowerOff()
 	s.setup.Lease = lease.Max
-	each([]*Machine{holder, reverted}, func(m *Machine) { m.Kill(); m.Start() })
+	each(reverted.and(holder), func(m *Machine) { m.Kill(); m.Start() })
 	s.Run(20 * time.Second)
 	spare := s.Primary(2)
 	s.do(handover(s.group(2).ID, s.standby(2)))
 	s.served()
 
 	s.setup.Lease = before
-	side := []*Machine{holder, down, reverted, spare, s.Clients[1]}
+	side := reverted.and(holder, down, spare, s.Clients[1])
 	s.cutOff(side...)
 	s.Run(10 * ms)
 	holder.HangDisk()
@@ -499,7 +497,7 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 	spare.Kill()
 	each(side[1:], (*Machine).Start)
 	s.Run(100 * ms)
-	each([]*Machine{down, reverted}, func(m *Machine) {
+	each(reverted.and(down), func(m *Machine) {
 		m.do(func(now clock.Instant) { m.member().Overrule(now, []ids.Address{holder.Address, spare.Address}) })
 	})
 	s.judge.lineage.overruled = []*Machine{holder, spare}
@@ -513,7 +511,7 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 // One address is a member's in both stores, so a server of the real store may send its raises there. An answer names a
 // position in the second store's log, which the real store will never reach.
 func TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	members, server, heal := s.secondStore()
 	real := where(s.stores, func(m *Machine) bool { return !slices.Contains(members, m) })
 	server.Kill()
@@ -531,7 +529,7 @@ func TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne(t *testing.T) 
 
 // Members keep a record of each incarnation that renews, and have room for only so many.
 func TestLyingServerCannotCrowdOutOthersWithMadeUpIncarnations(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	thief, honest := s.Servers[3], s.Servers[:3]
 	for i := range 2 * ids.MaxServers {
 		renew := &msg.Message{Renew: &msg.Renew{Incarnation: ids.Incarnation(i + 1)}}
@@ -547,12 +545,12 @@ func TestLyingServerCannotCrowdOutOthersWithMadeUpIncarnations(t *testing.T) {
 
 // The second store stays cut off from the real one, and keeps offering its view to the server that has left it.
 func TestServerThatHasLeftASecondStoreDoesNotGoBackWhileTheRealOneRestarts(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	second, server, heal := s.secondStore()
 	others := where(s.Members, func(m *Machine) bool { return !slices.Contains(second, m) })
 	each(others, (*Machine).Kill)
 	heal()
-	s.Cut(second, s.Others(second[0], second[1], server))
+	s.Cut(second, s.Others(append(second, server)...))
 	s.Cut([]*Machine{server}, slices.Concat(s.Clients, s.Servers))
 	server.Resume()
 	each(others, (*Machine).Start)
@@ -569,7 +567,7 @@ func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
 }
 
 func leaveSecondStore(t *testing.T, cutLastsLonger time.Duration) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	former := s.replaceAllMembers()
 	each(s.Clients, (*Machine).Kill)
 	each(s.Servers, (*Machine).Kill)
@@ -589,7 +587,7 @@ func leaveSecondStore(t *testing.T, cutLastsLonger time.Duration) {
 
 // Seed 9310033639 at 65cf50d. The empty members hear of the cluster during their first election, and the one disk lacks a create.
 func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
-	s := newScenario(t, trusting(3))
+	s := newScenario(t)
 	first, fourth := s.Members, s.NewMember()
 	s.do(addMember(fourth))
 	s.Run(time.Second)
@@ -613,7 +611,7 @@ func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
 func TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk(t *testing.T) {
 	for name, interrupt := range map[string]func(*Machine){"running": func(*Machine) {}, "after a power cut": (*Machine).PowerOff} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			first, fourth := s.Members, s.NewMember()
 			s.do(addMember(fourth))
 			s.Run(time.Second)
@@ -673,7 +671,7 @@ func (s scenario) createWithout(laggard *Machine) {
 func TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk(t *testing.T) {
 	for _, added := range []bool{false, true} {
 		t.Run(fmt.Sprint("a member is added: ", added), func(t *testing.T) {
-			s := newScenario(t, trusting(3))
+			s := newScenario(t)
 			attempts := s.failToForm()
 			reverted, laggard := s.Members[:2], s.Members[2]
 			if added {
@@ -692,16 +690,11 @@ func TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk(t *testing.T) 
 }
 
 // Members hear of the cluster while they save the term of another attempt to form one. A call for votes arrives just
-// after that save, and the election and the copying of the log can fit in before their next tick. Under --trust-clocks
-// the era would also lack a second, so there this is one guard of two.
+// after that save, and the election and the copying of the log can fit in before their next tick.
 func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *testing.T) {
 	for seed := range uint64(24) { // Only some timings fit.
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			store := withMembers(4)
-			if seed < 8 {
-				store = trusting(3)
-			}
-			s := newScenario(t, store, func(setup *Setup) { setup.Seed, setup.Latency, setup.Sync = setup.Seed+seed, ms/20, ms/20 })
+			s := newScenario(t, func(setup *Setup) { setup.Seed, setup.Latency, setup.Sync = setup.Seed+seed, ms/20, ms/20 })
 			last := len(s.Members) - 1
 			voters, third, laggard := s.Members[:last-1], s.Members[last-1], s.Members[last]
 			attempts := s.failToForm()
@@ -741,7 +734,7 @@ func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *test
 func TestStoreFormsThoughAPowerCutLosesTheNewClustersName(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed += seed })
+			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
 			each(slices.Concat(s.Members, s.Servers, s.Clients), (*Machine).PowerOff)
 			s.Run(10 * ms)
 			each(s.Members, func(m *Machine) { m.SwapDisk(nil); m.SlowDisk(100 * ms); m.Start() })

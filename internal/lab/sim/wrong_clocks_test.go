@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/lease"
 )
 
@@ -57,7 +58,7 @@ func TestEqualFreezesAtDifferentTimesSendNothingBack(t *testing.T) {
 // No clock stops. Most members' clocks run fast, so they release a primary that is cut off before its lease has ended.
 func TestFastClocksOfMembersSendNothingBack(t *testing.T) {
 	s := newScenario(t, withLease(lease.Max))
-	each(s.Members[:lease.Majority(len(s.Members))], func(m *Machine) { m.setClockRate(1.2) })
+	each(s.Members[:quorum.Of(len(s.Members)).Size()], func(m *Machine) { m.setClockRate(1.2) })
 	s.Run(5 * time.Second)
 	old, client := s.Primary(2), s.NewClient()
 	s.get(client, 2)

@@ -247,6 +247,7 @@ func (x *NotLeader) GetLeader() string {
 }
 
 // Unconfirmed is the detail of a failure whose operation has taken effect, but is on too few disks to be sure to last.
+// Only release 0.1.0 sends it.
 type Unconfirmed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2641,7 +2642,10 @@ type RemoveMember struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// As in AddMember. To remove a member that is down, list it here too.
-	Destroyed     []string `protobuf:"bytes,2,rep,name=destroyed,proto3" json:"destroyed,omitempty"`
+	Destroyed []string `protobuf:"bytes,2,rep,name=destroyed,proto3" json:"destroyed,omitempty"`
+	// A newcomer that must catch up before the member is removed. It is also added first, unless that would leave the store
+	// depending on it, or there is no seat for both. Follow with an AddMember for it.
+	Replacement   string `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2688,6 +2692,13 @@ func (x *RemoveMember) GetDestroyed() []string {
 		return x.Destroyed
 	}
 	return nil
+}
+
+func (x *RemoveMember) GetReplacement() string {
+	if x != nil {
+		return x.Replacement
+	}
+	return ""
 }
 
 // Forgets a timestamp server that has stopped.
@@ -2888,10 +2899,11 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\tAddMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"F\n" +
+	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"h\n" +
 	"\fRemoveMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"(\n" +
+	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\x12 \n" +
+	"\vreplacement\x18\x03 \x01(\tR\vreplacement\"(\n" +
 	"\fRemoveServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress2\xbc\x06\n" +
 	"\x05Admin\x12M\n" +

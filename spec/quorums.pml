@@ -1,27 +1,18 @@
-/* How many disks a restart must see, and a confirmation must have, if one disk at a time may be old.
+/* Any two quorums share two members, also one change of members apart, so one disk at a time may be old.
  *
- * A set of members is ENOUGH if it shares two members with every majority, so that one of the two may have an old disk.
- * That is 3 of 3, 3 of 4, and 4 of 5. With an even number it is a majority. A store is of one of two kinds.
- *
- *   careful    A restart waits for enough disks. Wall clocks read anything. Members are added and removed.
- *   trusting   An odd store under --trust-clocks. A restart needs only a majority, and the wall clock is right.
+ * A quorum is a majority of the seats, and an odd number of members leaves one seat vacant: 3 of 3 or 4, and 4 of 5.
+ * The same quorum commits, confirms, elects and restarts. Wall clocks read anything. Members are added and removed.
  *
  * Leaders are elected within an era as well as in a restart, and several may believe that they lead. An acknowledgement
  * may be counted after the disk that gave it has gone back. The votes of one election are cast in one step. An empty disk
  * is an old one, which here may even vote. */
 
 mtype = {
-	enough_to_restart, /* A careful store restarts only from enough disks. */
-	enough_of_logged,  /* They must also be enough of a membership that the log holds, though not known to be committed. */
-	enough_of_known,   /* And still enough of the last membership that is known to be committed. */
-	proven_to_vouch,   /* Fewer will do if every majority has one of them, and that one is proven, so that its disk is not old. */
-	proven_half,       /* A further disk is empty. It copies the latest log of half an even store only if that half is proven. */
-	change_first,      /* A leader adds only an empty entry while a membership in its log is not known to be committed. */
-	right_clock,       /* A trusting store needs a right clock, whatever else it does. */
-	enough_to_confirm, /* A trusting store confirms a command only when enough disks have it. */
+	vacant_seat,       /* An odd store counts as the next even one with a dead member. */
+	one_change,        /* An entry adds or removes one member, and swaps none. */
+	proven_half,       /* A further disk is empty. It copies the latest log of half of the seats only if that half is proven. */
 	era_above_seen,    /* A new era is above every era that the disks at hand have entered. */
 	latest_log,        /* Nobody votes for a log that is earlier than its own. */
-	proven_to_vote,    /* A member that has started votes within an era only once the others have given it their log. */
 	one_old_disk       /* No disk goes back while another old one has yet to take a committed log. */
 }
 
@@ -35,8 +26,8 @@ mtype = {
 
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 #define each(test) (test(0) | test(1) << 1 | test(2) << 2 | test(3) << 3 | test(4) << 4)
-#define majority(set, all) (2 * size((set) & (all)) > size(all))
-#define enough(set, all) (size((set) & (all)) >= size(all) - size(all) / 2 + 1)
+#define seats(all) (size(all) + (kept(vacant_seat) -> size(all) % 2 : 0))
+#define majority(set, all) (2 * size((set) & (all)) > seats(all))
 
 /* Every log that there has ever been, by its last entry. Each entry is both a command and a raised ceiling. */
 typedef Log {
@@ -51,7 +42,6 @@ typedef Log {
 Log log[ENTRIES + 1];
 byte last, commits, confirmed_before;
 byte idle; /* The entries that are neither. */
-bool trusting;
 
 byte disk[ADDRESSES], term[ADDRESSES];
 byte sure;    /* The addresses that know that their last entry is committed. */
@@ -91,7 +81,7 @@ inline elect(its_term, floor) {
 	}
 	leading = leading & ~set | 1 << m;
 	if
-	:: !settled && kept(change_first) -> append(log[disk[m]].members, 0); log[last].ceiling--; idle = idle | 1 << last
+	:: !settled -> append(log[disk[m]].members, 0); log[last].ceiling--; idle = idle | 1 << last
 	:: else -> append(log[disk[m]].members, floor)
 	fi
 }
@@ -106,20 +96,15 @@ inline highest_term() {
 #define accepts(v) ((rank(v) <= rank(m) || !kept(latest_log)) && has(applied(m) | log[disk[m]].members, v))
 #define in_era(v) (term[v] / TERMS <= log[disk[m]].term / TERMS) /* Until a log has an entry of an era, its elections are restarts. */
 #define restarters each(accepts)
-#define electors (each(accepts) & each(in_era) & ~(kept(proven_to_vote) -> started : 0))
+#define electors (each(accepts) & each(in_era) & ~started)
 #define wins (has(set, m) && majority(set, applied(m)))
-#define covers(all) (enough(set, all) || 2 * size(set & ~(kept(proven_to_vouch) -> old : 0) & (all)) >= size(all))
-#define sees(all, rule) (kept(rule) && kept(enough_to_restart) && !trusting -> covers(all) : majority(set, all))
-#define may_restart (wins && (settled -> sees(applied(m), enough_to_restart) : \
-	sees(applied(m), enough_of_known) && sees(log[disk[m]].members, enough_of_logged)))
 
 /* With its copy, the empty member completes a majority for m. */
-#define may_be_copied (settled && size(applied(m)) % 2 == 0 && has(set & applied(m), m) && \
-	2 * size(set & ~(kept(proven_half) -> old : 0) & applied(m)) >= size(applied(m)))
+#define may_be_copied (settled && has(set & applied(m), m) && \
+	2 * size(set & ~(kept(proven_half) -> old : 0) & applied(m)) >= seats(applied(m)))
 
 /* True time is the number of entries that have been made, so a right clock is above every ceiling. */
 #define right_time (last + 1)
-#define any_clock (!trusting || !kept(right_clock))
 
 /* Member n starts from a disk that holds any log at all, and perhaps says that it is committed. */
 #define may_go_back ((!(old & ~(1 << n)) || !kept(one_old_disk)) && (has(commits, k / 2) || k % 2 == 0))
@@ -140,7 +125,7 @@ inline try_election() {
 	highest_term();
 	if
 	:: clock == NO_RESTART && !(set & ~electors) && wins -> elect(top + 1, 0)
-	:: clock != NO_RESTART && !(set & ~restarters) && may_restart ->
+	:: clock != NO_RESTART && !(set & ~restarters) && wins ->
 		top = (kept(era_above_seen) -> max(clock, top / TERMS + 1) : clock); elect(top * TERMS, clock)
 	:: else -> put_back()
 	fi;
@@ -159,30 +144,30 @@ inline election() {
 		if
 		:: clock = NO_RESTART
 		:: clock = right_time
-		:: any_clock -> clock = 0
-		:: any_clock -> clock = right_time + 3
+		:: clock = 0
+		:: clock = right_time + 3
 		fi;
 		d_step { try_election() }
 	:: else
 	fi
 }
 
-/* A leader that could be elected could also commit its log, and issue from just above its ceiling or the floor. */
-inline judge_leader(floor) {
+/* A leader that could be elected could also commit its log, and issue from just above its ceiling. */
+inline judge_leader() {
 	assert(!(confirmed_before & ~log[disk[m]].entries));
-	assert(max(log[disk[m]].ceiling + 1, floor) > highest)
+	assert(log[disk[m]].ceiling + 1 > highest)
 }
 
 inline judge_elections() {
 	for (m : 0 .. ADDRESSES - 1) {
 		set = electors;
 		if
-		:: wins -> judge_leader(0)
+		:: wins -> judge_leader()
 		:: else
 		fi;
 		set = restarters;
 		if
-		:: may_restart || may_be_copied -> judge_leader((any_clock -> 0 : right_time))
+		:: wins || may_be_copied -> judge_leader()
 		:: else
 		fi
 	}
@@ -229,8 +214,7 @@ inline commit() {
 /* The leader confirms as soon as it may, since doing so later allows nothing more. */
 inline confirm() {
 	if
-	:: has(sure, m) && (!trusting || !kept(enough_to_confirm) || enough(head.acked, head.members)) ->
-		confirmed_before = confirmed_before | head.entries & ~idle
+	:: has(sure, m) -> confirmed_before = confirmed_before | head.entries & ~idle
 	:: else
 	fi
 }
@@ -245,7 +229,12 @@ inline change() {
 			disk[n] = disk[m]; term[n] = term[m]; sure = sure | 1 << n; leading = leading & ~(1 << n)
 		:: else
 		fi;
-		set = head.members ^ 1 << n; append(set, 0)
+		set = head.members ^ 1 << n;
+		if
+		:: !kept(one_change) && !has(head.members, n) -> choose(k, 0, ADDRESSES - 1); set = set & ~(1 << k) | 1 << m
+		:: else
+		fi;
+		append(set, 0)
 	:: else
 	fi
 }
@@ -273,7 +262,6 @@ inline clear() { twins = 0; m = 0; n = 0; k = 0; set = 0; clock = 0; started = 0
 active proctype store() {
 	atomic {
 		if :: set = 7 :: set = 15 :: set = 31 fi;
-		if :: trusting = size(set) % 2 :: skip fi;
 		log[0].entries = 1; log[0].members = set; log[0].known = set;
 		commits = 1; confirmed_before = 1; sure = 31; leading = 1; set = 0
 	};
@@ -285,7 +273,7 @@ end:	do
 		:: has(leading, m) -> replicate(); confirm()
 		:: has(leading, m) && !has(sure, m) && majority(head.acked, applied(m)) -> commit(); confirm()
 		:: has(leading, m) && has(sure, m) && last < ENTRIES -> set = head.members; append(set, 0)
-		:: has(leading, m) && has(sure, m) && last < ENTRIES && !trusting -> change()
+		:: has(leading, m) && has(sure, m) && last < ENTRIES -> change()
 		:: last < ENTRIES && !has(twins, m) -> election()
 		:: else
 		fi;
