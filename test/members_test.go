@@ -27,7 +27,6 @@ func (r *rig) hasVoters(count int) {
 	})
 }
 
-
 func TestStoreGrowsToSixMembersAndShrinksBack(t *testing.T) { growAndShrink(t, stores["four"]) }
 
 func growAndShrink(t *testing.T, config cluster.Config) {
@@ -143,7 +142,7 @@ func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
 	r.run("member remove %s", notStarted.Address)
 
 	rejects(t, r.Cluster, "member add nonsense", "not a host:port")
-	for len(r.Members()) > 2 {
+	for len(r.Members()) > 3 {
 		r.must(r.RemoveMember(deadline(t, patience), r.Members()[0]))
 	}
 	rejects(t, r.Cluster, "member remove "+r.Members()[0].Address, "the fewest")

@@ -256,8 +256,8 @@ func majorityOf(members []*cluster.Process) int { return len(members)/2 + 1 }
 
 // stores holds a store of each size, and the odd ones under each flag.
 var stores = map[string]cluster.Config{
-	"four":                  {Members: 4},
-	"six":                   {Members: 6},
+	"four":        {Members: 4},
+	"six":         {Members: 6},
 	"four strict": {Members: 4, Strict: true},
 }
 

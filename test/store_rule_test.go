@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-
 // startBare returns a cluster with nine tenants, which no rig judges, because the test takes its majority away.
 func startBare(t *testing.T, config cluster.Config) *rig {
 	t.Parallel()
@@ -30,7 +29,6 @@ func (r *rig) parties() (lagging []*cluster.Process, bad *cluster.Process, away 
 	minority := len(members) - majorityOf(members)
 	return members[:minority], members[minority], members[len(members)-minority:]
 }
-
 
 // restartWithout starts every process but some, and demands that a tenant is served in time. It returns the timestamp.
 func (r *rig) restartWithout(away []*cluster.Process, tenant uint64) uint64 {
@@ -97,8 +95,6 @@ func TestLongAdvanceOutlastsARestartWithOneOldDisk(t *testing.T) {
 		}
 	}, "four", "six")
 }
-
-
 
 // A removed member's disk that has not saved the removal could help to start a second store.
 func TestRemovingADeadMemberAssumesNoDiskDestroyed(t *testing.T) {
@@ -175,10 +171,10 @@ func TestStatusSaysWhenTheStoreIsOddAndWhatThatCosts(t *testing.T) {
 	for name, cost := range map[string]string{"four": "all service stops while any of them is down", "six": "outlasts the loss of only one"} {
 		t.Run(name, func(t *testing.T) {
 			r := startBare(t, stores[name])
-				if status := r.run("status"); strings.Contains(status, odd) {
-					t.Errorf("four members are called odd:\n%s", status)
-				}
-				r.must(r.RemoveMember(deadline(t, patience), r.Members()[0]))
+			if status := r.run("status"); strings.Contains(status, odd) {
+				t.Errorf("four members are called odd:\n%s", status)
+			}
+			r.must(r.RemoveMember(deadline(t, patience), r.Members()[0]))
 			for form, said := range map[string]string{
 				"text": r.run("status"),
 				"JSON": strings.Join(printed[report.Status](r, "status").Problems, "\n"),

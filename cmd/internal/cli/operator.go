@@ -143,6 +143,8 @@ type draft struct {
 	// may be Unconfirmed.
 	before   func(limitsOf ...uint64) (report.Status, error)
 	overrule bool // First overrule the store's witnesses.
+	// then are further changes, each made once the one before is complete. A dry run leaves them out.
+	then []*tsov1.ChangeRequest
 	// outcome, if set, words the store's answer, in place of the command's sentence.
 	outcome func(*tsov1.ChangeResponse) result
 }
@@ -166,6 +168,11 @@ func change(cmd *cobra.Command, describe func(req *draft, args []string) (string
 			return result{}, err
 		}
 		done, err := store.Change(ctx, &req.ChangeRequest)
+		for _, next := range req.then {
+			if err == nil && !req.DryRun {
+				done, err = store.Change(ctx, next)
+			}
+		}
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)

@@ -16,6 +16,9 @@ import (
 	"slices"
 )
 
+// FewestMembers is the fewest that a removal may leave: four seats, of which one is vacant.
+const FewestMembers = 3
+
 // Rule is how a store with some number of members counts them.
 type Rule struct{ members int }
 

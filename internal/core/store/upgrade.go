@@ -46,7 +46,7 @@ func (m *Member) refuseToFinalize() *catalog.Error {
 	switch current := &m.catalog.Membership; {
 	case m.catalog.Version >= version.Third:
 		return nil
-	case quorum.Of(len(current.Members)).HasVacantSeat() || len(current.Members) < fewestMembers:
+	case quorum.Of(len(current.Members)).HasVacantSeat() || len(current.Members) < quorum.FewestMembers:
 		return &catalog.Error{
 			Problem: fmt.Sprintf("the store has %d members, and an upgrade is finalized only with 4 or 6", len(current.Members)),
 			Next:    "fill the vacant seat with `tso member add`",

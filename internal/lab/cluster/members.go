@@ -62,31 +62,22 @@ func (c *Cluster) RemoveMember(ctx context.Context, p *Process) error {
 	return nil
 }
 
-// ReplaceMember replaces a member by one at a new address, and kills the old one. As docs/operations.md says, it adds
-// before it removes, unless the old member is dead or the store has no room for another.
+// ReplaceMember starts a process at a new address, runs `tso member replace`, and kills the old member.
 func (c *Cluster) ReplaceMember(ctx context.Context, old *Process) error {
-	add := func() error {
-		newcomer, err := c.NewMember()
-		if err != nil {
-			return err
-		}
-		return c.AddMember(ctx, newcomer)
-	}
-	remove := func() error {
-		err := c.RemoveMember(ctx, old)
-		if err == nil {
-			old.Kill()
-		}
+	newcomer, err := c.NewMember()
+	if err != nil {
 		return err
 	}
-	first, second := add, remove
-	if !old.Running() || len(c.Members()) == MaxMembers {
-		first, second = remove, add
-	}
-	if err := first(); err != nil {
+	if err := newcomer.Start(); err != nil {
 		return err
 	}
-	return second()
+	if _, err := c.Run(ctx, "member", "replace", old.Address, newcomer.Address); err != nil {
+		return err
+	}
+	c.reclassify(newcomer, &c.outsiders, &c.members)
+	c.reclassify(old, &c.members, &c.outsiders)
+	old.Kill()
+	return nil
 }
 
 func (c *Cluster) reclassify(p *Process, from, to *[]*Process) {

@@ -22,15 +22,15 @@ type story struct {
 	a, b, c *Machine // The first leader, and two followers.
 	// lagging is C and as many more followers as the store can spare. With B and one more, they make bare.
 	lagging, bare []*Machine
-	pair together // B and the last follower, which are what two majorities of four share.
+	pair          together // B and the last follower, which are what two majorities of four share.
 }
 
 // together are members that fail as one, as those on one host do. It takes two old disks to lose a committed entry.
 type together []*Machine
 
 func (t together) and(others ...*Machine) []*Machine { return slices.Concat(others, t) }
-func (t together) Start() { each(t, (*Machine).Start) }
-func (t together) PowerOff() { each(t, (*Machine).PowerOff) }
+func (t together) Start()                            { each(t, (*Machine).Start) }
+func (t together) PowerOff()                         { each(t, (*Machine).PowerOff) }
 
 func (t together) Backup() (disks [][]byte) {
 	each(t, func(m *Machine) { disks = append(disks, m.Backup()) })

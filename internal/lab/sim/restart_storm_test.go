@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -128,7 +129,7 @@ func (s *storeStorm) changeMembers() {
 	var op catalog.Operation
 	outsiders := where(s.stores, func(m *Machine) bool { return !slices.Contains(s.Members, m) })
 	switch {
-	case len(s.Members) > fewestMembers && (len(s.Members) == catalog.MaxMembers || s.chance(0.5)):
+	case len(s.Members) > quorum.FewestMembers && (len(s.Members) == catalog.MaxMembers || s.chance(0.5)):
 		op = removeMember(pick(s.rand, s.followers()...))
 	case len(outsiders) > 0 && (len(s.stores) >= 8 || s.chance(0.5)):
 		op = addMember(pick(s.rand, outsiders...))
