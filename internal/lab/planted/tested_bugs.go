@@ -93,17 +93,17 @@ var testedBugs = []bug{
 		caughtBy(simulator, "TestSecondChangeWaitsForLeasesFromBeforeTheFirst"),
 	plant("a change of members waits only for a majority to save the last", "core/store/members.go",
 		"case len(current.Unsaved) > 0:", "case len(current.Unsaved) > 1:").
-		caughtBy(simulator, "TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore"),
+		caughtBy(simulator, "TestTwoOldDisksAndAMemberThatMissedAChangeStartNoSecondStore"),
 	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
 		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
-		caughtBy(simulator, "TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore"),
+		caughtBy(simulator, "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
 	plant("a restart goes by the members on the command line", "core/store/peers.go",
 		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
 		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
 		and("core/store/peers.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
 		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
 		and("core/store/copies.go", "return m.catalog.Membership.Members", "return m.latest.Members").
-		caughtBy(simulator, "TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore"),
+		caughtBy(simulator, "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").
 		caughtBy(simulator, "TestThoseWhoMissedEveryChangeFindTheNewMembers"),

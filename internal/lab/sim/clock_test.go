@@ -54,13 +54,13 @@ func TestRestartOfABareMajorityWithOneWrongClockKeepsToRealTime(t *testing.T) {
 }
 
 func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing.T) {
-	for name, slowOnes := range map[string]int{"one of two": 1, "both": 2} {
+	for name, slowOnes := range map[string]int{"one of three": 1, "two": 2, "all": 3} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
 			backup, _ := s.Catalog().Backup()
 			leader, followers := s.Leader(), s.followers()
 			followers[0].PowerOff()
-			slow := []*Machine{followers[1], leader}[:slowOnes]
+			slow := []*Machine{followers[1], leader, followers[2]}[:slowOnes]
 			each(slow, func(m *Machine) { m.SetWall(-time.Hour) })
 			s.Run(8 * time.Second)
 			s.served()
@@ -294,7 +294,7 @@ func TestRestoreWaitsUntilTheTimeIsCertain(t *testing.T) {
 	s.until("the servers register", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
 	each(append([]*Machine{s.Members[2]}, s.Servers[1:]...), (*Machine).PowerOff)
 	s.Members[0].SetWall(day)
-	s.Run(10 * time.Second) // The third member's clock is forgotten.
+	s.Run(10 * time.Second) // The dead member's clock is forgotten.
 	_, done := s.Do(recoveryLimit, s.initOperation())
 	s.expect(!done, "a backup was restored while the clocks disagreed")
 	each(s.Servers[1:], (*Machine).Start)

@@ -37,7 +37,6 @@ func TestFourMembersLoseNothingToOneOldDiskUnderAnyClocks(t *testing.T) {
 	}
 }
 
-// Three members that trust their clocks would wait here for a day.
 func TestFourMembersRestartThoughTheyCannotTellTheTime(t *testing.T) {
 	s := newStory(t)
 	server := s.standby(2)

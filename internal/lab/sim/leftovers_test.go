@@ -104,6 +104,7 @@ func TestLongLeaseOutlastsAStallSoonAfterAFailover(t *testing.T) {
 }
 
 // This is TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn with a lead of minutes, after which an era's random step is small.
+// Only one disk is old, so no luck may be needed.
 func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.T) {
 	if testing.Short() {
 		t.Skip("few seeds would show the bug, so this runs many")
@@ -117,14 +118,15 @@ func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.
 			s.Run(5 * time.Second)
 			s.blackout()
 			disk := s.b.Backup()
-			s.powerOn(s.a, s.b)
+			s.powerOn(s.pair.and(s.a)...)
 			s.Run(5 * time.Second)
 
 			heal := s.cutOff(s.a)
 			each(s.Servers, (*Machine).Kill)
+			s.pair.PowerOff()
 			s.b.SwapDisk(disk)
 			s.Run(time.Second)
-			s.powerOn(s.b, s.c)
+			s.powerOn(s.pair.and(s.c)...)
 			s.unjudged(recoveryLimit, s.c.member().Serving)
 			s.begin(create(99))
 			s.unjudged(5*time.Second, nil)
@@ -145,7 +147,7 @@ func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.
 				outcomes[call.Outcome]++
 			}
 			if outcomes[history.Issued] > 0 && outcomes[history.Unknown] > 0 {
-				t.Errorf("three clients, which each ask another member first, get %v for tenant 99", outcomes)
+				t.Errorf("four clients, which each ask another member first, get %v for tenant 99", outcomes)
 			}
 		})
 	}

@@ -11,13 +11,13 @@ import (
 func TestTwoAdditionsAtOnceBothFinish(t *testing.T) {
 	s := newScenario(t)
 	newcomers := []*Machine{s.NewMember(), s.NewMember()}
-	for end := s.now + recoveryLimit; s.now < end && len(s.Members) < 5; {
+	for end := s.now + recoveryLimit; s.now < end && len(s.Members) < 6; {
 		for _, newcomer := range newcomers {
 			s.begin(addMember(newcomer))
 			s.Run(repeatInterval / 2)
 		}
 	}
-	s.expect(len(s.Members) == 5, "the store has %v", s.Members)
+	s.expect(len(s.Members) == 6, "the store has %v", s.Members)
 }
 
 func TestNewcomerThatHasStoppedBlocksNoOtherAddition(t *testing.T) {
@@ -26,7 +26,7 @@ func TestNewcomerThatHasStoppedBlocksNoOtherAddition(t *testing.T) {
 	s.do(addMember(s.NewMember()))
 }
 
-// In the other order the store would have four members, of which two have no log, and would wait for a restore.
+// In the other order the store would have five members, of which two are gone, and would stop.
 func TestStoreSurvivesLosingTheSuccessorOfADeadMemberThatWasRemovedFirst(t *testing.T) {
 	s := newScenario(t)
 	dead := s.follower()

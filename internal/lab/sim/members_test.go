@@ -193,7 +193,7 @@ func (s scenario) missTwoChanges() {
 	s.cutOff(kept.and(primary, removed, s.Clients[0])...)
 }
 
-// The primary's long lease comes from two members, and neither is among the two that revoke it two changes later.
+// The primary's long lease comes from three of the first four members. It is revoked two changes later.
 func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
 	s := newOrderScenario(t, withLease(lease.Max))
 	primary, leader, removed := s.Primary(1), s.Leader(), s.follower()
@@ -300,7 +300,7 @@ func TestNothingAfterARemovalIsCommittedByTheOldMajority(t *testing.T) {
 	s.begin(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
 	s.until("the member is removed", func() bool { return len(s.Members) == 3 })
 	s.Run(time.Second)
-	s.expect(s.Catalog().Applied == s.Catalog().Membership.Since, "only two of the three members has saved entry %d", s.Catalog().Applied.Revision)
+	s.expect(s.Catalog().Applied == s.Catalog().Membership.Since, "only two of the three members have saved entry %d", s.Catalog().Applied.Revision)
 	hung.RepairDisk()
 	s.served()
 }

@@ -163,8 +163,8 @@ func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testin
 	s.get(s.Clients[0], 2)
 }
 
-// Seed 63170003028149 at 32babac. Two of three members had heard of a removal, but their Raft still counted by four.
-// The removed member had the latest log, so it voted for neither, and it could not be elected itself.
+// Seed 63170003028149 at 32babac. The members had heard of a removal, but their Raft still counted the removed one.
+// The removed member had the latest log, so it voted for none, and it could not be elected itself.
 func TestMembersThatHearOfARemovalElectWithoutTheRemovedMember(t *testing.T) {
 	s := newScenario(t)
 	s.do(addMember(s.NewMember()))

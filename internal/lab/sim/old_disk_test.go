@@ -13,8 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// These tests judge only what clients and operators are told. Each
-// has a control, which is the same story without one of its faults.
+// These tests judge only what clients and operators are told. Each has a control, which is the same story without one of its faults.
 
 // story is a scenario in which nobody asks unless the test does, and no server's time is biased.
 type story struct {

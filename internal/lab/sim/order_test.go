@@ -237,12 +237,12 @@ func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
 		return len(where(young.Members, func(m *Machine) bool { return m.drive.last.Revision == 2 })) == len(young.Members)
 	})
 	each(s.Members, (*Machine).PowerOff)
-	for i, m := range s.Members[:2] {
+	for i, m := range s.Members[:3] {
 		m.SwapDisk(young.Members[i].Backup())
 		m.Start()
 	}
 	s.Run(5 * time.Second)
-	s.Members[2].Start()
+	s.Members[3].Start()
 	s.Run(3 * time.Second)
 	s.served()
 }

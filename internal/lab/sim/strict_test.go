@@ -11,7 +11,7 @@ import (
 )
 
 // The leader A is slow to save a create, which B has saved already. B comes back with an old disk, and C restarts
-// too. All three hear each other, and A's heartbeats name only what it has saved. If B or C is elected while A leads, A's save
+// too. All hear each other, and A's heartbeats name only what it has saved. If B or C is elected while A leads, A's save
 // ends, it counts what B acknowledged in its last life, and it confirms the create.
 func TestRestartLosesNothingThatAReachableLeaderIsStillSaving(t *testing.T) {
 	for _, isStrict := range []bool{true, false} {

@@ -50,16 +50,17 @@ func TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn(t *testing.T) {
 				each(s.machines, func(m *Machine) { m.SetWall(0) })
 				s.Run(5 * time.Second)
 				s.blackout()
-				disk := s.b.Backup()
-				s.powerOn(s.a, s.b)
+				disk := s.pair.Backup()
+				s.powerOn(s.pair.and(s.a)...)
 				s.Run(5 * time.Second)
 
 				heal := s.cutOff(s.a)
 				each(s.Servers, (*Machine).Kill)
-				s.b.SwapDisk(disk)
+				s.pair.SwapDisk(disk)
 				s.Run(time.Second)
-				s.powerOn(s.b, s.c)
+				s.powerOn(s.pair.and(s.c)...)
 				s.unjudged(recoveryLimit, s.c.member().Serving)
+				s.expect(s.c.member().Serving(), "the store has not restarted, so this test proves nothing")
 				s.begin(create(99))
 				s.unjudged(5*time.Second, nil)
 				heal()
@@ -75,7 +76,7 @@ func TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn(t *testing.T) {
 					outcomes[call.Outcome]++
 				}
 				if outcomes[history.Issued] > 0 && outcomes[history.Unknown] > 0 {
-					t.Errorf("three clients, which each ask another member first, get %v for tenant 99", outcomes)
+					t.Errorf("four clients, which each ask another member first, get %v for tenant 99", outcomes)
 				}
 			})
 		}
@@ -92,13 +93,13 @@ func (s story) unjudged(limit time.Duration, done func() bool) {
 	}
 }
 
-// Every disk is wiped, and a new cluster forms at the same addresses. Then two of the old cluster's heartbeats arrive.
+// Every disk is wiped, and a new cluster forms at the same addresses. Then three of the old cluster's heartbeats arrive.
 func TestLateHeartbeatsOfAnEarlierClusterStopNoMember(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
 		s := newStory(t)
 		old := s.Catalog().Cluster
 		late := func(m *msg.Message) bool { return fault && m != nil && m.Heartbeat != nil && m.Cluster == old }
-		release := s.Disturb([]*Machine{s.b, s.c}, []*Machine{s.a}, Noise{Stall: true, Only: late})
+		release := s.Disturb(s.pair.and(s.c), []*Machine{s.a}, Noise{Stall: true, Only: late})
 		s.Run(60 * ms)
 		each(s.Clients, (*Machine).Kill)
 		s.blackout()

@@ -77,15 +77,15 @@ func TestAdvanceThatEveryMemberSavedDoesNotHoldUpALaterRestart(t *testing.T) {
 func TestForcedAdvanceWaitsForAMemberThatIsUp(t *testing.T) {
 	s := newOrderScenario(t)
 	leader, followers := s.Leader(), s.followers()
-	slow, swapped := followers[0], followers[1]
-	backup := swapped.Backup()
+	slow, swapped := followers[0], together{followers[1], followers[2]}
+	backup := swapped[0].Backup()
 	slow.SlowDisk(100 * ms)
 	op := s.advance(2, 100*365*day)
 	op.Force = true
 	s.do(op)
 	s.served()
-	swapped.SwapDisk(backup)
-	s.restartWith(slow, swapped)
+	swapped[0].SwapDisk(backup)
+	s.restartWith(swapped.and(slow)...)
 	leader.Start()
 	s.served()
 }

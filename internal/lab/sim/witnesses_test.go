@@ -22,13 +22,13 @@ func (s scenario) confirmACreateAndAnAdvance() {
 	s.served()
 }
 
-// No link is cut, and no process of the real cluster stops. Two snapshots of former members are booted.
+// No link is cut, and no process of the real cluster stops. Three snapshots of former members are booted.
 func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing.T) {
 	s := newScenario(t)
 	s.replace(s.Members[0])
 	s.Run(time.Second)
 	former := s.Members
-	snapshots := [][]byte{former[0].Backup(), former[1].Backup()}
+	snapshots := together(former[:3]).Backup()
 	each(former, s.replace)
 	s.confirmACreateAndAnAdvance()
 	present := addressesOf(s.Members)
@@ -95,21 +95,24 @@ func TestNewServerJoinsNoOtherClusterAtAddressesThatAnOldDiskNames(t *testing.T)
 	s.expect(!server.memory.elsewhere, "%v has joined the other cluster", server)
 }
 
-// A dead member is replaced by the book, and is later repaired. One other disk goes back. Those two are cut off for 4 s.
+// A dead member is replaced by the book, and is later repaired. Two other disks go back. Those three are cut off for 4 s.
 func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 	s := newScenario(t)
-	current, dead, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	current, dead, reverted := s.Leader(), s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	snapshot := reverted.Backup()
 	dead.PowerOff()
 	s.do(removeDead(dead))
 	successor := s.NewMember()
 	s.do(addMember(successor))
+	for range 2 { // So that the real store can spare the two.
+		s.do(addMember(s.NewMember()))
+	}
 	s.confirmACreateAndAnAdvance()
 
-	heal := s.cutOff(dead, reverted)
+	heal := s.cutOff(reverted.and(dead)...)
 	s.Run(10 * ms)
 	reverted.SwapDisk(snapshot)
-	each([]*Machine{dead, reverted}, (*Machine).Start)
+	each(reverted.and(dead), (*Machine).Start)
 	s.Run(4 * time.Second)
 	heal()
 	s.Run(20 * time.Second)
@@ -121,11 +124,11 @@ func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 	}
 }
 
-// A deposed leader's log is the longer, but its last entries were never committed. It restarts with an old disk beside
+// A deposed leader's log is the longer, but its last entries were never committed. It restarts with two old disks beside
 // it, and only the servers remember what the next leader committed.
 func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
 	s := newScenario(t)
-	deposed, holder, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	deposed, holder, reverted := s.Leader(), s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	snapshot, heal := reverted.Backup(), s.cutOffButForReservations(deposed)
 	for range 100 {
 		deposed.do(func(now clock.Instant) { deposed.member().Note(now, catalog.Event{Kind: catalog.CommandEvent}) })
@@ -140,7 +143,7 @@ func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
 	heal()
 	s.Run(10 * ms)
 	reverted.SwapDisk(snapshot)
-	each([]*Machine{deposed, reverted}, (*Machine).Start)
+	each(reverted.and(deposed), (*Machine).Start)
 	s.Run(10 * time.Second)
 	holder.Start()
 	s.get(s.Clients[0], 99)
@@ -168,20 +171,23 @@ func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
 // The real store has settled two changes that the old disks lack, and is in the middle of a third.
 func TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished(t *testing.T) {
 	s := newScenario(t)
-	dead, reverted := s.followers()[0], s.followers()[1]
+	dead, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	snapshot := reverted.Backup()
 	dead.PowerOff()
 	s.do(removeDead(dead))
-	s.do(addMember(s.NewMember()))
+	for range 3 { // So that the real store can spare the two.
+		s.do(addMember(s.NewMember()))
+	}
 	s.confirmACreateAndAnAdvance()
-	reverted.PowerOff()
-	s.expect(!s.try(5*time.Second, removeMember(reverted)), "the removal was confirmed, though the member has not saved it")
-	s.expect(s.Catalog().Membership.Leaving == reverted.Address, "the removal has not begun, so this test proves nothing")
+	reverted[0].PowerOff()
+	s.expect(!s.try(5*time.Second, removeMember(reverted[0])), "the removal was confirmed, though the member has not saved it")
+	s.expect(s.Catalog().Membership.Leaving == reverted[0].Address, "the removal has not begun, so this test proves nothing")
 
-	heal := s.cutOff(dead, reverted)
+	heal := s.cutOff(reverted.and(dead)...)
+	s.Run(10 * ms)
 	reverted.SwapDisk(snapshot)
 	dead.retired = false
-	each([]*Machine{dead, reverted}, (*Machine).Start)
+	each(reverted.and(dead), (*Machine).Start)
 	s.Run(6 * time.Second)
 	heal()
 	s.Run(10 * time.Second)
@@ -219,10 +225,10 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 	}
 }
 
-// All three members hear each other, and the one that holds the operation merely syncs slowly.
+// All four members hear each other, and the one that holds the operation merely syncs slowly.
 func TestRestartLosesNothingThatAReachableMemberHolds(t *testing.T) {
 	s := newScenario(t)
-	holder, laggard, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	holder, laggard, reverted := s.Leader(), s.followers()[0], together{s.followers()[1], s.followers()[2]}
 	snapshot := reverted.Backup()
 	laggard.PowerOff()
 	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
@@ -386,7 +392,7 @@ func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T)
 // replaceAllMembers replaces every member by the book, and returns the former ones, switched off and with the disks that they had before.
 func (s scenario) replaceAllMembers() (former []*Machine) {
 	former = s.Members
-	snapshots := [][]byte{former[0].Backup(), former[1].Backup(), former[2].Backup()}
+	snapshots := together(former).Backup()
 	each(former, s.replace)
 	s.confirmACreateAndAnAdvance()
 	for i, snapshot := range snapshots {
@@ -588,10 +594,10 @@ func leaveSecondStore(t *testing.T, cutLastsLonger time.Duration) {
 // Seed 9310033639 at 65cf50d. The empty members hear of the cluster during their first election, and the one disk lacks a create.
 func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
 	s := newScenario(t)
-	first, fourth := s.Members, s.NewMember()
-	s.do(addMember(fourth))
+	first, fifth := s.Members, s.NewMember()
+	s.do(addMember(fifth))
 	s.Run(time.Second)
-	fourth.PowerOff()
+	fifth.PowerOff()
 	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
 	each(slices.Concat(first, s.Servers, s.Clients), (*Machine).PowerOff)
 	s.Run(10 * ms)
@@ -602,9 +608,9 @@ func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
 			return err == nil && ids.EraOf(image.HardState.GetTerm()) != 0
 		})
 	}
-	fourth.Start()
+	fifth.Start()
 	s.Run(recoveryLimit)
-	s.expect(!fourth.member().Serving(), "the store has restarted from one disk of four")
+	s.expect(!fifth.member().Serving(), "the store has restarted from one disk of five")
 }
 
 // As above, but the empty members have saved their first entries, and have not yet learned that those are committed.
@@ -612,10 +618,10 @@ func TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk(t *testing.T) {
 	for name, interrupt := range map[string]func(*Machine){"running": func(*Machine) {}, "after a power cut": (*Machine).PowerOff} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
-			first, fourth := s.Members, s.NewMember()
-			s.do(addMember(fourth))
+			first, fifth := s.Members, s.NewMember()
+			s.do(addMember(fifth))
 			s.Run(time.Second)
-			fourth.PowerOff()
+			fifth.PowerOff()
 			s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
 			each(slices.Concat(first, s.Servers, s.Clients), (*Machine).PowerOff)
 			s.Run(10 * ms)
@@ -627,7 +633,7 @@ func TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk(t *testing.T) {
 			s.Run(ms)
 			each(s.stores, (*Machine).Start)
 			s.Run(recoveryLimit)
-			s.expect(!fourth.member().Serving(), "the store has restarted from one disk of four")
+			s.expect(!fifth.member().Serving(), "the store has restarted from one disk of five")
 		})
 	}
 }
@@ -673,7 +679,7 @@ func TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk(t *testing.T) 
 		t.Run(fmt.Sprint("a member is added: ", added), func(t *testing.T) {
 			s := newScenario(t)
 			attempts := s.failToForm()
-			reverted, laggard := s.Members[:2], s.Members[2]
+			reverted, laggard := s.Members[:3], s.Members[3]
 			if added {
 				reverted, laggard = s.Members, s.NewMember()
 				s.do(addMember(laggard))
@@ -729,7 +735,7 @@ func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *test
 	}
 }
 
-// One member gets none of the first leader's entries. The other two lose power before they have saved that the cluster
+// One member gets none of the first leader's entries. The others lose power before they have saved that the cluster
 // formed. Had the first been told the cluster's name, they could neither form again nor learn that name.
 func TestStoreFormsThoughAPowerCutLosesTheNewClustersName(t *testing.T) {
 	for seed := range uint64(4) {
