@@ -75,8 +75,8 @@ func (l fieldList) addField(of reflect.Type, field reflect.StructField) {
 	key := field.Tag.Get("cbor")
 	since, _ := strconv.Atoi(field.Tag.Get("since"))
 	// A field with no key is encoded by its place, and such a struct may grow only if it has a layout of its own.
-	mayBeLeftOut := strings.Contains(key, ",omit") || key == "" && !isArray(of)
-	if !field.IsExported() || key == "-" || version.Cluster(since) > l.at && mayBeLeftOut {
+	mayBeLeftOut := strings.Contains(key, ",omit") || key == "-" || key == "" && !isArray(of)
+	if !field.IsExported() || version.Cluster(since) > l.at && mayBeLeftOut {
 		return
 	}
 	if key == "" && isArray(of) {

@@ -254,7 +254,7 @@ func join(ids []uint64, separator string) string {
 // majorityOf returns the least number of a store's members that is a majority.
 func majorityOf(members []*cluster.Process) int { return len(members)/2 + 1 }
 
-// stores holds a store of each size, and the odd ones under each flag.
+// stores holds a store of each size, and a strict one.
 var stores = map[string]cluster.Config{
 	"four":        {Members: 4},
 	"six":         {Members: 6},
