@@ -354,12 +354,21 @@ func TestMemberWithASlowDiskStaysProvenWhenServersRegister(t *testing.T) {
 }
 
 // If it withdrew, the death of another member just then would leave no round to count it in again.
+// The test times each save itself, since SlowDisk may draw one that is long enough for the disk to count as full.
 func TestMemberWhoseDiskHasJustTurnedSlowStaysProven(t *testing.T) {
-	s := newStory(t)
-	s.b.SlowDisk(3 * time.Second)
-	s.Servers[0].Kill()
-	s.Servers[0].Start()
-	s.expect(!s.Await(recoveryLimit, func() bool { return !s.b.member().Serving() }), "the member has withdrawn")
+	for _, save := range []time.Duration{1500 * ms, 3 * time.Second, 3900 * ms} {
+		t.Run(save.String(), func(t *testing.T) {
+			s := newStory(t)
+			s.Servers[0].Kill()
+			s.Servers[0].Start()
+			for end := s.now + recoveryLimit; s.now < end; save = 4500 * ms { // Once one save has been slow, more is borne.
+				s.b.HangDisk()
+				s.until("a save has begun", func() bool { return s.b.drive.saving != nil })
+				s.expect(!s.Await(save, func() bool { return !s.b.member().Serving() }), "the member has withdrawn")
+				s.b.RepairDisk()
+			}
+		})
+	}
 }
 
 // The members could spare the full one, but the servers cannot, since they do not reach another.
