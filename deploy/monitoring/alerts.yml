@@ -141,13 +141,12 @@ groups:
           summary: "The clock of {{ $labels.instance }} disagrees with the other members'."
           runbook: docs/runbook.md#tsostoreclockskewed
 
-      # Delete this rule if the store is meant to have three or five members.
       - alert: TsoStoreOdd
         expr: max by (job) (sum by (job, instance) (tso_store_members)) % 2 == 1
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "The store has an odd number of members, so a bare majority cannot safely restart it."
+          summary: "The store has an odd number of members, and its vacant seat counts as a dead member."
           runbook: docs/runbook.md#tsostoreodd
 
       - alert: TsoBalancerPaused

@@ -241,7 +241,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: tso, severity: ticket}
             exp_annotations:
-              summary: "The store has an odd number of members, so a bare majority cannot safely restart it."
+              summary: "The store has an odd number of members, and its vacant seat counts as a dead member."
               runbook: docs/runbook.md#tsostoreodd
 
   - interval: 5s
