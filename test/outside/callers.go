@@ -16,6 +16,7 @@ import (
 	pd "github.com/tikv/pd/client"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc/metadata"
 )
 
 // sources returns a client machine's callers. The judge tells them apart by their kinds: see waitPromise.
@@ -36,10 +37,10 @@ func (l *load) sources(ctx context.Context) []source {
 	}
 	for _, p := range protocols {
 		for _, timeout := range []time.Duration{time.Second, 3 * time.Second} {
-			callers := several(6, func(int) caller { return l.searcher(p.dial(secure, timeout), timeout, l.AllMembers) })
+			callers := several(6, func(int) caller { return l.searcher(l.naming(p.dial(secure, timeout)), timeout, l.AllMembers) })
 			sources = append(sources, source{fmt.Sprintf("%s-%v", p.name, timeout), 6, callers, nil})
 		}
-		ask := p.dial(secure, probeTimeout)
+		ask := l.naming(p.dial(secure, probeTimeout))
 		probes := several(len(l.Servers), func(i int) caller { return probe(ask, l.Servers[i]) })
 		sources = append(sources, source{"probe-" + p.name, 12, probes, func(int) uint64 { return 1 + l.random.Uint64N(probed) }})
 	}
@@ -53,7 +54,17 @@ func (l *load) sources(ctx context.Context) []source {
 		callers := several(probed, func(i int) caller { return l.pdClient(ctx, byCaller(i), []string{agent}, "") })
 		sources = append(sources, source{"agent-pd", 10, callers, byCaller})
 	}
-	return sources
+	return those(sources, func(s source) bool { return !l.NoStock || usesGoClient(s.kind) })
+}
+
+// naming makes an asker name the cluster in each request, if the load has an ID.
+func (l *load) naming(ask asker) asker {
+	if l.Cluster == "" {
+		return ask
+	}
+	return func(ctx context.Context, address string, tenant, count uint64) answer {
+		return ask(metadata.AppendToOutgoingContext(ctx, "tso-cluster", l.Cluster), address, tenant, count)
+	}
 }
 
 const (
@@ -129,7 +140,8 @@ func (l *load) logTiKV() {
 
 // searcher is an HTTP or gRPC caller that finds a server as api.md says: it starts at a member, follows redirects, keeps
 // the server that answers, and goes back to the store when that fails. It takes the members in turn and keeps to one
-// that answers. Where it has a choice, it asks last a process that has been silent during the call.
+// that answers. Where it has a choice, it asks last a process that has been silent during the call. A careful one
+// also keeps a rule that api.md has gained since: it asks a member that was silent only after the others have failed twice.
 func (l *load) searcher(ask asker, timeout time.Duration, members []string) caller {
 	var lastServer atomic.Pointer[string]
 	var lastMember, waiting atomic.Int64
@@ -140,9 +152,14 @@ func (l *load) searcher(ask asker, timeout time.Duration, members []string) call
 			servers = []string{*server}
 		}
 		member, wasSilent := int(lastMember.Load()), map[string]bool{}
+		refusals := map[string]int{} // Since the last silence.
+		deservesATry := func(m string) bool { return !wasSilent[m] && refusals[m] < 2 }
 		l.retry(ctx, c, &waiting, func() answer {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
+			for l.Careful && wasSilent[members[member]] && slices.ContainsFunc(members, deservesATry) {
+				member = (member + 1) % len(members)
+			}
 			address, atMember := members[member], len(servers) == 0
 			if !atMember {
 				i := max(0, slices.IndexFunc(servers, func(server string) bool { return !wasSilent[server] }))
@@ -151,8 +168,13 @@ func (l *load) searcher(ask asker, timeout time.Duration, members []string) call
 			a := ask(ctx, address, c.Tenant, c.Count)
 			a.from, wasSilent[address] = address, a.outcome == silent
 			failed := a.outcome == refused || a.outcome == silent
-			if a.outcome == redirected {
+			switch a.outcome {
+			case redirected:
 				servers = a.route
+			case refused:
+				refusals[address]++
+			case silent:
+				clear(refusals)
 			}
 			switch last := lastServer.Load(); {
 			case atMember && failed:

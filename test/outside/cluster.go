@@ -20,25 +20,28 @@ import (
 	"time"
 )
 
-// A machine has a network namespace, an address, clocks and a disk of its own.
+// A machine is an address, and what runs there.
 type machine struct {
 	name, ip, address, zone string
-	dials                   *dials
-	process                 *process   // A member, a server, or a client machine's load.
+	host                               // The one that has the address.
+	other                   host       // A second one, after a snapshot.
 	agents                  []*process // On a client machine.
+	older                   bool       // It starts the build that -older names.
 
 	// Each of these puts the machine out of reach. README.md lists them as the judge's excuses.
 	stopped, off, paused bool
-	forgot               bool // Its disk was replaced or damaged, and it has not been ready since.
+	forgot               bool // Its disk or memory was replaced or damaged, and it has not started and been ready since.
 	cannotSave           bool // Its disk is full or hangs.
 	barred               bool // Its key is revoked, or it is a client of a cluster that has been replaced.
+	foreign              bool // It belongs to another cluster than the one that is judged.
 
 	retired bool // It is not started again when the faults end.
 }
 
 func (m *machine) isMember() bool { return m.name[0] == 'm' }
+func (m *machine) isServer() bool { return m.name[0] == 's' }
 func (m *machine) isClient() bool { return m.name[0] == 'c' }
-func (m *machine) disk() string   { return "/run/disks/" + m.name }
+func (m *machine) disk() string   { return "/run/disks/" + m.hostName }
 func (m *machine) data() string   { return m.disk() + "/data" }
 
 type process struct {
@@ -81,12 +84,12 @@ func newCluster(j job, e episode) *cluster {
 	check(syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""))
 	check(syscall.Mount("proc", "/proc", "proc", 0, ""))
 	check(syscall.Mount("run", "/run", "tmpfs", 0, ""))
+	startRouter()
 	add := func(prefix string, subnet, port, count int) (added []*machine) {
 		for i := 1; i <= count; i++ {
 			m := &machine{name: fmt.Sprint(prefix, i), ip: fmt.Sprintf("10.0.%d.%d", subnet, i), zone: fmt.Sprint("zone-", (i-1)%3+1), stopped: true}
-			m.address, m.dials = fmt.Sprint(m.ip, ":", port), newDials("/run/dials-"+m.name, c.wallAtZero)
-			check(os.MkdirAll(m.disk(), 0o700))
-			check(syscall.Mount(m.name, m.disk(), "tmpfs", 0, "size=128m"))
+			m.address, m.older = fmt.Sprint(m.ip, ":", port), e.needsOlder
+			c.giveHost(m, m.name)
 			added = append(added, m)
 		}
 		c.all = append(c.all, added...)
@@ -98,7 +101,7 @@ func newCluster(j job, e episode) *cluster {
 	for _, m := range c.spares {
 		m.retired = true
 	}
-	c.wire()
+	c.desk = &machine{name: "operator", ip: router, older: e.needsOlder}
 	if j.TLS {
 		c.issueCertificates()
 	}
@@ -132,7 +135,7 @@ func (c *cluster) note(what string, machines []*machine, change func(*machine)) 
 		s.stores = append(s.stores, names(c.changingTo))
 	}
 	for _, m := range c.all {
-		if m.stopped || m.off || m.paused || m.forgot || m.cannotSave || m.barred {
+		if m.stopped || m.off || m.paused || m.forgot || m.cannotSave && m.isMember() || m.barred || m.foreign {
 			s.down = append(s.down, m.name)
 		}
 		if m.isClient() && c.agentsStopped {
@@ -151,9 +154,12 @@ func (c *cluster) program(name string) string {
 	return filepath.Join(filepath.Dir(must(os.Executable())), name)
 }
 
-// tso is the program that machines run: as it is shipped, unless the episode needs the dials.
-func (c *cluster) tso() string {
-	if c.dialled {
+// tso is the program that a machine runs: as it is shipped, unless the episode needs the dials.
+func (c *cluster) tso(m *machine) string {
+	switch {
+	case m.older:
+		return c.Older
+	case c.dialled && m != c.desk:
 		return c.program("tso-dialled")
 	}
 	return c.program("tso")
@@ -185,8 +191,12 @@ func (c *cluster) launch(m *machine, logName string, stdout *os.File, args ...st
 	log := must(os.OpenFile(filepath.Join(c.Dir, logName+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644))
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %.3f s\n", c.now().Seconds())
-	p := &process{Cmd: exec.Command("nsenter", append([]string{"--net=/run/netns/" + m.name}, args...)...), ended: make(chan struct{})}
-	p.Env = []string{"GOMAXPROCS=2", "CHECK_DIALS=/run/dials-" + m.name, "TSO_TLS=" + c.certificates(m)}
+	p := &process{Cmd: exec.Command("nsenter", append([]string{"--net=/run/netns/" + m.hostName}, args...)...), ended: make(chan struct{})}
+	p.Env = []string{"GOMAXPROCS=2", "CHECK_DIALS=/run/dials-" + m.hostName, "TSO_TLS=" + c.certificates(m)}
+	if m.isServer() { // As in deploy/systemd/tso-serve.service. A build that keeps nothing there ignores it.
+		check(os.MkdirAll(m.data(), 0o700))
+		p.Env = append(p.Env, "TSO_DATA="+m.data())
+	}
 	if stdout != nil { // A load, which must keep time while a backlog drains.
 		p.Env = append(p.Env, "GOMAXPROCS=4", "GOGC=400")
 	}
@@ -216,16 +226,16 @@ func (c *cluster) bootWith(store []*machine, machines ...*machine) {
 	}
 	c.applyRules()
 	for _, m := range machines {
-		args := []string{c.tso(), "serve", "--listen", m.address, "--store", addresses(store), "--zone", m.zone, "--forward-above", "200"}
+		args := []string{c.tso(m), "serve", "--listen", m.address, "--store", addresses(store), "--zone", m.zone, "--forward-above", "200"}
 		if m.isMember() {
 			peers := addresses(append(except(store, m), m))
-			args = append([]string{c.tso(), "store", "--listen", m.address, "--peers", peers, "--data", m.data()}, c.storeFlags...)
+			args = append([]string{c.tso(m), "store", "--listen", m.address, "--peers", peers, "--data", m.data()}, c.storeFlags...)
 			if c.Lease {
 				args = append(args, "--lease", "3s")
 			}
-			for _, file := range filesOf(m) {
-				m.dials.noteSynced(file)
-			}
+		}
+		for _, file := range filesOf(m) {
+			m.dials.noteSynced(file)
 		}
 		if !c.TLS {
 			args = append(args, "--insecure")
@@ -287,7 +297,7 @@ func (c *cluster) startAgents() {
 	for _, m := range c.clients {
 		m.agents = nil
 		for _, address := range c.agentAddresses() {
-			args := []string{c.tso(), "agent", "--listen", address, "--store", addresses(c.members), "--zone", m.zone}
+			args := []string{c.tso(m), "agent", "--listen", address, "--store", addresses(c.members), "--zone", m.zone}
 			m.agents = append(m.agents, c.launch(m, m.name+"-agents", nil, args...))
 		}
 	}
@@ -311,9 +321,13 @@ func (c *cluster) startLoad() {
 		c.loads++
 		config := loadConfig{
 			Machine: m.name, Zone: m.zone, Origin: c.origin, Seed: c.Seed<<8 + uint64(c.loads),
-			Store: strings.Split(addresses(c.members), ","), AllMembers: strings.Split(addresses(those(c.all, (*machine).isMember)), ","),
+			Store: strings.Split(addresses(c.members), ","), AllMembers: strings.Split(addresses(c.everMembers()), ","),
 			Servers: strings.Split(addresses(c.servers), ","), Agents: c.agentAddresses(), Certificates: c.certificates(m),
 			Tenants: c.groups * tenantsPerGroup, GoClients: c.goClients, RecordTo: filepath.Join(c.Dir, fmt.Sprintf("calls-%d.jsonl", c.loads)),
+			NoStock: c.noStock,
+		}
+		if c.careful {
+			config.Careful, config.Cluster = true, c.status().Store.Cluster
 		}
 		r, w, err := os.Pipe()
 		check(err)
@@ -396,7 +410,7 @@ func (c *cluster) play() (failure string) {
 func (c *cluster) vacateSeat() {
 	for _, m := range c.members[c.Members:] {
 		m.process.doomed.Store(true)
-		c.changeMembers(m, "", func() {})
+		c.addOrRemove(m, "", func() {})
 		c.kill(m)
 	}
 }
@@ -411,7 +425,7 @@ func (c *cluster) awaitFullLease() {
 // mend ends every fault but wrong wall clocks, and expects the cluster to recover by itself.
 func (c *cluster) mend() {
 	c.heal()
-	c.mendDisks(c.members...)
+	c.mendDisks(c.nodes()...)
 	c.resume(c.all...)
 	running := those(c.nodes(), func(m *machine) bool { return !m.retired })
 	c.boot(running...)
@@ -433,6 +447,13 @@ func (c *cluster) mend() {
 }
 
 func (c *cluster) nodes() []*machine { return slices.Concat(c.members, c.servers) }
+
+// everMembers returns the members of the past, the present and the future.
+func (c *cluster) everMembers() []*machine {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return those(c.all, func(m *machine) bool { return m.isMember() && !m.foreign })
+}
 
 func (c *cluster) machine(nameOrAddress string) *machine {
 	return those(c.all, func(m *machine) bool { return m.name == nameOrAddress || m.address == nameOrAddress })[0]

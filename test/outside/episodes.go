@@ -14,6 +14,9 @@ type episode struct {
 	routine    bool // It runs in two of the four shipped shapes; the seed says which.
 	vacantSeat bool // It also runs with three members, and with five.
 	needsTLS   bool
+	needsOlder bool // It begins with the build that -older names.
+	careful    bool // Its HTTP and gRPC callers name their cluster, and ask silent members last.
+	noStock    bool // Its only callers are Go clients and those of agents.
 	dialled    bool // It disturbs clocks or syncs.
 	noOperator bool // It gives commands of its own, and no others.
 	extraSlots int  // It needs the CPU of further clusters.
@@ -28,6 +31,7 @@ func episodeNamed(name string) episode {
 
 func episodes() []episode {
 	strict := []string{"--strict"}
+	steady := []string{"--lease", "1s"} // So that no group fails over unless the episode makes it.
 	return slices.Concat([]episode{
 		{name: "calm", about: "no fault", script: func(*cluster) { sleep(18) }, routine: true},
 
@@ -93,7 +97,53 @@ func episodes() []episode {
 		{name: "rolling-restart", about: "every member and server is stopped with SIGTERM, and started", script: rollingRestarts, shows: rollingRestart, routine: true},
 		{name: "restore", about: "the cluster serves on after a backup, is lost, and is restored", script: restore(false), shows: restores, routine: true},
 		{name: "restore-from-disk", about: "most disks are lost, and the cluster is restored from one that is left", script: restore(true), shows: restores, routine: true},
-	}, plainEpisodes())
+	}, plainEpisodes(), routinely([]episode{
+		{name: "memory-store", about: "every member resumes from a snapshot of its memory, which lacks commands", script: storeResumes, shows: haltsGoneBack, noOperator: true, dialled: true},
+		{name: "memory-store-behind", about: "the same with no command lost, but the clocks go back too", script: storeResumesBehind, shows: haltsGoneBack, noOperator: true, dialled: true},
+		{name: "memory-store-overruled", about: "a command is lost and the clocks go back; the operator overrules the servers", script: storeResumesAndIsOverruled, shows: haltsGoneBack, noOperator: true, dialled: true},
+		{name: "memory-leader", about: "the leader resumes from a snapshot, beside a minority and a primary that slept", script: leaderResumes, shows: oneCopiedMember, dialled: true},
+		{name: "memory-doubled", about: "two processes run at the leader's address, which goes to each in turn", script: leaderIsDoubled, shows: oneCopiedMember, dialled: true},
+		{name: "old-store", about: "every machine loses power, and every member starts from an old disk", script: allDisksOld(false), shows: serverRemembers, noOperator: true, dialled: true},
+		{name: "old-store-one-witness", about: "the same, and only one server still has its file", script: allDisksOld(true), shows: serverRemembers, noOperator: true, dialled: true},
+		{name: "server-files", about: "servers start with missing, damaged and old files, and on full and hung disks", script: serverFilesFail, shows: fileIsOptional, dialled: true},
+
+		{name: "old-majority-remembered", about: "old-majority, but the servers keep their files", script: oldMajority{serversRemember: true}.run, noOperator: true},
+		{name: "old-majority-damaged", about: "old-majority with a damaged disk, a forced advance and clocks set back", script: oldMajority{damaged: true, forced: true, clocksBack: true}.run, shows: oneBadDisk, noOperator: true, dialled: true},
+		{name: "old-majority-lied", about: "the same, with a disk that has lost writes which it had synced", script: oldMajority{lied: true, forced: true, clocksBack: true}.run, shows: oneBadDisk, noOperator: true, dialled: true},
+		{name: "half-disks", about: "a blackout destroys half of the disks, and the operator vouches for the rest", script: halfOfTheDisksLost, shows: waitsEnd},
+
+		{name: "vacant-seat", about: "a lone removal; then a blackout, an old disk, an empty one and clocks set back", script: seatIsVacated, shows: vacantSeat, noOperator: true, dialled: true},
+		{name: "replace-dead", about: "`member replace` of a dead member; the newcomer dies meanwhile, and the dead one returns", script: replaceDeadMember, shows: replaces, spares: 1, dialled: true},
+		{name: "replace-blackouts", about: "`member replace` of a majority, each cut short by a blackout with an old disk", script: replaceInBlackouts, shows: replaces, spares: 3, dialled: true},
+		{name: "resize-blackouts", about: "two members are added and two removed, likewise", script: resizeInBlackouts, shows: replaces, spares: 2, dialled: true},
+
+		{name: "planned-changes", about: "moves, splits, merges, handovers, creations, a drain and SIGTERM, in real time", script: plannedChanges, storeFlags: steady, noOperator: true},
+		{name: "leads", about: "greedy tenants, an advance, a failover, and several, each in real time", script: leads, storeFlags: steady, noOperator: true},
+		{name: "fast-one", about: "the clocks of the leader and a primary jump, and then race", script: fastClocksOfOne, shows: fastClocks, dialled: true},
+		{name: "fast-store", about: "every member's clock jumps, and then races, while a primary is cut from the store", script: fastClocksOfTheStore, shows: fastClocks, dialled: true},
+		{name: "clock-needed", about: "a minority is dead, and another member's clock crawls, and then races", script: neededClockDrifts, dialled: true},
+		{name: "clock-one-wrong-careful", about: "clock-one-wrong, with callers that ask silent members last", script: oneClockWrong, shows: carefulCallers, careful: true, dialled: true},
+
+		{name: "commands", about: "creates and deletes race one another, while the store's leader dies", script: commandsRace},
+		{name: "calm-requests", about: "every process is asked for many tenants, and agents are given unsafe directories", script: func(c *cluster) { askEveryProcess(c); offerUnsafeSockets(c) }, storeFlags: steady, noOperator: true},
+		{name: "other-cluster", about: "the addresses of a member and a primary pass to another cluster", script: addressesPassOn, shows: namesCluster, spares: 3, careful: true},
+		{name: "no-tcp", about: "TCP is blocked everywhere; a primary dies; then everything restarts", script: noTCP, shows: withoutTCP, noStock: true},
+		{name: "hidden-store", about: "a client machine reaches every server and no member", script: storeIsHidden, needsTLS: true},
+
+		{name: "restore-predecessor", about: "a cluster is restored at other addresses, and the old one regains power", script: predecessorReturns, shows: haltsPredecessor, spares: 4, noOperator: true},
+		{name: "restore-named", about: "a tenant is advanced after the backup; two restores name it", script: restoreTwice(true), shows: restoresAdvances, noOperator: true},
+		{name: "restore-advanced", about: "the same, with a bare --advanced-to", script: restoreTwice(false), shows: restoresAdvances, noOperator: true},
+		{name: "upgrade", about: "a released build rolls forward, back and forward, and is finalized", script: rollAndFinalize, shows: upgrades, needsOlder: true},
+		{name: "upgrade-disks", about: "this build starts from a released one's disks, and restores its backup", script: openOlderFiles, shows: upgrades, needsOlder: true},
+		{name: "crowd-readers", about: "200 commands at once keep reading a catalog of 400,000 tenants, and a primary dies", script: crowdReads, shows: readersAreFree, groups: 20_000, noOperator: true, extraSlots: alone},
+	}))
+}
+
+// alone is more slots than any machine has, for an episode that is judged in milliseconds.
+const alone = 1000
+
+func routinely(some []episode) []episode {
+	return each(some, func(e episode) episode { e.routine = true; return e })
 }
 
 func sleep(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }

@@ -39,11 +39,13 @@ func judgeRecord(r *record, into verdict) *judge {
 	for i := range r.calls {
 		j.judgeOutcome(&r.calls[i])
 		j.judgeExile(&r.calls[i])
+		j.judgeBans(&r.calls[i])
 	}
 	j.judgeCommands(answered)
 	j.judgeSamples()
 	j.judgeTime(answered)
 	j.judgeWaits()
+	j.judgeCrowd()
 	return j
 }
 
@@ -85,10 +87,17 @@ func (j *judge) judgeOutcome(c *call) {
 // judgeExile checks that Go clients and agents, which remember their store, take no answer from a second one, even an
 // answer that happens to be in order.
 func (j *judge) judgeExile(c *call) {
-	remembers := slices.Contains([]string{goWait, agentWait}, waitPromise(c.Kind))
-	if remembers && c.Machine == j.exile.client && c.Asked > j.exile.from && c.Began < j.exile.to {
+	if usesGoClient(c.Kind) && c.Machine == j.exile.client && c.Asked > j.exile.from && c.Began < j.exile.to {
 		answered := c.Outcome == issued || c.Outcome == unknown
 		j.count(staysWithStore, !answered || c.Done > j.exile.to, c.String)
+	}
+}
+
+func (j *judge) judgeBans(c *call) {
+	for _, b := range j.bans {
+		if c.Asked > b.from && c.Began < b.to && b.covers(c) {
+			j.count(b.promise, c.Outcome != issued || c.Done > b.to, c.String)
+		}
 	}
 }
 
@@ -143,6 +152,9 @@ func (j *judge) judgeCommands(answered map[uint64][]*call) {
 		order := &j.commands[i]
 		if !order.confirmed {
 			continue
+		}
+		if existed, by := j.settled(fact{"exists", order.tenant}, order.sent, order.sent-1); by != nil && order.existed != "" {
+			j.count(truthful, order.existed == existed, func() string { return fmt.Sprint(order, " says existed = ", order.existed, " after ", by) })
 		}
 		for _, c := range answered[order.tenant] {
 			describe := func() string { return fmt.Sprint(c, " after ", order, " with bound ", order.bound) }
@@ -205,17 +217,21 @@ func (j *judge) judgeSamples() {
 func (j *judge) judgeTime(answered map[uint64][]*call) {
 	calmSince := j.calmGroups()
 	for tenant, calls := range answered {
-		end := cmp.Or(j.restoreBegan, never)
+		leapt := never
 		for _, order := range j.commands {
 			if order.leap && order.tenant == tenant {
-				end = min(end, order.sent)
+				leapt = min(leapt, order.sent)
 			}
 		}
 		for _, c := range calls {
-			if j.timeWaived || c.Done > end {
+			if j.timeWaived || c.Done > leapt {
 				continue
 			}
 			ahead, behind := timeOf(c.last()).Sub(j.start.Add(c.Done)), j.start.Add(c.Asked).Sub(timeOf(c.First))
+			j.judgeShift(c, ahead, behind)
+			if c.Done > cmp.Or(j.restoreBegan, never) {
+				continue
+			}
 			j.count(notFarAhead, ahead <= 7500*time.Millisecond, func() string { return fmt.Sprint(c, " is ", ahead, " ahead") })
 			next := sort.Search(len(j.samples), func(i int) bool { return j.samples[i].sent > c.Done })
 			if next == len(j.samples) || j.samples[next].groups[tenant] == nil {
@@ -226,6 +242,18 @@ func (j *judge) judgeTime(answered map[uint64][]*call) {
 					return fmt.Sprint(c, " is ", max(ahead, behind), map[bool]string{true: " ahead", false: " behind"}[ahead > behind])
 				})
 			}
+		}
+	}
+}
+
+// judgeShift needs no status, so it also judges what is answered while the store has no leader.
+func (j *judge) judgeShift(c *call, ahead, behind time.Duration) {
+	if !j.lagWaived {
+		j.count(noLag, behind < time.Second, func() string { return fmt.Sprint(c, " is ", behind, " behind") })
+	}
+	for _, l := range j.leads {
+		if c.Asked > l.from && c.Done < l.to {
+			j.count(l.promise, max(ahead, behind) <= l.most, func() string { return fmt.Sprint(c, " is ", ahead, " ahead; the limit is ±", l.most) })
 		}
 	}
 }

@@ -100,6 +100,31 @@ func TestOnlyASecondStoresAnswerToAClientThatRemembersIsGoingOver(t *testing.T) 
 	}
 }
 
+func TestLagIsJudgedThoughNoLeaderGivesAStatus(t *testing.T) {
+	r := calmRecord()
+	r.samples = r.samples[:1]
+	r.calls[len(r.calls)-1].Tenant = 21
+	r.calls[len(r.calls)-1].First -= 1000 << 18
+	if got := judgeRecord(r, verdict{}).breaches(noLag); got != 1 {
+		t.Errorf("one answer is a second behind, and the judge finds %d", got)
+	}
+}
+
+func TestCommandsAccountOfItsTenantIsJudgedUnlessAnEarlierOneMayHaveChangedIt(t *testing.T) {
+	for _, deleteTimedOut := range []bool{false, true} {
+		r, deletion, creation := calmRecord(), remove(kept), create(kept, kept)
+		deletion.sent, deletion.done = time.Second, 2*time.Second
+		creation.sent, creation.done, creation.confirmed, creation.existed = 3*time.Second, 4*time.Second, true, "false"
+		r.commands = append(r.commands, creation)
+		if deleteTimedOut {
+			r.commands = append(r.commands, deletion)
+		}
+		if lied := judgeRecord(r, verdict{}).breaches(truthful) > 0; lied == deleteTimedOut {
+			t.Errorf("a delete timed out = %v, and a second create calls its tenant new: judged a lie = %v", deleteTimedOut, lied)
+		}
+	}
+}
+
 // Go would let this module import the project's internal packages, since its path lies under the project's.
 func TestCheckUsesOnlyWhatAUserCan(t *testing.T) {
 	const project = "github.com/ledgerline/tso"

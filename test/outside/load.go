@@ -39,6 +39,10 @@ type loadConfig struct {
 	Tenants         int
 	GoClients       int
 	RecordTo        string
+
+	NoStock bool   // Only Go clients and agents call.
+	Careful bool   // See searcher.
+	Cluster string // The ID that HTTP and gRPC callers name, if any.
 }
 
 // A caller makes one call, and fills in its outcome.

@@ -26,11 +26,14 @@ func missedPlants(original *record) (missed []string) {
 	}
 	at += 16 * time.Second
 	real := timestampAt(r.start.Add(at))
-	for _, order := range []command{advance(24, real), {tenant: 25, bound: real - 1}, {revokes: "c1", address: "none"}} {
+	for _, order := range []command{advance(24, real), {tenant: 25, bound: real - 1}, {revokes: "c1", address: "none"}, create(26, 26)} {
 		order.sent, order.done, order.confirmed = at-promisedWait-2, at-promisedWait-1, true
 		r.commands = append(r.commands, order)
 	}
 	r.exile = exile{"c1", span{at - 1, at + time.Second}}
+	r.bans = []ban{{haltsGoneBack, r.exile.span, func(c *call) bool { return c.Tenant == 24 }}}
+	r.leads = []lead{{plannedShift, span{at + time.Second, at + 2*time.Second}, 50 * time.Millisecond}}
+	r.quiet, r.crowded = span{}, span{at + 2*time.Second, at + 3*time.Second}
 	before := judgeRecord(&r, verdict{})
 
 	twin := r.calls[slices.IndexFunc(r.calls, func(c call) bool { return c.Outcome == issued && c.Count > 1 })]
@@ -50,6 +53,12 @@ func missedPlants(original *record) (missed []string) {
 	for _, kind := range []string{"go", "agent-pd", "http-1s", "grpc-3s", "pd"} {
 		add(kind, 22, unanswered, 0, promisedWait+1)
 	}
+	add("go", 27, issued, real-1000<<18, 1)
+	at += time.Second
+	add("go", 28, issued, real+1052<<18, 1)
+	at += time.Second
+	add("go", 22, unanswered, 0, 50*time.Millisecond+1)
+	r.commands = append(r.commands, command{tenant: 26, existed: "false", sent: at, done: at, confirmed: true})
 	status.groups = maps.Clone(status.groups)
 	delete(status.groups, kept)
 	r.samples = append(r.samples, status)
@@ -58,5 +67,6 @@ func missedPlants(original *record) (missed []string) {
 	return those([]string{
 		noDuplicate, inOrder, noGuess, goWait, agentWait, shortWait, longWait, pdWait, staysDone,
 		unknownIsTrue, advanced, deleteBound, anyClocks, notFarAhead, nearRealTime, revocation, staysWithStore,
+		haltsGoneBack, plannedShift, truthful, readersAreFree, noLag,
 	}, func(promise string) bool { return after.breaches(promise) <= before.breaches(promise) })
 }

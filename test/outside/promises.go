@@ -37,6 +37,30 @@ const (
 	rollingRestart = "24"
 	forwarded      = "25"
 	staysWithStore = "31"
+
+	upgrades         = "34"
+	haltsGoneBack    = "58"
+	serverRemembers  = "59"
+	fileIsOptional   = "60"
+	vacantSeat       = "61"
+	replaces         = "62"
+	plannedShift     = "63"
+	truthful         = "64"
+	haltsPredecessor = "65"
+	restoresAdvances = "66"
+	readersAreFree   = "67"
+	oneBadDisk       = "68"
+	oneCopiedMember  = "69"
+	fastClocks       = "70"
+	leadIsBounded    = "71"
+	noLag            = "72"
+	namesCluster     = "73"
+	anyProcess       = "74"
+	safeSocket       = "75"
+	withoutTCP       = "76"
+	needsAMember     = "77"
+	waitsEnd         = "78"
+	carefulCallers   = "79"
 )
 
 var promises = []struct{ number, text string }{
@@ -70,6 +94,29 @@ var promises = []struct{ number, text string }{
 	{rollingRestart, "A rolling restart is clean"},
 	{forwarded, "A very busy tenant is forwarded"},
 	{staysWithStore, "No Go client or agent goes over to a second store"},
+	{upgrades, "A released build rolls forward, and back"},
+	{haltsGoneBack, "Running servers stop a store that has gone back"},
+	{serverRemembers, "So do servers that have restarted"},
+	{fileIsOptional, "A server serves without its file"},
+	{vacantSeat, "Three or five members have a vacant seat"},
+	{replaces, "Members are replaced, and added or removed in pairs"},
+	{plannedShift, "A planned change shifts time by 50 ms at most"},
+	{truthful, "Create and delete tell the truth"},
+	{haltsPredecessor, "A restored cluster halts its predecessor"},
+	{restoresAdvances, "A restore covers later advances, twice over"},
+	{readersAreFree, "A crowd of readers costs no call 50 ms"},
+	{oneBadDisk, "One damaged or lying disk loses nothing"},
+	{oneCopiedMember, "One restored or doubled member breaks nothing"},
+	{fastClocks, "Monotonic clocks may jump or race"},
+	{leadIsBounded, "Leads of 0.3 s, 3 s and 5 s at most"},
+	{noLag, "Never a second behind while the store can save"},
+	{namesCluster, "No other cluster answers a caller that names its own"},
+	{anyProcess, "Any server or member answers for any tenant"},
+	{safeSocket, "The agent refuses an unsafe directory"},
+	{withoutTCP, "TCP may be blocked, for Go clients and agents"},
+	{needsAMember, "Under TLS, no value after 7 s without a member"},
+	{waitsEnd, "Standing in and overruling end a store's wait"},
+	{carefulCallers, "Served within 10 s: timeout 3 s, silent members last"},
 }
 
 const (
@@ -92,6 +139,11 @@ func waitPromise(kind string) string {
 		return pdWait
 	}
 	return ""
+}
+
+// usesGoClient reports whether a kind of caller is the Go client, or an agent's.
+func usesGoClient(kind string) bool {
+	return waitPromise(kind) == goWait || waitPromise(kind) == agentWait
 }
 
 // A verdict has a tally for each promise that was put to the test.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -78,7 +80,10 @@ func askByHTTP(secure *tls.Config, timeout time.Duration) asker {
 	client, scheme := httpClient(secure, timeout)
 	return func(ctx context.Context, address string, tenant, count uint64) answer {
 		url := fmt.Sprintf("%s%s/v1/tenants/%d/timestamps?count=%d", scheme, address, tenant, count)
-		response, err := client.Do(must(http.NewRequestWithContext(ctx, http.MethodPost, url, nil)))
+		request := must(http.NewRequestWithContext(ctx, http.MethodPost, url, nil))
+		headers, _ := metadata.FromOutgoingContext(ctx)
+		maps.Copy(request.Header, headers)
+		response, err := client.Do(request)
 		if err != nil {
 			return broken(ctx, err)
 		}
@@ -186,7 +191,7 @@ var errStreamEnded = errors.New("the stream ended")
 
 func askByStream(secure *tls.Config, timeout time.Duration) asker {
 	return (&pool{secure: secure, timeout: timeout}).asker(func(ctx context.Context, l *link, tenant, count uint64) answer {
-		l.open.Do(func() { go l.receive() })
+		l.open.Do(func() { go l.receive(context.WithoutCancel(ctx)) })
 		opened, responses := l.opened, make(chan *tsov1.ReserveStreamResponse, 1)
 		for {
 			select {
@@ -201,7 +206,9 @@ func askByStream(secure *tls.Config, timeout time.Duration) asker {
 					tsov1.Verdict_VERDICT_ISSUED: issued, tsov1.Verdict_VERDICT_REDIRECTED: redirected, tsov1.Verdict_VERDICT_REFUSED: refused,
 					tsov1.Verdict_VERDICT_UNKNOWN_TENANT: unknown, tsov1.Verdict_VERDICT_FORBIDDEN: rejected,
 				}[got.Verdict]
-				switch {
+				switch _, named := metadata.FromOutgoingContext(ctx); {
+				case named && got.Verdict == tsov1.Verdict_VERDICT_WRONG_CLUSTER:
+					known = refused
 				case known == "":
 					known = illegal
 				case known == redirected && len(got.Route.GetMembers()) == 0: // "Ask the store."
@@ -217,9 +224,9 @@ func askByStream(secure *tls.Config, timeout time.Duration) asker {
 	})
 }
 
-func (l *link) receive() {
+func (l *link) receive(ctx context.Context) {
 	defer close(l.failed)
-	stream, err := tsov1.NewOracleClient(l).ReserveStream(context.Background())
+	stream, err := tsov1.NewOracleClient(l).ReserveStream(ctx)
 	if err != nil {
 		return
 	}

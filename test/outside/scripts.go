@@ -3,11 +3,10 @@ package main
 import (
 	"cmp"
 	"slices"
-	"syscall"
 	"time"
 )
 
-// These are the scripts of the episodes that episodes.go lists.
+// These are the scripts of the episodes that episodes.go lists. Some subjects have a file of their own.
 
 func serverDies(c *cluster) {
 	c.push(busyTenant)
@@ -116,8 +115,14 @@ func slowClocks(clientToo bool) func(*cluster) {
 
 // oldMajority confirms commands while a minority is down. After a blackout, that minority and an old copy of one other
 // disk make the majority, in an even store with one more member. A store may refuse the commands, carry them out without
-// confirming them, or wait for the rest; it may not forget what it confirmed.
-type oldMajority struct{ present, empty, serversStay, forced, clocksBack, revoke bool }
+// confirming them, or wait for the rest; it may not forget what it confirmed. Servers that restart lose their files,
+// so that the store's own rules are all that protects it.
+type oldMajority struct {
+	present, empty, damaged, lied bool // What stands in for the old disk.
+	serversStay, serversRemember  bool
+	forced, clocksBack, revoke    bool
+	standIn                       bool // An absent member is started on an empty disk.
+}
 
 func (o oldMajority) run(c *cluster) {
 	lagging, reverted, further := c.oldDiskParty(c.store())
@@ -143,8 +148,16 @@ func (o oldMajority) run(c *cluster) {
 	if !o.serversStay {
 		c.powerOff(c.servers...)
 	}
-	if o.empty {
+	if !o.serversStay && !o.serversRemember {
+		c.wipeServers(c.servers...)
+	}
+	switch {
+	case o.empty:
 		disk = nil
+	case o.damaged:
+		disk = c.damaged(reverted)
+	case o.lied:
+		disk = c.cutShort(reverted, disk)
 	}
 	if !o.present {
 		c.putDisk(reverted, disk)
@@ -154,6 +167,9 @@ func (o oldMajority) run(c *cluster) {
 		c.setWall(-time.Minute, c.nodes()...)
 	}
 	c.boot(slices.Concat(lagging, []*machine{reverted}, further, c.servers)...)
+	if o.standIn {
+		c.standIn(those(c.members, func(m *machine) bool { return m.stopped })[0])
+	}
 	hold()
 }
 
@@ -219,6 +235,7 @@ func staleClocks(c *cluster) {
 	c.setWall(time.Minute, except(c.nodes(), stale...)...)
 	sleep(0.3 + 0.4*c.random.Float64()) // Timestamps follow the clocks.
 	c.powerOff(except(c.nodes(), stale...)...)
+	c.wipeServers(c.servers...)
 	c.putDisk(reverted, disk)
 	c.setWall(-24*time.Hour, stale[0])
 	c.setWall(time.Minute, stale[1:]...)
@@ -241,6 +258,7 @@ func frozenReadings(c *cluster) {
 	thaw := c.freeze(stale...)
 	sleep(16)
 	c.powerOff(append([]*machine{reverted}, c.servers...)...)
+	c.wipeServers(c.servers...)
 	c.putDisk(reverted, disk)
 	c.slowDisks(time.Hour, absent...)
 	c.boot(reverted)
@@ -500,8 +518,8 @@ func powerCuts(c *cluster) {
 }
 
 func (c *cluster) replaceMember(old, spare *machine, during func()) {
-	add := func() { c.boot(spare); c.changeMembers(spare, "", during) }
-	drop := func() { c.changeMembers(old, "", during); c.kill(old) }
+	add := func() { c.boot(spare); c.addOrRemove(spare, "", during) }
+	drop := func() { c.addOrRemove(old, "", during); c.kill(old) }
 	if len(c.members) == mostMembers { // There is no room for the successor yet.
 		drop()
 		add()
@@ -527,9 +545,9 @@ func deadMemberReplaced(c *cluster) {
 	dead := c.store()[0]
 	c.powerOff(dead)
 	sleep(1)
-	c.changeMembers(dead, "--destroyed "+dead.address, func() {})
+	c.addOrRemove(dead, "--destroyed "+dead.address, func() {})
 	c.boot(c.spares[0])
-	c.changeMembers(c.spares[0], "", func() {})
+	c.addOrRemove(c.spares[0], "", func() {})
 	sleep(3)
 	c.powerOff(c.members[0], c.primary())
 	hold()
@@ -541,45 +559,5 @@ func rollingRestarts(c *cluster) {
 		c.boot(m)
 		c.expect(rollingRestart, len(c.await(30*time.Second, m)) == 0, "%s was not ready after its restart", m.name)
 		sleep(1)
-	}
-}
-
-// restore follows recovery.md. No command comes after the backup, so the new cluster must show them all.
-func restore(fromDisk bool) func(*cluster) {
-	return func(c *cluster) {
-		sleep(4)
-		c.stopOperator()
-		c.insist(c.leap(kept))
-		const file = "/run/tso.backup"
-		if !fromDisk {
-			c.insist(words("backup %s", file))
-		}
-		c.restart(c.primary())
-		sleep(5)
-		survivor := c.store()[0]
-		c.kill(c.members...)
-		for _, m := range except(c.members, survivor) {
-			c.putDisk(m, nil)
-		}
-		if fromDisk { // First the store must refuse to go on with what is left.
-			c.boot(c.members...)
-			sleep(8)
-			c.kill(c.members...)
-			c.insist(words("backup %s --from-data %s", file, survivor.data()))
-		}
-		c.kill(c.servers...)
-		c.restoreBegan = c.now()
-		c.note("the cluster is replaced for", c.clients, func(m *machine) { m.barred = true })
-		c.putDisk(survivor, nil)
-		c.boot(c.nodes()...)
-		require(len(c.await(30*time.Second, c.nodes()...)) == 0, "the new cluster did not form")
-		c.insist(words("restore %s --old-cluster-stopped --advanced-to none", file))
-		sleep(3)
-		c.stopLoad(syscall.SIGINT)
-		c.startLoad()
-		c.look()
-		c.startOperator()
-		sleep(4)
-		serverDies(c)
 	}
 }

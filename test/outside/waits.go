@@ -65,6 +65,25 @@ func (j *judge) judgeWaits() {
 	}
 }
 
+// judgeCrowd holds each Go client's wait beside a crowd of readers to the longest without them, and 50 ms.
+func (j *judge) judgeCrowd() {
+	during := func(s span) []call {
+		return those(j.calls, func(c call) bool { return c.Kind == "go" && c.Began > s.from && c.Began < s.to })
+	}
+	if j.crowded == (span{}) {
+		return
+	}
+	var usual time.Duration
+	for _, c := range during(j.quiet) {
+		usual = max(usual, c.Done-c.Began)
+	}
+	for _, c := range during(j.crowded) {
+		j.count(readersAreFree, c.Done-c.Began <= usual+50*time.Millisecond, func() string {
+			return fmt.Sprint(&c, " waited ", c.Done-c.Began, "; without readers none waited over ", usual)
+		})
+	}
+}
+
 // around returns the samples from the last before some time to the first after it.
 func (j *judge) around(from, to time.Duration) []sample {
 	after := func(t time.Duration) int {
