@@ -41,5 +41,5 @@ member to restart from those, if the others are gone for good and none of those 
 		}
 		return result{text, map[string]any{"overruled": args, "missed": report.OrEmpty(missed)}}, err
 	})
-	root.AddCommand(family("member", "List, add, remove and replace members of the store", memberList(), memberAdd(), memberRemove(), memberReplace(), overrule))
+	root.AddCommand(family("member", "List, add, remove and replace members of the store", memberList(), memberAdd(), memberRemove(), memberReplace(), overrule, memberForgetReplaced()))
 }

@@ -3,8 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,16 +19,17 @@ import (
 // restoration holds the flags of `tso restore`, in which the operator states what has happened since the backup.
 type restoration struct {
 	stopped     bool
-	advancedTo  string
+	advancedTo  []string
 	clocksAhead bool
 	dryRun      bool
+	drill       bool
 	overrule    bool
 }
 
 func init() {
 	var r restoration
 	cmd := &cobra.Command{
-		Use:   "restore FILE [--old-cluster-stopped --advanced-to none|TIMESTAMP]",
+		Use:   "restore FILE [--old-cluster-stopped --advanced-to none|TIMESTAMP|TENANT=TIMESTAMP]",
 		Short: "Make a new cluster the successor of a lost one",
 		Long: `Restore takes the place of tso init. Start a new store on empty disks, and its
 servers, at any addresses; then restore a backup into it. Every tenant continues
@@ -36,15 +37,25 @@ above anything that the old cluster can have issued, however long it served on.
 It takes at least 15 s, in which the clock passes those timestamps.
 
 Two things cannot be learned from a backup, so you must state them. Run it
-without them to see what the file holds, and what is assumed.`,
+without them to see what the file holds, and what is assumed.
+
+The new members then keep calling the old members' addresses, so that the old store
+halts if it starts again within their reach. To rehearse, give --drill.`,
 		Example: `  tso restore tso.backup
-  tso restore tso.backup --store A,B,C,D --old-cluster-stopped --advanced-to none`,
+  tso restore tso.backup --store A,B,C,D --old-cluster-stopped --advanced-to none
+  tso restore tso.backup --store A,B,C,D --old-cluster-stopped --advanced-to 42=471600000000000000
+  tso restore tso.backup --store A,B,C,D --drill --advanced-to none`,
 	}
 	// No restore runs without --old-cluster-stopped; there is nothing to measure. It is off so that the operator must
 	// say it: the oracle cannot tell a stopped cluster from one that is cut off, and two would issue duplicates. Give
 	// it once you have checked. See journal/decisions/restore.md.
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
-	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)
+	cmd.Flags().StringArrayVar(&r.advancedTo, "advanced-to", nil,
+		"the `TARGETS` of \"tenant advance\" and \"tenant create --above\" since the backup: TENANT=TIMESTAMP,..., or the highest for every tenant, or \"none\"")
+	// A drill restores beside the live cluster, and does not halt it; there is nothing to measure. It is off because the
+	// result repeats that cluster's timestamps. Turn it on only to rehearse. See journal/decisions/successor-witness.md.
+	cmd.Flags().BoolVar(&r.drill, "drill", false, "rehearse while the backup's cluster runs on; no database may ever use the result")
+	cmd.MarkFlagsMutuallyExclusive("drill", "old-cluster-stopped")
 	// --old-clocks-ahead spares the wait until real time reaches the backup's date; the gain was not measured. It is
 	// off because the file looks the same if the new clocks are slow, and then timestamps would go back. Turn it on
 	// once you know that the old clocks were the wrong ones. See journal/bugs/future-backup.md.
@@ -54,54 +65,101 @@ without them to see what the file holds, and what is assumed.`,
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
 	cmd.Flags().BoolVar(&r.overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		return r.run(ctx, store, args[0])
+		return r.run(ctx, store, args[0], cmd.ErrOrStderr())
 	}))
 }
 
-func (r restoration) run(ctx context.Context, client admin.Client, path string) (result, error) {
-	file, err := os.ReadFile(path)
+func (r restoration) run(ctx context.Context, client admin.Client, path string, warnings io.Writer) (result, error) {
+	b, given, err := r.prepare(client, path)
 	if err != nil {
 		return result{}, err
 	}
-	b, err := backup.Decode(file)
-	if err != nil {
-		return result{}, fmt.Errorf("%s: %w", path, err)
+	report, summary := contentsJSON(b), contents(b)
+	if r.drill {
+		b.Detach()
 	}
-	if b.Version.Check() != nil { // The file is encoded again below, without any field that this build does not know.
-		return result{}, fmt.Errorf("%s is of cluster version %d, which this build does not know; use a newer tso", path, b.Version)
+	if err := checkStopped(ctx, client, b); err != nil {
+		return result{}, err
 	}
-	advancedTo, err := r.stated(b)
+	own, err := r.receiptFor(ctx, client, path, b, given)
 	if err != nil {
 		return result{}, err
 	}
-	if survivors := client.Survivors(ctx, b); len(survivors) > 0 {
-		return result{}, fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
-			"stop all of it for good, then retry", strings.Join(survivors, ", "))
-	}
-	revoked, err := ticket.RevocationsKeptWith(client.Credentials)
-	if err != nil {
-		return result{}, err
-	}
-	b.RevokedKeys = append(b.RevokedKeys, revoked...) // Some may have been revoked after the backup was taken.
-	report, advance := contentsJSON(b), ""
-	if b.Advances(advancedTo) {
-		status, err := client.Summary(ctx, "")
-		if err != nil {
-			return result{}, err
-		}
-		after := b.AdvancedToAfter(advancedTo, stamp.At(status.Store.Time))
-		report["advanced_to"], advance = strconv.FormatUint(uint64(after), 10), adviceAfterAdvance(after, b.LeastOffset)
+	if own.At != 0 {
+		report["advanced_to"] = own.After.String()
+		summary += adviceAfter(own.After, b)
 	}
 	if r.dryRun {
 		report["dry_run"] = true
-		return result{"dry run: nothing has changed\nwould have restored " + contents(b) + advance, report}, nil
+		return result{"dry run: nothing has changed\nwould have restored " + summary, report}, nil
 	}
-	if r.overrule {
-		if err := client.OverruleAll(ctx); err != nil {
-			return result{}, err
+	err = whileStopped(ctx, client, b, func(ctx context.Context) error {
+		if r.overrule {
+			if err := client.OverruleAll(ctx); err != nil {
+				return err
+			}
+		}
+		return client.Restore(ctx, backup.Encode(b), given.Any, r.clocksAhead)
+	})
+	if err == nil && own.At != 0 {
+		if err := own.save(receiptPath(path, b)); err != nil {
+			fmt.Fprintf(warnings, "The restore is done, but a later one will not be checked against it: %v\n", err)
 		}
 	}
-	return result{fmt.Sprintf(restored, contents(b)+advance), report}, client.Restore(ctx, backup.Encode(b), advancedTo, r.clocksAhead)
+	if r.drill {
+		return result{fmt.Sprintf(drilled, summary), report}, err
+	}
+	return result{fmt.Sprintf(restored, summary), report}, err
+}
+
+// prepare reads a backup, and adds to it what is known to have happened since.
+func (r restoration) prepare(client admin.Client, path string) (_ *catalog.Backup, given advances, _ error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, given, err
+	}
+	b, err := backup.Decode(file)
+	if err != nil {
+		return nil, given, fmt.Errorf("%s: %w", path, err)
+	}
+	if b.Version.Check() != nil { // The file is encoded again, without any field that this build does not know.
+		return nil, given, fmt.Errorf("%s is of cluster version %d, which this build does not know; use a newer tso", path, b.Version)
+	}
+	given, err = r.stated(b)
+	if err != nil {
+		return nil, given, err
+	}
+	if refusal := b.Advance(given.Tenants); refusal != nil {
+		return nil, given, refusal
+	}
+	revoked, err := ticket.RevocationsKeptWith(client.Credentials)
+	b.RevokedKeys = append(b.RevokedKeys, revoked...)
+	return b, given, err
+}
+
+// receiptFor returns this restore's receipt, which has no date unless the restore amounts to an advance. It fails if the
+// restore does not cover an earlier one.
+func (r restoration) receiptFor(ctx context.Context, client admin.Client, path string, b *catalog.Backup, given advances) (receipt, error) {
+	if r.drill {
+		return receipt{}, nil
+	}
+	own := receipt{Format: receiptFormat, Revision: b.Revision, Taken: b.Time, Given: given.since(b.Time)}
+	if b.Advances(given.Any) || len(own.Given.Tenants) > 0 {
+		status, err := client.Summary(ctx, "")
+		if err != nil {
+			return own, err
+		}
+		own.Into, own.At = status.Store.Cluster, stamp.At(status.Store.Time)
+		own.After = given.after(b, own.At)
+	}
+	return own, checkReceipt(receiptPath(path, b), own, r.dryRun)
+}
+
+func adviceAfter(after advances, b *catalog.Backup) string {
+	if after.Any == 0 {
+		return fmt.Sprintf(advancedSomeByRestore, after)
+	}
+	return adviceAfterAdvance(after.Any, b.LeastOffset)
 }
 
 // oldestBackup is the greatest age that adviceAfterAdvance allows for, in a backup that is restored later.
@@ -116,24 +174,17 @@ func adviceAfterAdvance(after, leastOffset stamp.Timestamp) string {
 	return fmt.Sprintf(advancedByRestore, after)
 }
 
-// stated returns the value of --advanced-to. It fails unless the operator gave both that flag and
+// stated returns the value of --advanced-to. It fails unless the operator gave that flag and, but for a drill,
 // --old-cluster-stopped.
-func (r restoration) stated(b *catalog.Backup) (stamp.Timestamp, error) {
-	switch {
-	case !r.stopped || r.advancedTo == "":
-		return 0, fmt.Errorf(assumptions, contents(b), b.Peers, taken(b), catalog.RestoreSlack/stamp.Second)
-	case r.advancedTo == "none":
-		return 0, nil
+func (r restoration) stated(b *catalog.Backup) (advances, error) {
+	if !r.stopped && !r.drill || strings.Join(r.advancedTo, "") == "" {
+		return advances{}, fmt.Errorf(assumptions, contents(b), b.Peers, taken(b), catalog.RestoreSlack/stamp.Second)
 	}
-	to, err := strconv.ParseUint(r.advancedTo, 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf(`--advanced-to is %q; it takes a timestamp in decimal, or "none"`, r.advancedTo)
+	given, err := parseAdvances(r.advancedTo)
+	if err == nil && len(given.Tenants) > 0 && given.Any != 0 && given.Any < b.Time { // As in 7,8=TIMESTAMP.
+		err = fmt.Errorf("--advanced-to has %d, which is no timestamp since the backup; give each tenant its own TENANT=TIMESTAMP", given.Any)
 	}
-	if stamp.Timestamp(to) > stamp.Max {
-		return 0, fmt.Errorf("--advanced-to is %d, and the limit is %d\nif a restore printed it, a lower value could send timestamps back: "+
-			"restore that one's file again, as docs/recovery.md says, or a backup of the cluster that it made", to, stamp.Max)
-	}
-	return stamp.Timestamp(to), nil
+	return given, err
 }
 
 const assumptions = `nothing was restored. The backup holds %s.
@@ -142,7 +193,8 @@ A restore is safe only if all of this is so, and it will not guess:
   1. The old store %v and its servers have stopped, and will never start again.
      Say so with --old-cluster-stopped.
   2. You know the furthest that any tenant was advanced, or created above, after %s.
-     Give it with --advanced-to TIMESTAMP, which advances every tenant, or say --advanced-to none.
+     Give --advanced-to TENANT=TIMESTAMP for each, or say --advanced-to none. If you do not know which tenants,
+     give --advanced-to TIMESTAMP, which sets every tenant ahead for good.
      An earlier restore that had --advanced-to is an advance too, even if it failed. If it was of another file,
      give the value that it printed; with --dry-run it prints one again. Any advance after it counts as well.
   3. The old store's clocks were never more than %d s ahead of the new store's.
@@ -151,6 +203,12 @@ A restore is safe only if all of this is so, and it will not guess:
 
 const advancedByRestore = `
 this restore advances every tenant: if you ever restore another backup of the old cluster, give --advanced-to %d`
+
+const advancedSomeByRestore = `
+this restore advances some tenants: if you ever restore another backup of the old cluster, give --advanced-to %v`
+
+const drilled = `restored %s
+this is a drill: the cluster repeats the timestamps of the one that was backed up, so let no database use it`
 
 const advancedPastTheLimit = `
 this restore amounts to an advance to %d, which a restore of another backup of the old cluster may have to refuse:
@@ -162,4 +220,5 @@ next:
   - delete again any tenant deleted since
   - revoke again any key revoked since, unless it is in your revoked.crt or the members'
   - restart clients, which refuse a cluster with a new ID
-  - take a backup of this cluster`
+  - take a backup of this cluster
+  - destroy the old members' disks, and then run tso member forget-replaced`

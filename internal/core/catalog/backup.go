@@ -34,6 +34,8 @@ type Backup struct {
 	RestoredFrom BackupID `cbor:"14,keyasint,omitzero"`
 	// FormerMembers are those of Ledger. Some clients' settings may still name them.
 	FormerMembers []ids.Address `cbor:"15,keyasint,omitempty"`
+	// Predecessors are those of Ledger too.
+	Predecessors []Predecessor `cbor:"80,keyasint,omitempty" since:"3"`
 	// Version is the old cluster's. A cluster at an earlier version would skip the fields that it does not know.
 	Version version.Cluster `cbor:"40,keyasint,omitempty"`
 
@@ -78,6 +80,12 @@ func (b *Backup) Supersedes(other *Backup) bool {
 	return b.id().covers(other.id()) || b.RestoredFrom.covers(other.id())
 }
 
+// Detach makes b a backup for a drill. A cluster that is restored from it has the same tenants, but does not take the old
+// cluster's place: it does not wait for it, halt it, or answer to its addresses, and its backups replace none of the old one's.
+func (b *Backup) Detach() {
+	b.Peers, b.FormerMembers, b.Predecessors, b.Term, b.Revision = nil, nil, nil, 0, 0
+}
+
 // SavedGroup is a group as a backup holds it.
 type SavedGroup struct {
 	ID      ids.GroupID    `cbor:"1,keyasint"`
@@ -106,7 +114,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	}
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
-		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom, FormerMembers: c.FormerMembers,
+		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom, FormerMembers: c.FormerMembers, Predecessors: c.Predecessors,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
@@ -149,8 +157,8 @@ func (b *Backup) Floor(now stamp.Timestamp) stamp.Timestamp {
 // stoppedAt returns a time by which the old cluster of a Restore had stopped.
 func (c *Catalog) stoppedAt(op Operation) stamp.Timestamp { return c.Time.Past(op.Waited) }
 
-// MustWait reports whether op is a Restore that has yet to wait for RestoreWait. A backup that names no members was
-// made up, and has no old cluster to wait for.
+// MustWait reports whether op is a Restore that has yet to wait for RestoreWait. A backup that names no members is
+// made up or for a drill, and has no old cluster to wait for.
 func (c *Catalog) MustWait(op Operation) bool {
 	return op.Kind == Restore && c.Initial.Groups == 0 && op.Backup != nil && len(op.Backup.Peers) > 0 && op.Waited < RestoreWait
 }
@@ -251,9 +259,15 @@ func badOffset(offset stamp.Timestamp) bool { return offset > stamp.Max+1 || off
 
 // Trim returns an operation with the same outcome as op, but without a backup's contents if this cluster already has
 // groups. Such a restore is a repeat or a mistake, and a log entry of tens of megabytes would delay every tenant.
+//
+// A backup that has been given further advances is no repeat, though its origin is the same. It is replaced with one that is refused.
 func (c *Catalog) Trim(op Operation) Operation {
-	if c.Initial.Groups != 0 {
+	switch {
+	case c.Initial.Groups == 0 || op.Backup == nil:
+	case c.hasOffsetsOf(op.Backup):
 		op.Backup = op.Backup.withoutContents()
+	default:
+		op.Backup = new(Backup)
 	}
 	return op
 }
@@ -296,6 +310,7 @@ func (c *Catalog) restore(op Operation) {
 	b := op.Backup
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
 	c.RestoredFrom = b.id()
+	c.notePredecessors(b)
 	c.addFormerMembers(slices.Concat(b.FormerMembers, b.Peers)) // So that settings which were written for the old cluster lead to this one.
 	c.Watermark = max(c.Watermark, b.Floor(c.stoppedAt(op)))
 	c.Horizon.restore(c.Watermark, c.Time)

@@ -44,6 +44,8 @@ type Ledger struct {
 	Deletions []Deletion                `cbor:"80,keyasint,omitempty" since:"3"` // The latest maxDeletions, oldest first.
 
 	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"` // Zero unless the cluster began with a Restore.
+	// Predecessors is never changed in place. See predecessors.go.
+	Predecessors []Predecessor `cbor:"81,keyasint,omitempty" since:"3"`
 
 	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
 	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`

@@ -85,7 +85,9 @@ func (x *SupersedeRequest) GetMember() string {
 }
 
 type SupersedeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster of the member that was called, or zero if it has none.
+	Cluster       uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,50 @@ func (*SupersedeResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *SupersedeResponse) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+// ForgetReplaced ends a restored cluster's calls of Supersede. It needs cluster version 3.
+type ForgetReplaced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetReplaced) Reset() {
+	*x = ForgetReplaced{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetReplaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetReplaced) ProtoMessage() {}
+
+func (x *ForgetReplaced) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetReplaced.ProtoReflect.Descriptor instead.
+func (*ForgetReplaced) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
 type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -129,7 +175,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +187,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +200,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OverruleRequest) GetAddresses() []string {
@@ -172,7 +218,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +230,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +243,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 // NotLeader is the detail of a refusal that only the store's leader could avoid.
@@ -211,7 +257,7 @@ type NotLeader struct {
 
 func (x *NotLeader) Reset() {
 	*x = NotLeader{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +269,7 @@ func (x *NotLeader) String() string {
 func (*NotLeader) ProtoMessage() {}
 
 func (x *NotLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +282,7 @@ func (x *NotLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
 func (*NotLeader) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NotLeader) GetLeader() string {
@@ -256,7 +302,7 @@ type Unconfirmed struct {
 
 func (x *Unconfirmed) Reset() {
 	*x = Unconfirmed{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +314,7 @@ func (x *Unconfirmed) String() string {
 func (*Unconfirmed) ProtoMessage() {}
 
 func (x *Unconfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +327,7 @@ func (x *Unconfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unconfirmed.ProtoReflect.Descriptor instead.
 func (*Unconfirmed) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type PositionRequest struct {
@@ -292,7 +338,7 @@ type PositionRequest struct {
 
 func (x *PositionRequest) Reset() {
 	*x = PositionRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +350,7 @@ func (x *PositionRequest) String() string {
 func (*PositionRequest) ProtoMessage() {}
 
 func (x *PositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +363,7 @@ func (x *PositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRequest.ProtoReflect.Descriptor instead.
 func (*PositionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type PositionResponse struct {
@@ -329,7 +375,7 @@ type PositionResponse struct {
 
 func (x *PositionResponse) Reset() {
 	*x = PositionResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +387,7 @@ func (x *PositionResponse) String() string {
 func (*PositionResponse) ProtoMessage() {}
 
 func (x *PositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +400,7 @@ func (x *PositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionResponse.ProtoReflect.Descriptor instead.
 func (*PositionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PositionResponse) GetPosition() *Position {
@@ -372,7 +418,7 @@ type RevokedRequest struct {
 
 func (x *RevokedRequest) Reset() {
 	*x = RevokedRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +430,7 @@ func (x *RevokedRequest) String() string {
 func (*RevokedRequest) ProtoMessage() {}
 
 func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +443,7 @@ func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedRequest.ProtoReflect.Descriptor instead.
 func (*RevokedRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type RevokedResponse struct {
@@ -409,7 +455,7 @@ type RevokedResponse struct {
 
 func (x *RevokedResponse) Reset() {
 	*x = RevokedResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +467,7 @@ func (x *RevokedResponse) String() string {
 func (*RevokedResponse) ProtoMessage() {}
 
 func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +480,7 @@ func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedResponse.ProtoReflect.Descriptor instead.
 func (*RevokedResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokedResponse) GetRevocations() *Revocations {
@@ -480,6 +526,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_AddMember
 	//	*ChangeRequest_RemoveMember
 	//	*ChangeRequest_RemoveServer
+	//	*ChangeRequest_ForgetReplaced
 	//	*ChangeRequest_RevokeCertificate
 	Operation     isChangeRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -488,7 +535,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +547,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +560,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeRequest) GetDryRun() bool {
@@ -742,6 +789,15 @@ func (x *ChangeRequest) GetRemoveServer() *RemoveServer {
 	return nil
 }
 
+func (x *ChangeRequest) GetForgetReplaced() *ForgetReplaced {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_ForgetReplaced); ok {
+			return x.ForgetReplaced
+		}
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetRevokeCertificate() *RevokeCertificate {
 	if x != nil {
 		if x, ok := x.Operation.(*ChangeRequest_RevokeCertificate); ok {
@@ -845,6 +901,10 @@ type ChangeRequest_RemoveServer struct {
 	RemoveServer *RemoveServer `protobuf:"bytes,62,opt,name=remove_server,json=removeServer,proto3,oneof"`
 }
 
+type ChangeRequest_ForgetReplaced struct {
+	ForgetReplaced *ForgetReplaced `protobuf:"bytes,82,opt,name=forget_replaced,json=forgetReplaced,proto3,oneof"`
+}
+
 type ChangeRequest_RevokeCertificate struct {
 	RevokeCertificate *RevokeCertificate `protobuf:"bytes,18,opt,name=revoke_certificate,json=revokeCertificate,proto3,oneof"`
 }
@@ -893,6 +953,8 @@ func (*ChangeRequest_RemoveMember) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_RemoveServer) isChangeRequest_Operation() {}
 
+func (*ChangeRequest_ForgetReplaced) isChangeRequest_Operation() {}
+
 func (*ChangeRequest_RevokeCertificate) isChangeRequest_Operation() {}
 
 type ChangeResponse struct {
@@ -919,7 +981,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +993,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1006,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeResponse) GetGroup() uint64 {
@@ -1001,7 +1063,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1075,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1088,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Init) GetGroups() uint64 {
@@ -1059,7 +1121,7 @@ type CreateTenants struct {
 
 func (x *CreateTenants) Reset() {
 	*x = CreateTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1133,7 @@ func (x *CreateTenants) String() string {
 func (*CreateTenants) ProtoMessage() {}
 
 func (x *CreateTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1146,7 @@ func (x *CreateTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenants.ProtoReflect.Descriptor instead.
 func (*CreateTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateTenants) GetTenants() []uint64 {
@@ -1125,7 +1187,7 @@ type DeleteTenants struct {
 
 func (x *DeleteTenants) Reset() {
 	*x = DeleteTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1199,7 @@ func (x *DeleteTenants) String() string {
 func (*DeleteTenants) ProtoMessage() {}
 
 func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1212,7 @@ func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenants.ProtoReflect.Descriptor instead.
 func (*DeleteTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteTenants) GetTenants() []uint64 {
@@ -1171,7 +1233,7 @@ type MoveTenants struct {
 
 func (x *MoveTenants) Reset() {
 	*x = MoveTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1245,7 @@ func (x *MoveTenants) String() string {
 func (*MoveTenants) ProtoMessage() {}
 
 func (x *MoveTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1258,7 @@ func (x *MoveTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTenants.ProtoReflect.Descriptor instead.
 func (*MoveTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveTenants) GetTenants() []uint64 {
@@ -1227,7 +1289,7 @@ type AdvanceTenant struct {
 
 func (x *AdvanceTenant) Reset() {
 	*x = AdvanceTenant{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1301,7 @@ func (x *AdvanceTenant) String() string {
 func (*AdvanceTenant) ProtoMessage() {}
 
 func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1314,7 @@ func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceTenant.ProtoReflect.Descriptor instead.
 func (*AdvanceTenant) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdvanceTenant) GetTenant() uint64 {
@@ -1289,7 +1351,7 @@ type LimitTenants struct {
 
 func (x *LimitTenants) Reset() {
 	*x = LimitTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1363,7 @@ func (x *LimitTenants) String() string {
 func (*LimitTenants) ProtoMessage() {}
 
 func (x *LimitTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1376,7 @@ func (x *LimitTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTenants.ProtoReflect.Descriptor instead.
 func (*LimitTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LimitTenants) GetTenants() []uint64 {
@@ -1349,7 +1411,7 @@ type MergeGroups struct {
 
 func (x *MergeGroups) Reset() {
 	*x = MergeGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1423,7 @@ func (x *MergeGroups) String() string {
 func (*MergeGroups) ProtoMessage() {}
 
 func (x *MergeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1436,7 @@ func (x *MergeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeGroups.ProtoReflect.Descriptor instead.
 func (*MergeGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MergeGroups) GetSources() []uint64 {
@@ -1402,7 +1464,7 @@ type SplitGroup struct {
 
 func (x *SplitGroup) Reset() {
 	*x = SplitGroup{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1476,7 @@ func (x *SplitGroup) String() string {
 func (*SplitGroup) ProtoMessage() {}
 
 func (x *SplitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1489,7 @@ func (x *SplitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitGroup.ProtoReflect.Descriptor instead.
 func (*SplitGroup) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitGroup) GetGroup() uint64 {
@@ -1456,7 +1518,7 @@ type HandOverGroups struct {
 
 func (x *HandOverGroups) Reset() {
 	*x = HandOverGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1530,7 @@ func (x *HandOverGroups) String() string {
 func (*HandOverGroups) ProtoMessage() {}
 
 func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1543,7 @@ func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverGroups.ProtoReflect.Descriptor instead.
 func (*HandOverGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HandOverGroups) GetGroups() []uint64 {
@@ -1509,7 +1571,7 @@ type RevokeCertificate struct {
 
 func (x *RevokeCertificate) Reset() {
 	*x = RevokeCertificate{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1583,7 @@ func (x *RevokeCertificate) String() string {
 func (*RevokeCertificate) ProtoMessage() {}
 
 func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1596,7 @@ func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificate.ProtoReflect.Descriptor instead.
 func (*RevokeCertificate) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeCertificate) GetDer() []byte {
@@ -1554,7 +1616,7 @@ type PinGroups struct {
 
 func (x *PinGroups) Reset() {
 	*x = PinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1628,7 @@ func (x *PinGroups) String() string {
 func (*PinGroups) ProtoMessage() {}
 
 func (x *PinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1641,7 @@ func (x *PinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinGroups.ProtoReflect.Descriptor instead.
 func (*PinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PinGroups) GetGroups() []uint64 {
@@ -1599,7 +1661,7 @@ type UnpinGroups struct {
 
 func (x *UnpinGroups) Reset() {
 	*x = UnpinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1673,7 @@ func (x *UnpinGroups) String() string {
 func (*UnpinGroups) ProtoMessage() {}
 
 func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1686,7 @@ func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinGroups.ProtoReflect.Descriptor instead.
 func (*UnpinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UnpinGroups) GetGroups() []uint64 {
@@ -1644,7 +1706,7 @@ type DrainServer struct {
 
 func (x *DrainServer) Reset() {
 	*x = DrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1718,7 @@ func (x *DrainServer) String() string {
 func (*DrainServer) ProtoMessage() {}
 
 func (x *DrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1731,7 @@ func (x *DrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServer.ProtoReflect.Descriptor instead.
 func (*DrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainServer) GetAddress() string {
@@ -1689,7 +1751,7 @@ type UndrainServer struct {
 
 func (x *UndrainServer) Reset() {
 	*x = UndrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1763,7 @@ func (x *UndrainServer) String() string {
 func (*UndrainServer) ProtoMessage() {}
 
 func (x *UndrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1776,7 @@ func (x *UndrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainServer.ProtoReflect.Descriptor instead.
 func (*UndrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UndrainServer) GetAddress() string {
@@ -1733,7 +1795,7 @@ type PauseBalancer struct {
 
 func (x *PauseBalancer) Reset() {
 	*x = PauseBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1807,7 @@ func (x *PauseBalancer) String() string {
 func (*PauseBalancer) ProtoMessage() {}
 
 func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1820,7 @@ func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseBalancer.ProtoReflect.Descriptor instead.
 func (*PauseBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 // ResumeBalancer starts automatic placement again.
@@ -1770,7 +1832,7 @@ type ResumeBalancer struct {
 
 func (x *ResumeBalancer) Reset() {
 	*x = ResumeBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1844,7 @@ func (x *ResumeBalancer) String() string {
 func (*ResumeBalancer) ProtoMessage() {}
 
 func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1857,7 @@ func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeBalancer.ProtoReflect.Descriptor instead.
 func (*ResumeBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 // Rebalance runs the balancer until it has nothing left to do, even while it is paused,
@@ -1808,7 +1870,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1882,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1895,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 // FinalizeUpgrade raises the cluster's version to the newest that its processes can run. It fails if some cannot, or if a
@@ -1846,7 +1908,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1920,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1933,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type StatusRequest struct {
@@ -1892,7 +1954,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1966,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1979,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -1983,7 +2045,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2057,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2070,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Outline) GetTenant() uint64 {
@@ -2044,7 +2106,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2118,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2131,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Summary) GetServer() string {
@@ -2089,7 +2151,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2163,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2176,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatusResponse) GetJson() string {
@@ -2139,7 +2201,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2213,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2226,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRequest) GetLeaderOnly() bool {
@@ -2208,7 +2270,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2282,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2295,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListResponse) GetJson() []byte {
@@ -2258,7 +2320,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2332,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2345,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type BackupResponse struct {
@@ -2295,7 +2357,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2369,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2382,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2348,7 +2410,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2422,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2435,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -2412,7 +2474,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2486,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2499,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type ActivityRequest struct {
@@ -2460,7 +2522,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2534,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2547,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ActivityRequest) GetLeaderOnly() bool {
@@ -2548,7 +2610,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2622,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2635,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ActivityResponse) GetJson() string {
@@ -2595,7 +2657,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2669,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2682,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AddMember) GetAddress() string {
@@ -2652,7 +2714,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2726,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2739,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RemoveMember) GetAddress() string {
@@ -2711,7 +2773,7 @@ type RemoveServer struct {
 
 func (x *RemoveServer) Reset() {
 	*x = RemoveServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2785,7 @@ func (x *RemoveServer) String() string {
 func (*RemoveServer) ProtoMessage() {}
 
 func (x *RemoveServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2798,7 @@ func (x *RemoveServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
 func (*RemoveServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveServer) GetAddress() string {
@@ -2754,8 +2816,10 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x10SupersedeRequest\x12\x1a\n" +
 	"\breplaced\x18\x01 \x01(\x06R\breplaced\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\x06R\tsuccessor\x12\x16\n" +
-	"\x06member\x18\x03 \x01(\tR\x06member\"\x13\n" +
-	"\x11SupersedeResponse\"/\n" +
+	"\x06member\x18\x03 \x01(\tR\x06member\"-\n" +
+	"\x11SupersedeResponse\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\"\x10\n" +
+	"\x0eForgetReplaced\"/\n" +
 	"\x0fOverruleRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x12\n" +
 	"\x10OverruleResponse\"#\n" +
@@ -2767,7 +2831,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\bposition\"\x10\n" +
 	"\x0eRevokedRequest\"S\n" +
 	"\x0fRevokedResponse\x12@\n" +
-	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\x80\x0e\n" +
+	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xce\x0e\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
 	"\x02id\x18\x11 \x01(\x06R\x02id\x126\n" +
@@ -2797,7 +2861,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"add_member\x18< \x01(\v2\x1c.ledgerline.tso.v1.AddMemberH\x00R\taddMember\x12F\n" +
 	"\rremove_member\x18= \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\fremoveMember\x12F\n" +
-	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12U\n" +
+	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12L\n" +
+	"\x0fforget_replaced\x18R \x01(\v2!.ledgerline.tso.v1.ForgetReplacedH\x00R\x0eforgetReplaced\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
 	"\toperation\"\xa7\x01\n" +
 	"\x0eChangeResponse\x12\x14\n" +
@@ -2930,110 +2995,112 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*SupersedeRequest)(nil),  // 0: ledgerline.tso.v1.SupersedeRequest
 	(*SupersedeResponse)(nil), // 1: ledgerline.tso.v1.SupersedeResponse
-	(*OverruleRequest)(nil),   // 2: ledgerline.tso.v1.OverruleRequest
-	(*OverruleResponse)(nil),  // 3: ledgerline.tso.v1.OverruleResponse
-	(*NotLeader)(nil),         // 4: ledgerline.tso.v1.NotLeader
-	(*Unconfirmed)(nil),       // 5: ledgerline.tso.v1.Unconfirmed
-	(*PositionRequest)(nil),   // 6: ledgerline.tso.v1.PositionRequest
-	(*PositionResponse)(nil),  // 7: ledgerline.tso.v1.PositionResponse
-	(*RevokedRequest)(nil),    // 8: ledgerline.tso.v1.RevokedRequest
-	(*RevokedResponse)(nil),   // 9: ledgerline.tso.v1.RevokedResponse
-	(*ChangeRequest)(nil),     // 10: ledgerline.tso.v1.ChangeRequest
-	(*ChangeResponse)(nil),    // 11: ledgerline.tso.v1.ChangeResponse
-	(*Init)(nil),              // 12: ledgerline.tso.v1.Init
-	(*CreateTenants)(nil),     // 13: ledgerline.tso.v1.CreateTenants
-	(*DeleteTenants)(nil),     // 14: ledgerline.tso.v1.DeleteTenants
-	(*MoveTenants)(nil),       // 15: ledgerline.tso.v1.MoveTenants
-	(*AdvanceTenant)(nil),     // 16: ledgerline.tso.v1.AdvanceTenant
-	(*LimitTenants)(nil),      // 17: ledgerline.tso.v1.LimitTenants
-	(*MergeGroups)(nil),       // 18: ledgerline.tso.v1.MergeGroups
-	(*SplitGroup)(nil),        // 19: ledgerline.tso.v1.SplitGroup
-	(*HandOverGroups)(nil),    // 20: ledgerline.tso.v1.HandOverGroups
-	(*RevokeCertificate)(nil), // 21: ledgerline.tso.v1.RevokeCertificate
-	(*PinGroups)(nil),         // 22: ledgerline.tso.v1.PinGroups
-	(*UnpinGroups)(nil),       // 23: ledgerline.tso.v1.UnpinGroups
-	(*DrainServer)(nil),       // 24: ledgerline.tso.v1.DrainServer
-	(*UndrainServer)(nil),     // 25: ledgerline.tso.v1.UndrainServer
-	(*PauseBalancer)(nil),     // 26: ledgerline.tso.v1.PauseBalancer
-	(*ResumeBalancer)(nil),    // 27: ledgerline.tso.v1.ResumeBalancer
-	(*Rebalance)(nil),         // 28: ledgerline.tso.v1.Rebalance
-	(*FinalizeUpgrade)(nil),   // 29: ledgerline.tso.v1.FinalizeUpgrade
-	(*StatusRequest)(nil),     // 30: ledgerline.tso.v1.StatusRequest
-	(*Outline)(nil),           // 31: ledgerline.tso.v1.Outline
-	(*Summary)(nil),           // 32: ledgerline.tso.v1.Summary
-	(*StatusResponse)(nil),    // 33: ledgerline.tso.v1.StatusResponse
-	(*ListRequest)(nil),       // 34: ledgerline.tso.v1.ListRequest
-	(*ListResponse)(nil),      // 35: ledgerline.tso.v1.ListResponse
-	(*BackupRequest)(nil),     // 36: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),    // 37: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 38: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 39: ledgerline.tso.v1.RestoreResponse
-	(*ActivityRequest)(nil),   // 40: ledgerline.tso.v1.ActivityRequest
-	(*ActivityResponse)(nil),  // 41: ledgerline.tso.v1.ActivityResponse
-	(*AddMember)(nil),         // 42: ledgerline.tso.v1.AddMember
-	(*RemoveMember)(nil),      // 43: ledgerline.tso.v1.RemoveMember
-	(*RemoveServer)(nil),      // 44: ledgerline.tso.v1.RemoveServer
-	(*Position)(nil),          // 45: ledgerline.tso.v1.Position
-	(*Revocations)(nil),       // 46: ledgerline.tso.v1.Revocations
+	(*ForgetReplaced)(nil),    // 2: ledgerline.tso.v1.ForgetReplaced
+	(*OverruleRequest)(nil),   // 3: ledgerline.tso.v1.OverruleRequest
+	(*OverruleResponse)(nil),  // 4: ledgerline.tso.v1.OverruleResponse
+	(*NotLeader)(nil),         // 5: ledgerline.tso.v1.NotLeader
+	(*Unconfirmed)(nil),       // 6: ledgerline.tso.v1.Unconfirmed
+	(*PositionRequest)(nil),   // 7: ledgerline.tso.v1.PositionRequest
+	(*PositionResponse)(nil),  // 8: ledgerline.tso.v1.PositionResponse
+	(*RevokedRequest)(nil),    // 9: ledgerline.tso.v1.RevokedRequest
+	(*RevokedResponse)(nil),   // 10: ledgerline.tso.v1.RevokedResponse
+	(*ChangeRequest)(nil),     // 11: ledgerline.tso.v1.ChangeRequest
+	(*ChangeResponse)(nil),    // 12: ledgerline.tso.v1.ChangeResponse
+	(*Init)(nil),              // 13: ledgerline.tso.v1.Init
+	(*CreateTenants)(nil),     // 14: ledgerline.tso.v1.CreateTenants
+	(*DeleteTenants)(nil),     // 15: ledgerline.tso.v1.DeleteTenants
+	(*MoveTenants)(nil),       // 16: ledgerline.tso.v1.MoveTenants
+	(*AdvanceTenant)(nil),     // 17: ledgerline.tso.v1.AdvanceTenant
+	(*LimitTenants)(nil),      // 18: ledgerline.tso.v1.LimitTenants
+	(*MergeGroups)(nil),       // 19: ledgerline.tso.v1.MergeGroups
+	(*SplitGroup)(nil),        // 20: ledgerline.tso.v1.SplitGroup
+	(*HandOverGroups)(nil),    // 21: ledgerline.tso.v1.HandOverGroups
+	(*RevokeCertificate)(nil), // 22: ledgerline.tso.v1.RevokeCertificate
+	(*PinGroups)(nil),         // 23: ledgerline.tso.v1.PinGroups
+	(*UnpinGroups)(nil),       // 24: ledgerline.tso.v1.UnpinGroups
+	(*DrainServer)(nil),       // 25: ledgerline.tso.v1.DrainServer
+	(*UndrainServer)(nil),     // 26: ledgerline.tso.v1.UndrainServer
+	(*PauseBalancer)(nil),     // 27: ledgerline.tso.v1.PauseBalancer
+	(*ResumeBalancer)(nil),    // 28: ledgerline.tso.v1.ResumeBalancer
+	(*Rebalance)(nil),         // 29: ledgerline.tso.v1.Rebalance
+	(*FinalizeUpgrade)(nil),   // 30: ledgerline.tso.v1.FinalizeUpgrade
+	(*StatusRequest)(nil),     // 31: ledgerline.tso.v1.StatusRequest
+	(*Outline)(nil),           // 32: ledgerline.tso.v1.Outline
+	(*Summary)(nil),           // 33: ledgerline.tso.v1.Summary
+	(*StatusResponse)(nil),    // 34: ledgerline.tso.v1.StatusResponse
+	(*ListRequest)(nil),       // 35: ledgerline.tso.v1.ListRequest
+	(*ListResponse)(nil),      // 36: ledgerline.tso.v1.ListResponse
+	(*BackupRequest)(nil),     // 37: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),    // 38: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),    // 39: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),   // 40: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),   // 41: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),  // 42: ledgerline.tso.v1.ActivityResponse
+	(*AddMember)(nil),         // 43: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),      // 44: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),      // 45: ledgerline.tso.v1.RemoveServer
+	(*Position)(nil),          // 46: ledgerline.tso.v1.Position
+	(*Revocations)(nil),       // 47: ledgerline.tso.v1.Revocations
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
-	45, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
-	46, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	45, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
-	12, // 3: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
-	13, // 4: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	14, // 5: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	13, // 6: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	14, // 7: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	15, // 8: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
-	16, // 9: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
-	17, // 10: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
-	18, // 11: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
-	19, // 12: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
-	20, // 13: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
-	22, // 14: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
-	23, // 15: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
-	24, // 16: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
-	25, // 17: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
-	26, // 18: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
-	27, // 19: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	28, // 20: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	29, // 21: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	42, // 22: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	43, // 23: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	44, // 24: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
-	21, // 25: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	31, // 26: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
-	32, // 27: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
-	30, // 28: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	34, // 29: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
-	40, // 30: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
-	6,  // 31: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	8,  // 32: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
-	10, // 33: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	36, // 34: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	38, // 35: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	2,  // 36: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
-	0,  // 37: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
-	33, // 38: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	35, // 39: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
-	41, // 40: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	7,  // 41: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	9,  // 42: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
-	11, // 43: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	37, // 44: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	39, // 45: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	3,  // 46: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
-	1,  // 47: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
-	38, // [38:48] is the sub-list for method output_type
-	28, // [28:38] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	46, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
+	47, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	46, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
+	13, // 3: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
+	14, // 4: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	15, // 5: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	14, // 6: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	15, // 7: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	16, // 8: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
+	17, // 9: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
+	18, // 10: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
+	19, // 11: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
+	20, // 12: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
+	21, // 13: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
+	23, // 14: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
+	24, // 15: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
+	25, // 16: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
+	26, // 17: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
+	27, // 18: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
+	28, // 19: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
+	29, // 20: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	30, // 21: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	43, // 22: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	44, // 23: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	45, // 24: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	2,  // 25: ledgerline.tso.v1.ChangeRequest.forget_replaced:type_name -> ledgerline.tso.v1.ForgetReplaced
+	22, // 26: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	32, // 27: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
+	33, // 28: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
+	31, // 29: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	35, // 30: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
+	41, // 31: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	7,  // 32: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
+	9,  // 33: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
+	11, // 34: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	37, // 35: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	39, // 36: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	3,  // 37: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
+	0,  // 38: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
+	34, // 39: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	36, // 40: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
+	42, // 41: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	8,  // 42: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
+	10, // 43: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
+	12, // 44: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	38, // 45: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	40, // 46: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	4,  // 47: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
+	1,  // 48: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
+	39, // [39:49] is the sub-list for method output_type
+	29, // [29:39] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -3042,7 +3109,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		return
 	}
 	file_ledgerline_tso_v1_oracle_proto_init()
-	file_ledgerline_tso_v1_admin_proto_msgTypes[10].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[11].OneofWrappers = []any{
 		(*ChangeRequest_Init)(nil),
 		(*ChangeRequest_CreateTenants)(nil),
 		(*ChangeRequest_DeleteTenants)(nil),
@@ -3065,9 +3132,10 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_AddMember)(nil),
 		(*ChangeRequest_RemoveMember)(nil),
 		(*ChangeRequest_RemoveServer)(nil),
+		(*ChangeRequest_ForgetReplaced)(nil),
 		(*ChangeRequest_RevokeCertificate)(nil),
 	}
-	file_ledgerline_tso_v1_admin_proto_msgTypes[30].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[31].OneofWrappers = []any{
 		(*StatusRequest_Outline)(nil),
 		(*StatusRequest_Summary)(nil),
 	}
@@ -3077,7 +3145,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

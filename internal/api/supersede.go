@@ -1,0 +1,24 @@
+package api
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func (s *adminService) Supersede(ctx context.Context, p *tsov1.SupersedeRequest) (*tsov1.SupersedeResponse, error) {
+	if who := identityOf(ctx); who.Role != trust.Unchecked.Role && who.Name != p.Member { // Or one key could speak as two members.
+		return nil, status.Errorf(codes.PermissionDenied, "%v may speak only for itself", who)
+	}
+	if p.Member == "" || !ids.ValidName(p.Member) {
+		return nil, status.Error(codes.InvalidArgument, "member must be the caller's address")
+	}
+	s.supersede(ids.Address(p.Member), ids.ClusterID(p.Replaced), ids.ClusterID(p.Successor))
+	own, _ := s.store.Identify(nil)
+	return &tsov1.SupersedeResponse{Cluster: uint64(own)}, nil
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func (n *memberNode) hearSuccessor(from ids.Address, replaced, successor ids.ClusterID) {
+	n.do(func(now clock.Instant) { n.member.Supersede(now, from, replaced, successor) })
+}
+
+// callPredecessors tells the members of the clusters that this one has replaced to halt, until ctx ends.
+//
+// Each call dials afresh, and none waits for the last: a dial that began while a machine was off is not answered when it starts.
+// The calls avoid the links between peers, along which this member would take the old cluster's secrets and revocations.
+func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Credentials) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var warnedAt clock.Instant // Guarded by the core's lock.
+	for dial.Sleep(ctx, store.SupersedeInterval) {
+		var own ids.ClusterID
+		var predecessors []catalog.Predecessor
+		n.do(func(clock.Instant) { own, predecessors = n.member.Cluster(), n.member.Catalog().Predecessors })
+		for _, p := range predecessors {
+			calls.Go(func() {
+				found := supersede(ctx, credentials, p.Member, &tsov1.SupersedeRequest{Replaced: uint64(p.Cluster), Successor: uint64(own), Member: string(n.self)})
+				if found != p.Cluster {
+					return
+				}
+				n.do(func(now clock.Instant) {
+					if warnedAt.TryReset(warnInterval, now) {
+						n.log.Warn("a cluster that this one has replaced is running, and has been told to halt; stop it for good", "cluster", found.Hex(), "member", p.Member)
+					}
+				})
+			})
+		}
+	}
+}
+
+// supersede makes one call, and returns the cluster of the member that answered it, or zero.
+func supersede(ctx context.Context, credentials *trust.Credentials, to ids.Address, request *tsov1.SupersedeRequest) ids.ClusterID {
+	ctx, cancel := context.WithTimeout(ctx, dial.HandshakeTimeout)
+	defer cancel()
+	conn, err := stream.Connect(string(to), credentials, trust.Store)
+	if err != nil {
+		return 0
+	}
+	defer conn.Close()
+	response, _ := tsov1.NewAdminClient(conn).Supersede(ctx, request) // It is meant to fail, since nobody should be there.
+	return ids.ClusterID(response.GetCluster())
+}

@@ -1,0 +1,72 @@
+/* A cluster loses power, and is restored elsewhere, perhaps twice in a row. It regains and loses power at any time. A value
+ * from it is out of order once the restore's wait has begun, unless that restore is called off. Meanwhile another cluster
+ * serves, which nobody has replaced: a thief has one of its members' keys, a drill restores its backup, and it may take
+ * over the old cluster's addresses. To halt that cluster counts as a wrong answer.
+ *
+ * A tick is the time in which a call is made and arrives. The old cluster is in reach while it listens after a start. */
+
+#include "judge.pml"
+
+mtype = {
+	watch,       /* The restore looks for the old cluster at every tick of its wait, and is called off if it finds it. */
+	listen,      /* A store that starts listens for more than a tick before it serves. */
+	repeat,      /* The successor's members call at every tick, even once they have been heard. */
+	latch,       /* A halt lasts though its witnesses fall silent. */
+	inherit,     /* A backup lists the clusters that its own has replaced. */
+	two_members, /* It takes two members to halt a store. */
+	named,       /* A call counts only against the cluster that it names. */
+	quiet_drill  /* A drill is no witness. */
+};
+
+#define NONE 0
+#define WAITING 1
+#define RESTORED 2
+
+byte restore;
+bool up, halted, inReach;
+byte listened;
+bool servedInWait;
+bool calling; /* The successor's members call the old cluster. */
+bool other_cluster_halted;
+
+inline tellOther(members, namesIt) {
+	other_cluster_halted = members >= (kept(two_members) -> 2 : 1) && (namesIt || !kept(named));
+	assert(!other_cluster_halted)
+}
+
+init {
+end:
+	do
+	:: d_step { !up -> up = true; inReach = true; halted = false; listened = 0 }
+	:: d_step { up -> up = false }
+	:: d_step { up && listened == 2 && restore == RESTORED && halted -> inReach = false }
+	:: d_step { restore == NONE && !up -> restore = WAITING; servedInWait = false }
+	:: d_step {
+		restore == WAITING -> restore = RESTORED; calling = true;
+		if
+		:: servedInWait -> receive(2, highest)
+		:: else
+		fi;
+		receive(1, highest)
+	}
+	:: d_step { restore == RESTORED -> calling = calling && kept(inherit) } /* The successor is lost, and restored in turn. */
+	:: d_step { /* A tick. */
+		if
+		:: restore == WAITING && up && kept(watch) -> restore = NONE
+		:: calling && up && inReach -> halted = true; calling = kept(repeat)
+		:: else -> halted = halted && kept(latch)
+		fi;
+		listened = min(listened + 1, 2)
+	}
+	:: d_step {
+		up && !halted && (listened == 2 || !kept(listen)) ->
+		if
+		:: restore == RESTORED -> receive(1, highest)
+		:: else -> servedInWait = true
+		fi
+	}
+	:: d_step { tellOther(1, true) }                              /* The thief. */
+	:: d_step { tellOther((kept(quiet_drill) -> 0 : 4), true) }   /* The drill. */
+	:: d_step { calling && !up -> tellOther(4, false) }           /* It has the old addresses. */
+	od
+}
