@@ -79,3 +79,17 @@ func TestABackupFromTheFutureIsNotRestoredTwiceWithOneValue(t *testing.T) {
 	second.run("%s --dry-run", command)
 	second.run(restoreCommand+" --old-clocks-ahead", file, target+hour)
 }
+
+func TestTheLeadThatARestoreGivesEveryTenantIsShown(t *testing.T) {
+	file, target, _ := loseAfterImport(t)
+	r := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	r.run(restoreCommand, file, target)
+	lead := time.Until(tso.Timestamp(r.get(1)).Time())
+	if lead < 2*time.Hour {
+		t.Fatalf("tenant 1 is only %v ahead", lead)
+	}
+	r.prints("status", "! Every tenant is at least 2h")
+	for _, name := range []string{"tso_ceiling_lead_max_seconds", "tso_offset_min_seconds", "tso_offset_max_seconds"} {
+		eventually(t, name+" shows the lead", func() bool { return scrape(t, r.leader())[name] > (lead - promise).Seconds() })
+	}
+}

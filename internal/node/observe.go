@@ -54,7 +54,9 @@ func (n *memberNode) measureMember(to *scrape) {
 	// Every member exports the ceilings, because it is while the store has no leader that ceilings run out.
 	if len(r.Groups) > 0 {
 		to.gauge("tso_ceiling_lead_min_seconds", "How far the lowest ceiling is ahead of real time.", r.Totals().MinLead.Seconds())
-		to.gauge("tso_ceiling_lead_max_seconds", "How far the highest ceiling is ahead of real time.", r.Totals().MaxLead.Seconds())
+		to.gauge("tso_ceiling_lead_max_seconds", "How far the highest ceiling is ahead of real time, with the offset that every tenant has.", (r.Totals().MaxLead + r.LastingLead()).Seconds())
+		to.gauge("tso_offset_min_seconds", "How far a restore has set every tenant ahead, for good.", float64(r.LeastOffsetMS)/1000)
+		to.gauge("tso_offset_max_seconds", "How far the most advanced tenant is ahead, for good.", float64(r.Totals().Furthest.OffsetMS)/1000)
 	}
 	if r.Store.Leader == r.Store.Reporter {
 		measureCluster(to, r)

@@ -31,6 +31,7 @@ type Totals struct {
 	StandbyOf map[ids.Address]int `json:"standby_of"` // The groups that each server is a standby of.
 	Transfers int                 `json:"transfers"`
 	Limits    int                 `json:"limits"`
+	Furthest  Offset              `json:"furthest"` // The greatest offset. It names no tenant if all have the same.
 
 	MinLead, MaxLead time.Duration `json:"-"` // Of the groups' ceilings.
 	OldestTransfer   time.Duration `json:"-"`
@@ -44,7 +45,7 @@ type digest struct {
 }
 
 func (r Status) newDigest() digest {
-	t := Totals{Groups: len(r.Groups), Transfers: len(r.Transfers), Limits: len(r.Limits), ByRisk: map[Risk]int{}, StandbyOf: map[ids.Address]int{}}
+	t := Totals{Groups: len(r.Groups), Transfers: len(r.Transfers), Limits: len(r.Limits), Furthest: r.furthestOffset(), ByRisk: map[Risk]int{}, StandbyOf: map[ids.Address]int{}}
 	first := map[ids.Address][][]*Group{}
 	keep := func(server ids.Address, g *Group) {
 		byRank := first[server]

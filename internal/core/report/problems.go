@@ -111,6 +111,9 @@ func (r Status) problems() []string {
 	}
 	note(&p, "No live standby: %s. "+remedy, "group", r.AtRisk(NoStandby))
 	note(&p, "Far ahead of real time: %s. That is safe, but most of the store's clocks are, or have been, wrong.", "group", r.AtRisk(FarAhead))
+	if r.LastingLead() > farLead {
+		p = append(p, r.lastingLeadSentence())
+	}
 	if r.Store.Leader != "" && len(r.Servers) == 0 {
 		p = append(p, "No server has registered. Start some with `tso serve`.")
 	}

@@ -35,7 +35,7 @@ func (r Status) Text(all bool) string {
 		if r.BalancerPaused {
 			fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
 		}
-		for _, sentence := range r.throttlingNotes() {
+		for _, sentence := range append(r.leadNotes(), r.throttlingNotes()...) {
 			fmt.Fprintln(w, sentence)
 		}
 		// Servers that need attention come first, so that a truncated table still shows them.
