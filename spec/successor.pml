@@ -1,9 +1,12 @@
-/* A cluster loses power, and is restored elsewhere, perhaps twice in a row. It regains and loses power at any time. A value
- * from it is out of order once the restore's wait has begun, unless that restore is called off. Meanwhile another cluster
- * serves, which nobody has replaced: a thief has one of its members' keys, a drill restores its backup, and it may take
- * over the old cluster's addresses. To halt that cluster counts as a wrong answer.
+/* A cluster loses power, and is restored elsewhere, perhaps twice in a row. It regains and loses power at any time, in or out
+ * of its successor's reach. A value from it is out of order once the restore's wait has begun, unless that restore is called
+ * off. Nothing is promised of a start out of reach, until a call has arrived.
  *
- * A tick is the time in which a call is made and arrives. The old cluster is in reach while it listens after a start. */
+ * Meanwhile another cluster serves, which nobody has replaced. A thief has one of its members' keys, and it may take over the
+ * old cluster's addresses. Its backup is restored in a drill, and by an operator who says falsely that it has stopped. To halt
+ * that cluster counts as a wrong answer. So does holding up its restart, except for that operator.
+ *
+ * A tick is the time in which a call is made and arrives. */
 
 #include "judge.pml"
 
@@ -11,8 +14,10 @@ mtype = {
 	watch,       /* The restore looks for the old cluster at every tick of its wait, and is called off if it finds it. */
 	listen,      /* A store that starts listens for more than a tick before it serves. */
 	repeat,      /* The successor's members call at every tick, even once they have been heard. */
-	latch,       /* A halt lasts though its witnesses fall silent. */
+	latch,       /* A wait or a halt lasts though its witnesses fall silent. */
 	inherit,     /* A backup lists the clusters that its own has replaced. */
+	outages,     /* A running store halts if its log shows that it was stopped during the restore. */
+	only_outages, /* Otherwise it does not. */
 	two_members, /* It takes two members to halt a store. */
 	named,       /* A call counts only against the cluster that it names. */
 	quiet_drill  /* A drill is no witness. */
@@ -24,22 +29,29 @@ mtype = {
 
 byte restore;
 bool up, halted, inReach;
+bool promised; /* The old cluster has started in reach, or been in reach for a tick. */
 byte listened;
 bool servedInWait;
 bool calling; /* The successor's members call the old cluster. */
 bool other_cluster_halted;
 
-inline tellOther(members, namesIt) {
-	other_cluster_halted = members >= (kept(two_members) -> 2 : 1) && (namesIt || !kept(named));
+#define stops(starting, wasOut) (starting || (wasOut -> kept(outages) : !kept(only_outages)))
+
+inline tellOther(members, namesIt, starting) {
+	other_cluster_halted = members >= (kept(two_members) -> 2 : 1) && (namesIt || !kept(named)) && stops(starting, false);
 	assert(!other_cluster_halted)
 }
+
+inline start(reached) { up = true; inReach = reached; promised = reached; halted = false; listened = 0 }
 
 init {
 end:
 	do
-	:: d_step { !up -> up = true; inReach = true; halted = false; listened = 0 }
+	:: d_step { !up -> start(true) }
+	:: d_step { !up && restore == RESTORED -> start(false) }
 	:: d_step { up -> up = false }
-	:: d_step { up && listened == 2 && restore == RESTORED && halted -> inReach = false }
+	:: d_step { up && halted -> inReach = false }
+	:: d_step { up -> inReach = true }
 	:: d_step { restore == NONE && !up -> restore = WAITING; servedInWait = false }
 	:: d_step {
 		restore == WAITING -> restore = RESTORED; calling = true;
@@ -53,20 +65,22 @@ end:
 	:: d_step { /* A tick. */
 		if
 		:: restore == WAITING && up && kept(watch) -> restore = NONE
-		:: calling && up && inReach -> halted = true; calling = kept(repeat)
+		:: calling && up && inReach -> halted = halted || stops(listened < 2, true); calling = kept(repeat)
 		:: else -> halted = halted && kept(latch)
 		fi;
+		promised = promised || inReach;
 		listened = min(listened + 1, 2)
 	}
 	:: d_step {
-		up && !halted && (listened == 2 || !kept(listen)) ->
+		up && promised && !halted && (listened == 2 || !kept(listen)) ->
 		if
 		:: restore == RESTORED -> receive(1, highest)
 		:: else -> servedInWait = true
 		fi
 	}
-	:: d_step { tellOther(1, true) }                              /* The thief. */
-	:: d_step { tellOther((kept(quiet_drill) -> 0 : 4), true) }   /* The drill. */
-	:: d_step { calling && !up -> tellOther(4, false) }           /* It has the old addresses. */
+	:: d_step { tellOther(1, true, true) }                            /* The thief. */
+	:: d_step { tellOther((kept(quiet_drill) -> 0 : 4), true, true) } /* The drill. */
+	:: d_step { tellOther(4, true, false) }                           /* The false word. */
+	:: d_step { calling && !up -> tellOther(4, false, true) }         /* It has the old addresses. */
 	od
 }

@@ -2,18 +2,21 @@ package test
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -37,6 +40,54 @@ func (r *rig) replaceBy(empty *cluster.Cluster) *rig {
 	return next
 }
 
+// hideMembers puts relays in place of a backup's members, which pass nothing on until heal is called. To a restore of that
+// backup, and to the cluster that it makes, the members are cut off.
+func hideMembers(t *testing.T, file string) (heal func()) {
+	var healed atomic.Bool
+	b := assert.Must(backup.Decode([]byte(readFile(t, file))))
+	for i, member := range b.Peers {
+		listener := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { listener.Close() })
+		b.Peers[i] = ids.Address(listener.Addr().String())
+		go func() {
+			for {
+				near, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				go relayIf(healed.Load(), near, string(member))
+			}
+		}()
+	}
+	assert.NoError(os.WriteFile(file, backup.Encode(b), 0o600))
+	return func() { healed.Store(true) }
+}
+
+func relayIf(open bool, near net.Conn, address string) {
+	defer near.Close()
+	if !open {
+		return
+	}
+	far, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	go io.Copy(near, far)
+	io.Copy(far, near)
+}
+
+// halts demands that a running cluster stop serving.
+func (r *rig) halts() {
+	r.t.Helper()
+	eventually(r.t, "the old store has halted", func() bool { return len(printed[report.Status](r, "status").Store.Witnesses) > 0 })
+	r.await("the old store has no leader", func(s cluster.Status) bool { return s.Store.Leader == "" })
+	if got, err := r.library.Next(deadline(r.t, promise), 1); err == nil {
+		r.t.Errorf("the replaced cluster gave %d", got)
+	}
+	r.tenants = nil
+}
+
 // startsHalted gives a cluster its power back, while one of its clients waits for a timestamp.
 func (r *rig) startsHalted() {
 	r.t.Helper()
@@ -53,7 +104,7 @@ func TestAReplacedClusterThatRegainsPowerWaitsForAnOperator(t *testing.T) {
 	old := start(t, shape{idle: true})
 	next := old.replaceBy(startCluster(t, cluster.Config{}))
 	old.startsHalted()
-	awaitLog(t, next.Members()[0], "has been told to halt")
+	awaitLog(t, next.Members()[0], "a cluster that this one has replaced is running")
 	killAll(old.Processes())
 	killAll(next.Members())
 	next.restart(next.Members()...)
@@ -95,11 +146,45 @@ func TestAReplacedClusterThatWasOnlyPausedHalts(t *testing.T) {
 	for _, p := range old.Processes() {
 		p.Resume()
 	}
-	eventually(t, "the old store has halted", func() bool { return strings.Contains(old.run("status"), "was restored in place of this one") })
-	if got, err := old.library.Next(deadline(t, promise), 1); err == nil {
-		t.Errorf("the replaced cluster gave %d", got)
+	old.halts()
+}
+
+func TestAReplacedClusterThatStartedOutOfReachHaltsOnceItIsReached(t *testing.T) {
+	longTest(t)
+	old := start(t, shape{idle: true})
+	next, file := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}, old.takeBackup()
+	heal := hideMembers(t, file)
+	killAll(old.Processes())
+	next.run(restoreCommand, file, "none")
+	old.restart(old.Processes()...)
+	old.servesAll()
+	heal()
+	old.halts()
+}
+
+// The operator says that the cluster has stopped, and cannot reach it. The copy's members can, later on.
+func TestARehearsalWithoutDrillDoesNotHaltTheLiveCluster(t *testing.T) {
+	longTest(t)
+	live := start(t, shape{})
+	rehearsal, file := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}, live.takeBackup()
+	heal, absent := hideMembers(t, file), live.Members()[0]
+	absent.Kill()
+	rehearsal.run(restoreCommand, file, "none")
+	heal()
+	live.restart(absent)
+	live.statusSays("if that one is only a rehearsal")
+	for _, member := range live.Members() {
+		live.awaitVoters()
+		member.Kill()
+		live.restart(member)
 	}
-	old.tenants = nil
+	live.servesAll()
+
+	killAll(rehearsal.Processes())
+	live.everyMemberReports("no successor", func(s report.Status) bool { return s.Store.ReplacedBy == "" })
+	killAll(live.Members())
+	live.restart(live.Members()...)
+	live.servesAll()
 }
 
 func TestARestoreIsCalledOffIfTheOldClusterStartsDuringItsWait(t *testing.T) {
@@ -157,10 +242,15 @@ func TestOneKeyCannotHaltAStoreAsItsSuccessor(t *testing.T) {
 	tell(trust.Identity{Role: trust.Store, Name: thief}, other, own, codes.PermissionDenied)
 	tell(trust.Identity{Role: trust.Server, Name: server}, server, own, codes.PermissionDenied)
 	tell(trust.Identity{Role: trust.Store, Name: other}, other, own+2, codes.OK) // As if this cluster had taken over a replaced one's addresses.
-	r.servesAll()
-	if witnesses := printed[report.Status](r, "status").Store.Witnesses; len(witnesses) > 0 {
-		t.Errorf("the store has the witnesses %v", witnesses)
+	believed := func() bool { return printed[report.Status](r, "status").Store.ReplacedBy != "" }
+	if believed() {
+		t.Error("the store has believed one key")
 	}
+	eventually(t, "the store believes two keys", func() bool {
+		tell(trust.Identity{Role: trust.Store, Name: thief}, thief, own, codes.OK)
+		tell(trust.Identity{Role: trust.Store, Name: other}, other, own, codes.OK)
+		return believed()
+	})
 }
 
 func TestARestoredClusterCallsTheOldAddressesUntilToldToForgetThem(t *testing.T) {

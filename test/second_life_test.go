@@ -88,7 +88,7 @@ func TestBackupFromTheFutureIsRestoredOnlyOnTheOperatorsWord(t *testing.T) {
 	next.getsAbove(shown)
 }
 
-// The operator vouches that the old cluster has stopped, but it is only paused.
+// The operator vouches that the old cluster has stopped, but it is only cut off.
 func TestRestoreBesideAnUnreachableOldClusterSendsNoTimestampBack(t *testing.T) {
 	longTest(t)
 	if knownbug.Expect(t, `which is \S+ earlier`) {
@@ -98,14 +98,9 @@ func TestRestoreBesideAnUnreachableOldClusterSendsNoTimestampBack(t *testing.T) 
 	old := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
 	old.run("init --groups 3 --tenants 9")
 	old.run("backup %s", file)
-	for _, p := range old.Processes() {
-		p.Pause()
-	}
+	hideMembers(t, file)
 	next := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
 	next.run(restoreCommand, file, uint64(stamp.At(time.Now().Add(time.Hour))))
 	before := next.get(1)
-	for _, p := range old.Processes() {
-		p.Resume()
-	}
 	old.getsAbove(before)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -18,7 +20,9 @@ func (s *adminService) Supersede(ctx context.Context, p *tsov1.SupersedeRequest)
 	if p.Member == "" || !ids.ValidName(p.Member) {
 		return nil, status.Error(codes.InvalidArgument, "member must be the caller's address")
 	}
-	s.supersede(ids.Address(p.Member), ids.ClusterID(p.Replaced), ids.ClusterID(p.Successor))
+	s.supersede(store.Succession{
+		From: ids.Address(p.Member), Replaced: ids.ClusterID(p.Replaced), Successor: ids.ClusterID(p.Successor), Stopped: stamp.Timestamp(p.Stopped),
+	})
 	own, _ := s.store.Identify(nil)
 	return &tsov1.SupersedeResponse{Cluster: uint64(own)}, nil
 }

@@ -14,11 +14,11 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-func (n *memberNode) hearSuccessor(from ids.Address, replaced, successor ids.ClusterID) {
-	n.do(func(now clock.Instant) { n.member.Supersede(now, from, replaced, successor) })
+func (n *memberNode) hearSuccessor(call store.Succession) {
+	n.do(func(now clock.Instant) { n.member.Supersede(now, call) })
 }
 
-// callPredecessors tells the members of the clusters that this one has replaced to halt, until ctx ends.
+// callPredecessors tells the members of the clusters that this one has replaced of that, until ctx ends.
 //
 // Each call dials afresh, and none waits for the last: a dial that began while a machine was off is not answered when it starts.
 // The calls avoid the links between peers, along which this member would take the old cluster's secrets and revocations.
@@ -32,13 +32,16 @@ func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Cr
 		n.do(func(clock.Instant) { own, predecessors = n.member.Cluster(), n.member.Catalog().Predecessors })
 		for _, p := range predecessors {
 			calls.Go(func() {
-				found := supersede(ctx, credentials, p.Member, &tsov1.SupersedeRequest{Replaced: uint64(p.Cluster), Successor: uint64(own), Member: string(n.self)})
+				found := supersede(ctx, credentials, p.Member, &tsov1.SupersedeRequest{
+					Replaced: uint64(p.Cluster), Successor: uint64(own), Member: string(n.self), Stopped: uint64(p.Stopped),
+				})
 				if found != p.Cluster {
 					return
 				}
 				n.do(func(now clock.Instant) {
 					if warnedAt.TryReset(warnInterval, now) {
-						n.log.Warn("a cluster that this one has replaced is running, and has been told to halt; stop it for good", "cluster", found.Hex(), "member", p.Member)
+						n.log.Warn("a cluster that this one has replaced is running; stop it for good, or stop this one if it is only a rehearsal",
+							"cluster", found.Hex(), "member", p.Member)
 					}
 				})
 			})

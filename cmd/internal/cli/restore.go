@@ -40,7 +40,7 @@ Two things cannot be learned from a backup, so you must state them. Run it
 without them to see what the file holds, and what is assumed.
 
 The new members then keep calling the old members' addresses, so that the old store
-halts if it starts again within their reach. To rehearse, give --drill.`,
+waits for an operator if it starts again within their reach. To rehearse, give --drill.`,
 		Example: `  tso restore tso.backup
   tso restore tso.backup --store A,B,C,D --old-cluster-stopped --advanced-to none
   tso restore tso.backup --store A,B,C,D --old-cluster-stopped --advanced-to 42=471600000000000000
@@ -191,7 +191,7 @@ const assumptions = `nothing was restored. The backup holds %s.
 A restore is safe only if all of this is so, and it will not guess:
 
   1. The old store %v and its servers have stopped, and will never start again.
-     Say so with --old-cluster-stopped.
+     Say so with --old-cluster-stopped. To rehearse beside a cluster that is in use, give --drill instead.
   2. You know the furthest that any tenant was advanced, or created above, after %s.
      Give --advanced-to TENANT=TIMESTAMP for each, or say --advanced-to none. If you do not know which tenants,
      give --advanced-to TIMESTAMP, which sets every tenant ahead for good.
@@ -221,4 +221,5 @@ next:
   - revoke again any key revoked since, unless it is in your revoked.crt or the members'
   - restart clients, which refuse a cluster with a new ID
   - take a backup of this cluster
-  - destroy the old members' disks, and then run tso member forget-replaced`
+  - destroy the old members' disks, and then run tso member forget-replaced; until then this cluster keeps the old
+    store from starting again, so if this was only a rehearsal, run it now`

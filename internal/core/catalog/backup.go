@@ -310,7 +310,7 @@ func (c *Catalog) restore(op Operation) {
 	b := op.Backup
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
 	c.RestoredFrom = b.id()
-	c.notePredecessors(b)
+	c.notePredecessors(op)
 	c.addFormerMembers(slices.Concat(b.FormerMembers, b.Peers)) // So that settings which were written for the old cluster lead to this one.
 	c.Watermark = max(c.Watermark, b.Floor(c.stoppedAt(op)))
 	c.Horizon.restore(c.Watermark, c.Time)

@@ -46,6 +46,7 @@ type Ledger struct {
 	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"` // Zero unless the cluster began with a Restore.
 	// Predecessors is never changed in place. See predecessors.go.
 	Predecessors []Predecessor `cbor:"81,keyasint,omitempty" since:"3"`
+	Outages      []Outage      `cbor:"82,keyasint,omitempty" since:"3"` // The latest maxOutages, oldest first.
 
 	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
 	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`
@@ -98,6 +99,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}
 	}
+	c.noteOutage(min(cmd.Time, maxTime))
 	c.Time = min(cmd.Time, maxTime)
 	c.change = change{Delta: Delta{Offsets: map[ids.TenantID]Offset{}, Limits: map[ids.TenantID]Rates{}}, degraded: cmd.Degraded, busy: cmd.Busy}
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))

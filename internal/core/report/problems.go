@@ -75,6 +75,10 @@ func (r Status) problems() []string {
 	if r.Store.Leader == "" {
 		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))
 	}
+	if r.Store.ReplacedBy != "" {
+		p = append(p, fmt.Sprintf("Cluster %s was restored in place of this one, and a database that uses both can get a timestamp twice. "+
+			"Stop this cluster for good. Or if that one is only a rehearsal, stop it: this store cannot restart while it runs.", r.Store.ReplacedBy))
+	}
 	if r.Store.Waiting != "" {
 		p = append(p, fmt.Sprintf("Store member %s says: %s.", r.Store.Reporter, r.Store.Waiting))
 	}

@@ -66,6 +66,8 @@ type Store struct {
 	MemberChange string `json:"member_change,omitempty"`
 	// Witnesses maps each process that the store is waiting on to what that process remembers.
 	Witnesses map[ids.Address]string `json:"witnesses,omitempty"`
+	// ReplacedBy is the ID of a cluster whose members say that it was restored in place of this one.
+	ReplacedBy string `json:"replaced_by,omitempty"`
 
 	ClusterVersion version.Cluster `json:"cluster_version"`
 

@@ -2,46 +2,96 @@ package store
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
 // An operator who restores a backup vouches that its cluster has stopped for good, but machines start by themselves when their
 // power returns. So the restored cluster's members keep calling the old members' addresses, more often than a store that
-// starts listens for witnesses. A member that hears two of them halts. One is not enough, since its key may be stolen.
-// spec/successor.pml models this.
+// starts listens for witnesses. A store that hears two of them does not restart. One is not enough, since its key may be stolen.
+//
+// A store that is running halts only if it really was stopped during the restore. Otherwise the operator's word was false, and
+// the restore may be a rehearsal beside the cluster that the databases use. spec/successor.pml models this.
 
-// SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of listenTime for the
-// call to connect and arrive.
-const SupersedeInterval = listenTime / 2
+const (
+	// SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of listenTime for
+	// the call to connect and arrive.
+	SupersedeInterval = listenTime / 2
+	enoughSuccessors  = 2
+)
 
-// successors holds when each member of a restored cluster last said that it has replaced this one.
-type successors map[ids.Address]clock.Instant
-
-// hear notes a call, and reports whether another member has lately said the same.
-func (s successors) hear(now clock.Instant, from ids.Address) (corroborated bool) {
-	maps.DeleteFunc(s, func(_ ids.Address, heard clock.Instant) bool { return !heard.Within(witnessTime, now) })
-	if len(s) < maxContacts {
-		s[from] = now
-	}
-	return len(s) >= 2
+// Succession is what a member of a restored cluster says in such a call.
+type Succession struct {
+	From                ids.Address
+	Replaced, Successor ids.ClusterID
+	Stopped             stamp.Timestamp // By when the replaced cluster had stopped, if the operator was right.
 }
 
-// Supersede takes the word of a member of the cluster successor, which says that it was restored in place of another.
-func (m *Member) Supersede(now clock.Instant, from ids.Address, replaced, successor ids.ClusterID) {
+func (s Succession) witness() Witness {
+	return Witness{s.From, "that cluster " + s.Successor.Hex() + " was restored in place of this one"}
+}
+
+// successors holds the last call of each member of a restored cluster.
+type successors map[ids.Address]heardSuccession
+
+type heardSuccession struct {
+	Succession
+	heard clock.Instant
+}
+
+// corroborated returns the calls that pass a test, by address, or none if too few do.
+func (s successors) corroborated(test func(Succession) bool) (calls []Succession) {
+	for _, from := range slices.Sorted(maps.Keys(s)) {
+		if call := s[from].Succession; test(call) {
+			calls = append(calls, call)
+		}
+	}
+	if len(calls) < enoughSuccessors {
+		return nil
+	}
+	return calls
+}
+
+func anyCall(Succession) bool { return true }
+
+// Supersede takes in a call from a member of a restored cluster.
+func (m *Member) Supersede(now clock.Instant, call Succession) {
 	m.now = now
-	if replaced == 0 || replaced != m.Cluster() || m.overruled(from) {
+	heard := m.hearsay.successors
+	if call.Replaced == 0 || call.Replaced != m.Cluster() || m.overruled(call.From) || len(heard) >= maxContacts {
 		return
 	}
-	if m.successors == nil {
-		m.successors = successors{}
+	heard[call.From] = heardSuccession{call, now}
+	for _, s := range heard.corroborated(func(s Succession) bool { return m.catalog.WasOutDuringRestore(s.Stopped) }) {
+		m.HaltFor(s.witness())
 	}
-	corroborated := m.successors.hear(now, from)
-	if !corroborated {
-		return
+}
+
+// tickSuccessors forgets the successors that have fallen silent, unless they may be holding up a restart.
+func (m *Member) tickSuccessors() {
+	if m.serving() {
+		maps.DeleteFunc(m.hearsay.successors, func(_ ids.Address, s heardSuccession) bool { return !s.heard.Within(witnessTime, m.now) })
 	}
-	for address := range m.successors {
-		m.HaltFor(Witness{address, "that cluster " + successor.Hex() + " was restored in place of this one"})
+}
+
+// successorsAgainstRestart returns the members of restored clusters that a restart must wait on.
+func (m *Member) successorsAgainstRestart() (found []Witness) {
+	if m.serving() {
+		return nil
 	}
+	for _, s := range m.hearsay.successors.corroborated(anyCall) {
+		found = append(found, s.witness())
+	}
+	return found
+}
+
+// replacedBy returns the ID of a cluster that has been restored in place of this one, in hexadecimal, or "".
+func (m *Member) replacedBy() string {
+	if calls := m.hearsay.successors.corroborated(anyCall); len(calls) > 0 {
+		return calls[0].Successor.Hex()
+	}
+	return ""
 }

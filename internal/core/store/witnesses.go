@@ -44,11 +44,12 @@ type hearsay struct {
 	overruled  map[ids.Address]clock.Instant // When an operator overruled each address.
 	disowned   ids.Position                  // Updated, of the membership that an operator has made this member forget.
 	disownedAt clock.Instant
+	successors successors    // See superseded.go.
 	asked      clock.Instant // When this member last asked the servers that its catalog names.
 }
 
 func newHearsay() hearsay {
-	return hearsay{testimony: map[ids.Address]testimony{}, believed: map[ids.Address]Witness{}, overruled: map[ids.Address]clock.Instant{}}
+	return hearsay{successors: successors{}, testimony: map[ids.Address]testimony{}, believed: map[ids.Address]Witness{}, overruled: map[ids.Address]clock.Instant{}}
 }
 
 // testimony is the cluster that a process remembers and, if it has said so, that cluster's membership.
@@ -85,6 +86,7 @@ func (m *Member) hear(from ids.Address, t testimony) {
 func (m *Member) tickHearsay() {
 	h := &m.hearsay
 	maps.DeleteFunc(h.testimony, func(_ ids.Address, t testimony) bool { return !t.heard.Within(witnessTime, m.now) })
+	m.tickSuccessors()
 	m.tickHalt()
 	mayRestart := !m.serving() && !m.Outsider() && len(m.committingPeers()) == 0
 	if (mayRestart || m.Leading()) && h.asked.TryReset(joinInterval, m.now) {
@@ -157,6 +159,7 @@ func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 			saw(c.address, c.committed)
 		}
 	}
+	found = append(found, m.successorsAgainstRestart()...)
 	slices.SortStableFunc(found, func(a, b Witness) int { return cmp.Compare(a.Address, b.Address) })
 	return slices.CompactFunc(found, func(a, b Witness) bool { return a.Address == b.Address })
 }
@@ -186,6 +189,7 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 	maps.DeleteFunc(h.overruled, func(address ids.Address, _ clock.Instant) bool { return !m.overruled(address) })
 	for _, address := range addresses {
 		h.overruled[address] = now
+		delete(h.successors, address)
 		delete(h.testimony, address)
 		delete(h.believed, address)
 	}

@@ -28,7 +28,9 @@ type SupersedeRequest struct {
 	// The caller's cluster.
 	Successor uint64 `protobuf:"fixed64,2,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The caller's address. Under TLS it must be the name in the caller's certificate.
-	Member        string `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
+	Member string `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
+	// When the restore began, as a timestamp.
+	Stopped       uint64 `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,13 @@ func (x *SupersedeRequest) GetMember() string {
 		return x.Member
 	}
 	return ""
+}
+
+func (x *SupersedeRequest) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
 }
 
 type SupersedeResponse struct {
@@ -2812,11 +2821,12 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"d\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"~\n" +
 	"\x10SupersedeRequest\x12\x1a\n" +
 	"\breplaced\x18\x01 \x01(\x06R\breplaced\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\x06R\tsuccessor\x12\x16\n" +
-	"\x06member\x18\x03 \x01(\tR\x06member\"-\n" +
+	"\x06member\x18\x03 \x01(\tR\x06member\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\x04R\astopped\"-\n" +
 	"\x11SupersedeResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\"\x10\n" +
 	"\x0eForgetReplaced\"/\n" +

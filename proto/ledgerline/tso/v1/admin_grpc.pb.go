@@ -81,8 +81,9 @@ type AdminClient interface {
 	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,
 	// restart, or take Init or Restore while it hears one.
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
-	// Supersede is called by the members of a restored cluster, on those of the cluster that it has replaced. A member that
-	// hears it from two of them halts, until an operator overrules them. See docs/recovery.md.
+	// Supersede is called by the members of a restored cluster, on those of the cluster that it has replaced. A store that
+	// hears it from two of them does not restart until an operator overrules them. If it is running, and was stopped during
+	// the restore, it halts. See docs/recovery.md.
 	Supersede(ctx context.Context, in *SupersedeRequest, opts ...grpc.CallOption) (*SupersedeResponse, error)
 }
 
@@ -256,8 +257,9 @@ type AdminServer interface {
 	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,
 	// restart, or take Init or Restore while it hears one.
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
-	// Supersede is called by the members of a restored cluster, on those of the cluster that it has replaced. A member that
-	// hears it from two of them halts, until an operator overrules them. See docs/recovery.md.
+	// Supersede is called by the members of a restored cluster, on those of the cluster that it has replaced. A store that
+	// hears it from two of them does not restart until an operator overrules them. If it is running, and was stopped during
+	// the restore, it halts. See docs/recovery.md.
 	Supersede(context.Context, *SupersedeRequest) (*SupersedeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
