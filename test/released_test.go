@@ -106,6 +106,17 @@ func TestReleasedBackupRestoresEveryTenantAboveItsPast(t *testing.T) {
 	})
 }
 
+func TestReleasedClusterIsRestoredByTheCommandThatItsDocumentsGive(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, dir string) {
+		released, _ := buildRelease(t, dir)
+		old := start(t, shape{Config: cluster.Config{Binary: released}, idle: true})
+		old.run("tenant advance 1 --to %d", old.get(1)+hour)
+		last := old.get(1)
+		old.tenants = nil
+		old.replaceBy(startCluster(t, cluster.Config{})).getsAbove(last)
+	})
+}
+
 // buildRelease returns a release's tso, and its test/asker. Call it before t.Parallel, like olderBuild.
 func buildRelease(t *testing.T, dir string) (tso, asker string) {
 	t.Helper()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,4 +94,27 @@ func TestTheLeadThatARestoreGivesEveryTenantIsShown(t *testing.T) {
 	for _, name := range []string{"tso_ceiling_lead_max_seconds", "tso_offset_min_seconds", "tso_offset_max_seconds"} {
 		eventually(t, name+" shows the lead", func() bool { return scrape(t, r.leader())[name] > (lead - promise).Seconds() })
 	}
+}
+
+func TestTheTargetsInAMembersLogCoverEveryTenantOfAnImport(t *testing.T) {
+	longTest(t)
+	old := start(t, shape{idle: true})
+	file := old.takeBackup()
+	old.run("tenant create 500 501 --above %d", old.get(1)+hour)
+	last := max(old.get(500), old.get(501))
+	awaitLog(t, old.Members()[0], "501=")
+	killAll(old.Processes())
+	old.tenants = nil
+
+	var targets []string
+	for _, line := range regexp.MustCompile(`targets="(.*)"`).FindAllStringSubmatch(old.Members()[0].Log(), -1) {
+		targets = append(targets, line[1])
+	}
+	next := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	next.run(restoreCommand, file, strings.Join(targets, ","))
+	next.run("tenant create 500 501")
+	if first := min(next.get(500), next.get(501)); first <= last {
+		t.Errorf("the tenants had %d, and then %d", last, first)
+	}
+	next.prints("status", "The furthest is tenant 50")
 }

@@ -95,6 +95,12 @@ func TestAReaderOfDoublesGetsEveryTenantsID(t *testing.T) {
 	r.run("tenant create %s --group 1 --above %d", strings.Join(large, " "), r.get(1)+hour)
 	r.run("tenant limit %s --values 1000", large[1])
 
+	for _, query := range []string{"?tenant=", "?find="} {
+		if page := fetch(t, "http://"+r.leader().Address+"/"+query+large[1]); !strings.Contains(page, large[1]+"</") {
+			t.Errorf("the status page does not show the tenant under %s", query)
+		}
+	}
+
 	var inspect func(value any) (found bool)
 	inspect = func(value any) (found bool) {
 		switch value := value.(type) {
@@ -116,7 +122,8 @@ func TestAReaderOfDoublesGetsEveryTenantsID(t *testing.T) {
 		return found
 	}
 	for _, command := range []string{
-		"status", "tenant list", "group list", "group show 1", "events", "tenant show ID", "tenant move ID --to 2 --dry-run", "tenant create ID", "tenant delete ID",
+		"status", "tenant list", "group list", "group show 1", "events", "tenant show ID", "top --tenant ID", "events --tenant ID",
+		"tenant move ID --to 2 --dry-run", "tenant create ID", "tenant delete ID",
 	} {
 		if !inspect(printed[any](r, strings.ReplaceAll(command, "ID", large[1]))) {
 			t.Errorf("tso %s did not print the tenant's ID", command)

@@ -10,6 +10,7 @@ import (
 
 func TestAClusterKnowsWhichRestoresItWasStoppedFor(t *testing.T) {
 	s := small(t)
+	s.Outages, s.kept = nil, nil // The fixture began with a gap of its own.
 	stopped := s.Time
 	s.wait(hour)
 	s.do(create(0, 20))

@@ -3,13 +3,11 @@ package store
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/notice"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -97,45 +95,6 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 		case s.State == catalog.Revoked:
 			log.Info("server is gone: it left, or the store restarted", "server", s.Address)
 		}
-	}
-}
-
-// logOffsets logs how far an entry has advanced tenants, which an operator needs to know for a restore.
-// Every member logs this, since the leader's machine may be the one that is lost.
-func (m *Member) logOffsets(d *catalog.Delta) {
-	var furthest ids.TenantID
-	advanced := 0
-	for _, tenant := range slices.Sorted(maps.Keys(d.Offsets)) {
-		if record := d.Offsets[tenant]; record.Announced == 0 && !record.Withdrawn {
-			advanced++
-			if record.InUse > d.Offsets[furthest].InUse {
-				furthest = tenant
-			}
-		}
-	}
-	if advanced > 0 {
-		notice.Log(m.config.Log, "an advance took effect", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(m.catalog.Horizon.Time+d.Offsets[furthest].InUse))
-	}
-}
-
-// logMissedOffsets is like logOffsets, for a catalog that takes the place of this member's without the entries between them.
-func (m *Member) logMissedOffsets(next *catalog.Catalog) {
-	var before map[ids.TenantID]catalog.Offset
-	if m.catalog != nil {
-		before = m.catalog.Offsets
-	}
-	var furthest ids.TenantID
-	advanced := 0
-	for tenant, record := range next.Offsets {
-		if record.InUse > before[tenant].InUse {
-			advanced++
-			if cmp.Or(cmp.Compare(record.InUse, next.Offsets[furthest].InUse), cmp.Compare(furthest, tenant)) > 0 {
-				furthest = tenant
-			}
-		}
-	}
-	if advanced > 0 {
-		notice.Log(m.config.Log, "an advance took effect at some earlier time", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(next.Horizon.Time+next.Offsets[furthest].InUse))
 	}
 }
 
