@@ -18,7 +18,7 @@ import (
 func checkStopped(ctx context.Context, client admin.Client, b *catalog.Backup) error {
 	if survivors := client.Survivors(ctx, b); len(survivors) > 0 {
 		return fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
-			"stop all of it for good, then retry", strings.Join(survivors, ", "))
+			"stop all of it for good, then retry; or to rehearse, give --drill in place of --old-cluster-stopped", strings.Join(survivors, ", "))
 	}
 	return nil
 }

@@ -85,8 +85,10 @@ func (r Status) problems() []string {
 	if r.Store.MemberChange != "" {
 		p = append(p, "The "+r.Store.MemberChange+".")
 	}
-	note(&p, "The store's disks lack what is remembered by %s. Bring back the disks that have it, or restore a backup; do not `tso init`. See `tso member overrule --help`.",
-		"running peer", slices.Sorted(maps.Keys(r.Store.Witnesses)))
+	if r.Store.ReplacedBy == "" {
+		note(&p, "The store's disks lack what is remembered by %s. Bring back the disks that have it, or restore a backup; do not `tso init`. See `tso member overrule --help`.",
+			"running peer", slices.Sorted(maps.Keys(r.Store.Witnesses)))
+	}
 	servers := func(state string) []ids.Address {
 		return pick(r.Servers, func(s Server) (ids.Address, bool) { return s.Address, s.State() == state })
 	}
