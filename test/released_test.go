@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -114,6 +115,22 @@ func TestReleasedClusterIsRestoredByTheCommandThatItsDocumentsGive(t *testing.T)
 		last := old.get(1)
 		old.tenants = nil
 		old.replaceBy(startCluster(t, cluster.Config{})).getsAbove(last)
+	})
+}
+
+func TestReleasedClusterIsNotSaidToKnowWhichTenantsExisted(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, dir string) {
+		released, _ := buildRelease(t, dir)
+		old := start(t, shape{Config: cluster.Config{Binary: released}, idle: true})
+		for command, want := range map[string]string{
+			"tenant create 1 --json": `^{"done":true}`, "tenant delete 500 --json": `^{"bound":"\d+","done":true}`,
+			"tenant delete 500": "cannot tell", "tenant create 1 --must-be-new": "older than this command",
+		} {
+			said, _ := exec.Command(binary, words("%s --store %s", command, old.StoreFlag())...).CombinedOutput()
+			if !regexp.MustCompile(want).Match(said) {
+				t.Errorf("tso %s printed %s; want %s", command, said, want)
+			}
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -14,14 +15,14 @@ func (s *adminService) describeTenants(response *tsov1.ChangeResponse, op catalo
 		return report.List(tenants, func(t ids.TenantID) uint64 { return uint64(t) })
 	}
 	if outcome != nil {
-		response.Unchanged = numbers(outcome.Unchanged)
+		response.Unchanged, response.Compared = numbers(outcome.Unchanged), outcome.Compared
 	}
 	if op.Kind != catalog.Delete && (op.Kind != catalog.Create || outcome != nil) {
 		return nil
 	}
 	return adminError(s.store.Read(func(c *catalog.Catalog) *catalog.Error {
 		if outcome == nil {
-			response.Unchanged = numbers(c.Unchanged(op))
+			response.Unchanged, response.Compared = numbers(c.Unchanged(op)), c.Version >= version.CommandOutcomes
 		}
 		if op.Kind == catalog.Delete {
 			absence := c.AbsenceOf(op.Tenants)

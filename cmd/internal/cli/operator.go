@@ -176,6 +176,8 @@ func change(cmd *cobra.Command, describe func(req *draft, args []string) (string
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)
+		case err != nil && strings.Contains(err.Error(), "no operation that this store knows"): // Release 0.1.0 has no code for this.
+			return result{}, fmt.Errorf("%w\nthe store's build is older than this command; see `tso upgrade status`", err)
 		case err != nil:
 			return result{}, err
 		case req.outcome != nil && req.DryRun:

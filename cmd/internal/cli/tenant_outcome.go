@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,12 +14,17 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
+const uncompared = "\nuntil its upgrade to version 3 is finalized, the cluster cannot tell which tenants existed"
+
 // created says what a `tenant create` has done.
 func created(tenants []uint64, above stamp.Timestamp, done *tsov1.ChangeResponse) result {
 	var lines []string
 	var beyond string
 	if above != 0 {
 		beyond = " above " + withTime(above)
+	}
+	if !done.Compared {
+		return result{"created " + report.Some("tenant", tenants) + beyond + uncompared, map[string]any{"done": true}}
 	}
 	made := except(tenants, done.Unchanged)
 	if len(made) > 0 {
@@ -56,6 +62,10 @@ func deleted(tenants []uint64, done *tsov1.ChangeResponse) result {
 	}
 	if done.Bound != 0 {
 		clauses, fields["bound"] = append(clauses, "no timestamp exceeded "+withTime(stamp.Timestamp(done.Bound))), strconv.FormatUint(done.Bound, 10)
+	}
+	if !done.Compared {
+		maps.DeleteFunc(fields, func(name string, _ any) bool { return name != "done" && name != "bound" })
+		return result{strings.Join(clauses, "; ") + uncompared, fields}
 	}
 	return result{strings.Join(clauses, "; "), fields}
 }

@@ -983,7 +983,9 @@ type ChangeResponse struct {
 	// has deleted.
 	Unknown []uint64 `protobuf:"varint,81,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
 	// When the first of the other tenants was deleted, as a timestamp.
-	DeletedAt     uint64 `protobuf:"varint,82,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	DeletedAt uint64 `protobuf:"varint,82,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	// False below cluster version 3, where an empty `unchanged` says nothing.
+	Compared      bool `protobuf:"varint,83,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1060,13 @@ func (x *ChangeResponse) GetDeletedAt() uint64 {
 		return x.DeletedAt
 	}
 	return 0
+}
+
+func (x *ChangeResponse) GetCompared() bool {
+	if x != nil {
+		return x.Compared
+	}
+	return false
 }
 
 // Init makes groups 1 to `groups` on the registered servers, and tenants 1 to `tenants`.
@@ -2874,7 +2883,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12L\n" +
 	"\x0fforget_replaced\x18R \x01(\v2!.ledgerline.tso.v1.ForgetReplacedH\x00R\x0eforgetReplaced\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
-	"\toperation\"\xa7\x01\n" +
+	"\toperation\"\xc3\x01\n" +
 	"\x0eChangeResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x14\n" +
@@ -2882,7 +2891,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\tunchanged\x18P \x03(\x04R\tunchanged\x12\x18\n" +
 	"\aunknown\x18Q \x03(\x04R\aunknown\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18R \x01(\x04R\tdeletedAt\"8\n" +
+	"deleted_at\x18R \x01(\x04R\tdeletedAt\x12\x1a\n" +
+	"\bcompared\x18S \x01(\bR\bcompared\"8\n" +
 	"\x04Init\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\x04R\x06groups\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\"k\n" +
