@@ -53,6 +53,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [When the leader or the whole store fails](decisions/store-failures.md) †
 - [A restart of the store in a large fleet](decisions/fleet-restart.md) †
 - [Restoring from a backup](decisions/restore.md) †
+- [A restored cluster is a witness against the one that it replaced](decisions/successor-witness.md)
+- [Commands say whether their tenants existed](decisions/command-outcomes.md)
 - [Rolling upgrades, and what a release keeps](decisions/upgrades.md)
 
 ### Moving tenants
@@ -375,6 +377,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [In a busy process, a handshake's turn never came](bugs/handshake-turn.md)
 - [A client with a good ticket stopped retrying while it waited for another](bugs/retries-wait-for-ticket.md)
 - [The advice after a revocation revoked an intermediate authority](bugs/advice-revoked-an-intermediate.md)
+- [A power cut emptied what `tso cert` had written](bugs/cert-not-synced.md)
 - [`tso cert` commands that ran at once spoiled each other's files](bugs/cert-commands-at-once.md)
 - [A client kept a void ticket after UDP had been blocked](bugs/void-ticket-kept.md) (**open** in part)
 
