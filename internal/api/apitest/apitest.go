@@ -5,6 +5,7 @@ package apitest
 import (
 	"cmp"
 	"log/slog"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -24,14 +25,28 @@ func Serve(t *testing.T, listen string, c api.Config) (address string, stop func
 	if err != nil {
 		t.Fatal(err)
 	}
+	addProcessors(readers)
 	endpoint.Start()
 	server := api.Serve(endpoint.Listeners, c)
 	stop = sync.OnceFunc(func() {
 		server.Close()
 		endpoint.Close()
+		addProcessors(-readers)
 	})
 	t.Cleanup(stop)
 	return endpoint.Address(), stop
+}
+
+// readers is how many of the scheduler's processors an endpoint keeps: see udp.Socket. A real process adds as many. Without them, a
+// test with four servers on two cores takes over a second to connect.
+const readers = transport.PeerSockets + 1
+
+var processors sync.Mutex
+
+func addProcessors(count int) {
+	processors.Lock()
+	defer processors.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
 }
 
 // Oracle passes every request to the test, which chooses the reply and when to send it.
