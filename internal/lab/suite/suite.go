@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"regexp"
 	"time"
@@ -17,6 +18,7 @@ const beforeAll = 24 * time.Hour
 type suite struct {
 	root     string
 	all      bool
+	listOnly bool
 	pattern  *regexp.Regexp
 	dirs     []string // If there are any, only the tests of these packages run.
 	testArgs []string
@@ -73,6 +75,10 @@ func (s *suite) prepare(name string, job queue.Job, next func(output string) []q
 // check returns a job that passes if its command succeeds, or none if the pattern leaves it out.
 func (s *suite) check(name string, job queue.Job) []queue.Job {
 	if !s.pattern.MatchString(name) {
+		return nil
+	}
+	if s.listOnly {
+		fmt.Fprintln(s.report.out, name)
 		return nil
 	}
 	job.Expected = s.expected(name)

@@ -95,6 +95,12 @@ func (s *suite) runTests(name string, b testBinary, tests []string, needs share,
 	if len(tests) == 0 {
 		return nil
 	}
+	if s.listOnly {
+		for _, test := range tests {
+			fmt.Fprintln(s.report.out, fullName(name, tests, test))
+		}
+		return nil
+	}
 	selection := []string{"-test.v=test2json", fmt.Sprint("-test.parallel=", needs.parallel), "-test.run=^(" + strings.Join(tests, "|") + ")$"}
 	job := s.invoke(b, needs.cores, append(selection, args...)...)
 	job.Expected = s.expected(name)
@@ -107,6 +113,11 @@ func (s *suite) runTests(name string, b testBinary, tests []string, needs share,
 	return []queue.Job{job}
 }
 
+// fullName returns "STAGE PACKAGE TEST". The name of a job for one test has all three already.
+func fullName(job string, tests []string, test string) string {
+	return strings.TrimSuffix(job, " "+tests[0]) + " " + test
+}
+
 // tested judges a run of a test binary. Each of the tests must have reported its end, and the binary must succeed.
 func tested(name string, tests []string, r queue.Result) entry {
 	endings := map[string]string{}
@@ -115,21 +126,20 @@ func tested(name string, tests []string, r queue.Result) entry {
 	}
 	r.Output = strings.ReplaceAll(r.Output, frame, "")
 	e := entry{name: name, Result: r}
-	prefix := strings.TrimSuffix(name, " "+tests[0]) + " "
 	for _, test := range tests {
 		switch endings[test] {
 		case "PASS":
 			e.passed++
 		case "SKIP":
 		case "FAIL":
-			e.failed = append(e.failed, prefix+test)
+			e.failed = append(e.failed, fullName(name, tests, test))
 		default:
-			e.failed = append(e.failed, prefix+test+" (did not run to its end)")
+			e.failed = append(e.failed, fullName(name, tests, test)+" (did not run to its end)")
 		}
 	}
 	for test, ending := range endings {
 		if ending == "SKIP" { // Subtests too.
-			e.skipped = append(e.skipped, prefix+test)
+			e.skipped = append(e.skipped, fullName(name, tests, test))
 		}
 	}
 	if r.Err != nil && len(e.failed) == 0 {
