@@ -72,6 +72,60 @@ func TestReplacementIsSafeToRepeatAndRefusesAMistypedAddress(t *testing.T) {
 	r.hasVoters(4)
 }
 
+func TestDeadMemberAndLeaderAreReplacedUnderLoadAndTLS(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: secure, ahead: true})
+	dead := r.leader()
+	dead.Kill()
+	r.must(r.ReplaceMember(deadline(t, patience), dead))
+	r.must(r.ReplaceMember(deadline(t, patience), r.leader()))
+	r.hasVoters(4)
+	r.leader().Kill()
+	r.primary(1).Kill()
+}
+
+func TestTrustClocksIsRefusedWithTheUpgradeStep(t *testing.T) {
+	t.Parallel()
+	for flag, variable := range map[string]string{"--trust-clocks": "TSO_TRUST_CLOCKS=", "--strict": "TSO_TRUST_CLOCKS=true"} {
+		store := exec.CommandContext(deadline(t, patience), binary, words("store --listen 127.0.0.1:1 --peers 127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 --data %s %s", t.TempDir(), flag)...)
+		store.Env = []string{variable}
+		if said, err := store.CombinedOutput(); err == nil || !strings.Contains(string(said), "make it 4 or 6 with the old build's `tso member add`") {
+			t.Errorf("with %s and %s, the member ended with %v, and said: %s", flag, variable, err, said)
+		}
+	}
+}
+
+// useThisBuild changes the command line of a released process, as the changelog says.
+func useThisBuild(p *cluster.Process) {
+	p.Binary, p.Args = binary, slices.DeleteFunc(p.Args, func(arg string) bool { return arg == "--trust-clocks" })
+}
+
+// Each restart of a member stops service, since the others count the vacant seat. It must not do so for long.
+func TestReleasedStoreOfThreeRollsToThisBuild(t *testing.T) {
+	released, _ := buildRelease(t, releaseWithOddStores)
+	t.Parallel()
+	for _, flag := range []string{"--trust-clocks", "--strict"} {
+		t.Run(flag, func(t *testing.T) {
+			r := start(t, shape{Config: cluster.Config{Binary: released, Members: 3, MemberFlags: []string{flag}}, ahead: true})
+			for _, p := range r.Processes() {
+				useThisBuild(p)
+				r.restartAs(binary, p)
+				r.servesAll()
+			}
+		})
+	}
+}
+
+func TestReleasedLeaderIsGivenNoReplacement(t *testing.T) {
+	released, _ := buildRelease(t, releaseWithOddStores)
+	r := start(t, shape{Config: cluster.Config{Binary: released}, idle: true})
+	replace := exec.CommandContext(deadline(t, patience), binary, words("member replace %s 127.0.0.1:1 --store %s", r.Store()[0], r.StoreFlag())...)
+	if said, err := replace.CombinedOutput(); err == nil || !strings.Contains(string(said), "lacks this command") {
+		t.Errorf("the command ended with %v, and said: %s", err, said)
+	}
+	r.hasVoters(4)
+}
+
 // The operator has not made the store even before the upgrade, as the changelog asks.
 func TestReleasedOddStoreOpensAndIsFinalizedOnlyOnceItIsEven(t *testing.T) {
 	released, _ := buildRelease(t, releaseWithOddStores)
@@ -79,13 +133,10 @@ func TestReleasedOddStoreOpensAndIsFinalizedOnlyOnceItIsEven(t *testing.T) {
 	for flag, members := range map[string]int{"--trust-clocks": 3, "--strict": 5} {
 		t.Run(flag, func(t *testing.T) {
 			r := start(t, shape{Config: cluster.Config{Binary: released, Members: members, MemberFlags: []string{flag}}, ahead: true})
-			upgrade := func(p *cluster.Process) {
-				p.Binary, p.Args = binary, slices.DeleteFunc(p.Args, func(arg string) bool { return arg == "--trust-clocks" })
-			}
 			r.outage(func() {
 				killAll(r.Processes())
 				for _, p := range r.Processes() {
-					upgrade(p)
+					useThisBuild(p)
 				}
 				r.restart(r.Processes()...)
 			})
@@ -94,7 +145,7 @@ func TestReleasedOddStoreOpensAndIsFinalizedOnlyOnceItIsEven(t *testing.T) {
 			rejects(t, r.Cluster, "upgrade finalize", "only with 4 or 6")
 
 			newcomer := r.newMember()
-			upgrade(newcomer)
+			useThisBuild(newcomer)
 			r.must(r.AddMember(deadline(t, patience), newcomer))
 			r.hasVoters(members + 1)
 			r.finalize()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/node"
@@ -190,6 +191,10 @@ A machine that takes over a dead member's address needs no command, and that is 
 
 func planReplacement(c memberChange) ([]*tsov1.ChangeRequest, string, error) {
 	old, newcomer := c.addresses[0], c.addresses[1]
+	// An earlier build, as leader, would remove the old member without waiting for the newcomer.
+	if i := slices.IndexFunc(c.Members, func(m report.Member) bool { return m.Reachable && m.Newest < version.Third }); i >= 0 {
+		return nil, "", fmt.Errorf("nothing was replaced: %s runs %s, which lacks this command; upgrade it, or use `tso member add` and `tso member remove`", c.Members[i].Address, c.Members[i].Name)
+	}
 	// Halfway through a replacement, both count or neither does, and the store is odd.
 	switch checked := c.known && !quorum.Of(c.Size()).HasVacantSeat(); {
 	case checked && c.named() == 0:

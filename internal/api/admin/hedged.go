@@ -82,8 +82,6 @@ func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context
 			switch s := status.Convert(a.err); {
 			case a.err == nil:
 				return a
-			case isUnconfirmed(s): // The leader says so only when the deadline is near.
-				return answer[T]{err: errors.New(s.Message())}
 			case isPermanent(s):
 				return answer[T]{err: cmp.Or(trust.Rejection(a.err), errors.New(s.Message()))}
 			case s.Code() == codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
@@ -124,7 +122,7 @@ func askEach[T any](ctx context.Context, c Client, members []string, call func(c
 func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
 	for began := time.Now(); ; {
 		value, err := call(ctx, tsov1.NewAdminClient(conn))
-		if s := status.Convert(err); err == nil || isPermanent(s) || isUnconfirmed(s) {
+		if s := status.Convert(err); err == nil || isPermanent(s) {
 			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && needsSecondMember(value)), err)
 		}
 		if ctx.Err() != nil {
@@ -169,14 +167,6 @@ func notLeader(s *status.Status) *tsov1.NotLeader {
 		}
 	}
 	return nil
-}
-
-// isUnconfirmed reports whether a status is that of a command which has taken effect, but is on too few disks.
-func isUnconfirmed(s *status.Status) bool {
-	return slices.ContainsFunc(s.Details(), func(detail any) bool {
-		_, ok := detail.(*tsov1.Unconfirmed)
-		return ok
-	})
 }
 
 // ErrUnreachable means that the call failed at every address, and no address answered as a store member.

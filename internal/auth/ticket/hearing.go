@@ -19,7 +19,7 @@ import (
 //   - The group is a majority of the store, both as one of them names its members, and as another does.
 //
 // One of those two is not the thief, so the group is a true majority. A revocation is saved by a majority without the
-// revoked member. So somebody in the group would have listed the thief, even if one disk of an even store has forgotten.
+// revoked member. So somebody in the group would have listed the thief, even if one disk has forgotten.
 
 const (
 	// Patience is how long the members at a process's own addresses have to answer, before it turns to any others.

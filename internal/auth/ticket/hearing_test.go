@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In these tests an address is one letter. The key of the member at an address is that letter in lower case, and a thief's
@@ -71,18 +70,6 @@ func TestStartingProcessBelievesOnlyAMajority(t *testing.T) {
 		if !r.Informed() || !r.revoked.Has('A') || r.revoked.Has('b') || r.revoked.Has('c') || r.revoked.Has('d') {
 			t.Errorf("%s: informed: %t; refuses %v", name, r.Informed(), r.revoked.List())
 		}
-	}
-}
-
-// The one statement is just what a thief would make: see "a member with an empty disk" above.
-func TestEmptyMemberWithAnOldListJoinsAStoreOfTwo(t *testing.T) {
-	if knownbug.Expect(t, "does not believe the only other member") {
-		return
-	}
-	r := starting("d", "abcd", time.Hour)
-	r.learn(time.Now(), stated("c:cd:"))
-	if !r.Informed() {
-		t.Error("it does not believe the only other member")
 	}
 }
 

@@ -119,8 +119,8 @@ type Group struct {
 type Offset struct {
 	Tenant    ids.TenantID `json:"tenant"`
 	OffsetMS  uint64       `json:"offset_ms"`
-	Advancing bool         `json:"advancing"` // A further advance waits for enough store members.
-	Suspended bool         `json:"suspended"` // The tenant is not served until that advance completes.
+	Advancing bool         `json:"advancing"` // A further advance is announced, and not yet in use.
+	Suspended bool         `json:"suspended"` // The tenant is not served until that advance completes. Never from cluster version 3.
 }
 
 // Transfer is one group's part in an operation that gives tenants a new issuer. It is unfinished, or only planned.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
@@ -34,6 +35,21 @@ func TestBareMajorityServesAfterABlackout(t *testing.T) {
 			s := begin(t)
 			s.blackout()
 			s.powerOn(s.bare...)
+			s.expectServed(s.Clients[0], 2)
+		})
+	}
+}
+
+// Each set of members that starts is over half of them. It cannot tell this story from one in which a disk is old.
+func TestMostMembersServeThoughASeatIsVacantOrTheStoreIsStrict(t *testing.T) {
+	for _, members := range []int{3, 4, 5} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			if knownbug.Expect(t, notServed) {
+				return
+			}
+			s := newStory(t, withMembers(members), func(s *Setup) { s.Strict = members == 4 })
+			s.blackout()
+			s.powerOn(s.Members[:quorum.Most(members)]...)
 			s.expectServed(s.Clients[0], 2)
 		})
 	}

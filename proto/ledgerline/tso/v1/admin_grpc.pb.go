@@ -66,10 +66,6 @@ type AdminClient interface {
 	// An impossible operation fails with FAILED_PRECONDITION, and a message that says what is wrong and what to do
 	// next. A request whose based_on is too old fails with ABORTED: if the change is still wanted, send it again with the
 	// same id and a new Position.
-	//
-	// An operation that has taken effect is complete only when enough members have saved it: see docs/guarantees.md. If
-	// they have not shortly before the call's deadline, the call fails with UNAVAILABLE, and an Unconfirmed in the
-	// status's details. Send it again when the members are back.
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
 	// Backup returns what Restore needs.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
@@ -242,10 +238,6 @@ type AdminServer interface {
 	// An impossible operation fails with FAILED_PRECONDITION, and a message that says what is wrong and what to do
 	// next. A request whose based_on is too old fails with ABORTED: if the change is still wanted, send it again with the
 	// same id and a new Position.
-	//
-	// An operation that has taken effect is complete only when enough members have saved it: see docs/guarantees.md. If
-	// they have not shortly before the call's deadline, the call fails with UNAVAILABLE, and an Unconfirmed in the
-	// status's details. Send it again when the members are back.
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
 	// Backup returns what Restore needs.
 	Backup(context.Context, *BackupRequest) (*BackupResponse, error)

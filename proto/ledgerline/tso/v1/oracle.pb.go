@@ -172,7 +172,7 @@ const (
 	// The store cannot be consulted.
 	Reason_REASON_NO_STORE   Reason = 6
 	Reason_REASON_OVERLOADED Reason = 7
-	// The store restarted during an advance of this tenant, and waits for a missing member.
+	// The store restarted during an advance of this tenant, and has yet to finish it. Not given from cluster version 3.
 	Reason_REASON_SUSPENDED Reason = 8
 	// The store has not confirmed the primary's lease.
 	Reason_REASON_CONFIRMING Reason = 9
