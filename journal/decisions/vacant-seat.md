@@ -3,7 +3,7 @@
 Date: 2027-01-08
 
 - **Problem.** Every change of members passed through three or five, whose majorities may share one member. After a
-  removal, a blackout with one old disk, one empty disk and slow clocks sent timestamps back 52 s. So did one member that
+  removal, a blackout with one old disk, one empty disk and slow clocks sent timestamps back 52 s. So did a member that
   was restored from a snapshot of its memory. Odd stores also had rules of their own for restarts, eras, commands,
   advances, reads and the time.
 - **Choice.** Three or five members count as four or six of which one is dead. One type, `quorum.Rule`, counts every
