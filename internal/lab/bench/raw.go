@@ -23,8 +23,11 @@ import (
 const (
 	// rawRate is the most requests a second that a thread is given, unless the workload sets the number of threads.
 	rawRate = 75_000
-	// rawBatch is the most calls that a thread begins before it looks for replies.
-	rawBatch = 64
+	// rawFaultRate replaces rawRate in a run with a fault, which sends calls through the clients' cores.
+	rawFaultRate = 20_000
+	// rawBatch is the most calls that a thread begins before it looks for replies. A thread that is behind wakes each
+	// server once for a batch, so this is several times the number of servers. The replies fit in one socket's buffer.
+	rawBatch = 256
 )
 
 // RawOracle is Oracle for a raw load.
@@ -136,9 +139,11 @@ func (w Workload) rawThreads(clients int) int {
 	if w.RawThreads > 0 {
 		return min(w.RawThreads, clients)
 	}
-	rate := w.Rate * float64(clients) / float64(w.Clients)
-	return min(int(math.Ceil(rate/rawRate)), runtime.NumCPU(), clients)
+	return min(threadsFor(w.Rate*float64(clients)/float64(w.Clients), rawRate), clients)
 }
+
+// threadsFor returns how many threads offer a rate, if each offers no more than some part. Each needs a core.
+func threadsFor(rate, part float64) int { return min(int(math.Ceil(rate/part)), runtime.NumCPU()) }
 
 func (l *Load) startRawThreads() error {
 	for range l.workload.rawThreads(len(l.nodes)) {

@@ -123,6 +123,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	r := &run{Config: config, log: logger{config.Progress, Now()}}
+	if r.Raw && r.Fault.Name != "" && r.Workload.RawThreads == 0 {
+		r.Workload.RawThreads = threadsFor(r.Workload.Rate, rawFaultRate)
+	}
 	if len(r.Store) == 0 {
 		if err := r.startCluster(ctx); err != nil {
 			return nil, err

@@ -14,8 +14,12 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-// maxZones leaves most of the loopback IPs of a network with zones to its processes.
-const maxZones = 16
+const (
+	// maxZones leaves most of the loopback IPs of a network with zones to its processes.
+	maxZones = 16
+	// maxZoneRTT is more than between any two regions. With seconds between them, the members never elect a leader.
+	maxZoneRTT = 400 * time.Millisecond
+)
 
 // Zone is where some of a load's clients are.
 type Zone struct {
@@ -113,7 +117,7 @@ func (c Config) findZones() (found []Zone, _ error) {
 
 func (c Config) validateZones() error {
 	err := errors.Join(
-		require(c.ZoneRTT >= 0, "zone-rtt", c.ZoneRTT, "0 or more"),
+		require(c.ZoneRTT >= 0 && c.ZoneRTT <= maxZoneRTT, "zone-rtt", c.ZoneRTT, fmt.Sprint("from 0 to ", maxZoneRTT)),
 		require(c.ZoneRTT == 0 || len(c.Store) == 0, "zone-rtt", c.ZoneRTT, "left out when loading a cluster that is already running"),
 	)
 	if !c.zoned() {

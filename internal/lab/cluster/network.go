@@ -88,7 +88,7 @@ func (n *Network) attach(address string) (listen string, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.hosts) == int(n.zones.lastProcess()) {
-		return "", errors.New("the network has no room for another process")
+		return "", fmt.Errorf("a simulated network gives each process an IP, and has only %d; start fewer servers", len(n.hosts)-1)
 	}
 	front := netip.MustParseAddrPort(address)
 	h := clientHost + host(len(n.hosts))
