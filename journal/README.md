@@ -45,6 +45,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [How a member comes back](decisions/rejoining.md) †
 - [A limit on how fast ceilings rise](decisions/horizon.md) †
 - [Whom a starting member believes](decisions/witnesses.md)
+- [Servers halt a store that has gone back](decisions/marks.md)
 - [Changing the members](decisions/members.md) †
 - [Four or six members](decisions/four-members.md)
 - [Whose clock to believe](decisions/store-time.md) †

@@ -1,6 +1,6 @@
 # Whom a starting member believes
 
-Date: 2027-01-05
+Date: 2027-01-05. [Marks](marks.md) have since let a server halt a running store, and remember across its own restart.
 
 - **Problem.** A starting store member believed whoever named the highest number for a membership or an era. So old or
   empty disks could take over from the real store.

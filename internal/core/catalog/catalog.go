@@ -65,6 +65,8 @@ type Ledger struct {
 
 	MilestoneKey ids.MilestoneKey `cbor:"61,keyasint,omitzero"` // Never sent to a server, nor put in a backup.
 
+	Trail Trail `cbor:"70,keyasint,omitzero" since:"3"` // See trail.go.
+
 	History History `cbor:"50,keyasint"` // See events.go.
 }
 
@@ -105,6 +107,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
 	switch {
 	case cmd.Restart != nil:
+		c.waive(cmd.Restart.Waiver)
 		c.restart(cmd.Restart)
 	case cmd.Boot != nil && c.Membership.Follows(cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce

@@ -91,5 +91,7 @@ func (s *Server) stepChoice(from ids.Address, message *msg.Message) {
 	}
 	c.cluster, c.at = cluster, s.now
 	s.store.setMembers(s.config.Store)
+	s.recollect()
+	s.showMark()
 	s.renew()
 }

@@ -124,6 +124,7 @@ func (s *Server) handleFork(m *member) {
 	s.config.Log.Warn("another copy of this server's memory has renewed its lease, or a member was restored from a snapshot; registering anew",
 		"member", m.address, "groups_lost", len(s.current.primaries))
 	s.reincarnate()
+	s.showMark() // If every member was restored, the store should halt before a server with no mark is given groups.
 }
 
 // relapseWait is how long the members that count have to make a round exclusive, if they failed to during a member's previous start.

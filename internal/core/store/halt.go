@@ -1,10 +1,19 @@
 package store
 
-import "github.com/ledgerline/tso/internal/core/report"
+import (
+	"maps"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
+)
 
 // A running store halts when it has good evidence that its log is no longer the cluster's history. Each member that has the
 // evidence leaves Raft, and counts as having started with a disk that may be old. So the store can go on only by a restart,
-// which elects no log while there is a witness against it: see witnesses.go.
+// which elects no log while there is a witness against it: see witnesses.go. The usual evidence is a server's mark
+// (see catalog.Mark). A member that halts by mistake joins again, and then finds the entry.
 
 // HaltFor halts this member for a witness that is to be believed. The witness counts until an operator overrules it, even
 // if it falls silent. A member that starts again has forgotten it, and must be told anew.
@@ -15,16 +24,79 @@ func (m *Member) HaltFor(w Witness) {
 	}
 }
 
+// Halted reports whether this member has such evidence.
+func (m *Member) Halted() bool {
+	return len(m.hearsay.believed) > 0 || m.hearsay.proofs.loss(m.catalog) != nil
+}
+
 // tickHalt takes this member out of service, if it has grounds to.
 func (m *Member) tickHalt() {
-	if len(m.hearsay.believed) == 0 {
+	m.tickProofs()
+	if !m.Halted() {
 		return
 	}
 	m.endProvisional()
 	if m.serving() && m.node != nil {
 		m.withdraw()
 		m.start.wasProven = false
-		m.config.Log.Error("this member has halted, because the store lacks what a witness remembers; see `tso member overrule --help`",
-			"witnesses", report.Abridge(m.Witnesses()))
+		m.config.Log.Error("this member has halted, because the store lacks what a witness remembers; see `tso status`",
+			"restart_waits_on", report.Abridge(m.Witnesses()))
 	}
+}
+
+// handleMark answers a server's mark with a later one, if this member's history has it. Otherwise it keeps the mark as a proof.
+func (m *Member) handleMark(from ids.Address, mark catalog.Mark) {
+	switch {
+	case !m.catalog.Admits(mark):
+		m.hearsay.proofs.add(from, proof{mark: mark, waived: m.overruled(from)})
+		m.checkProofs()
+	case m.serving() && m.catalog.Version >= version.Witnesses:
+		m.send(from, &msg.Message{NextMark: &msg.NextMark{Shown: mark, Mark: m.catalog.Mark()}})
+	}
+}
+
+// handleLoss takes in that the store lacks a mark's entry, as this member or another has found.
+func (m *Member) handleLoss(loss msg.Loss) {
+	if m.catalog.Cluster != 0 && !m.catalog.Admits(loss.Mark) {
+		m.hearsay.proofs.add(loss.Witness, proof{mark: loss.Mark, lost: true, waived: m.overruled(loss.Witness)})
+		m.tickAt = min(m.tickAt, m.now)
+	}
+}
+
+// tickProofs drops the proofs that the catalog has come to admit, and tells the other members of a loss. The witness may reach only this one.
+func (m *Member) tickProofs() {
+	p := &m.hearsay.proofs
+	maps.DeleteFunc(p.byWitness, func(_ ids.Address, shown proof) bool {
+		return shown.mark.Predates(&m.latest) || m.catalog.Compare(shown.mark) == catalog.Admitted
+	})
+	m.checkProofs()
+	if loss := p.loss(m.catalog); loss != nil && p.shared.TryReset(joinInterval, m.now) {
+		for _, other := range m.peers {
+			if other != m.self {
+				m.sendPeer(other, &msg.Message{Loss: loss})
+			}
+		}
+	}
+}
+
+// checkProofs finds out whether the store has lost the proofs' entries, or this member only lags. Each was committed before
+// the read begins, so a log that the read finds current must hold it.
+func (m *Member) checkProofs() {
+	p := &m.hearsay.proofs
+	if len(p.byWitness) == 0 || !m.serving() || !p.checked.TryReset(joinInterval, m.now) {
+		return
+	}
+	before := maps.Clone(p.byWitness)
+	m.read(onlyEra, func(current bool) {
+		if !current || len(m.scanFor(onlyEra).doubtful) > 0 { // The members after a doubtful change may have committed more.
+			return
+		}
+		for witness, shown := range before {
+			entry := shown.mark.Position
+			unapplied := entry.Revision > m.catalog.Applied.Revision && m.log.holds(entry)
+			if !unapplied {
+				m.handleLoss(msg.Loss{Witness: witness, Mark: shown.mark})
+			}
+		}
+	})
 }

@@ -212,7 +212,7 @@ func replay(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _
 		if err != nil {
 			return nil, nil, err
 		}
-		if d := c.Apply(positionOf(e), command).Delta; d != nil {
+		if d := c.ApplyEntry(positionOf(e), command, e.Data).Delta; d != nil {
 			recent = append(recent, d)
 		}
 		if err := c.Version.Check(); err != nil {

@@ -20,7 +20,7 @@ import (
 // form, does not elect a leader in a restart, and takes no `tso init` or `tso restore`.
 //
 // A witness may be left over from a cluster that is gone for good, or may lie. So its word changes nothing that lasts,
-// a server's word never stops a store that is running, and an operator can overrule it.
+// and an operator can overrule it. A server stops a store that is running only with a member's signature: see halt.go.
 
 const (
 	// witnessTime is how long a witness counts after it was last heard.
@@ -40,7 +40,8 @@ func (w Witness) String() string { return fmt.Sprintf("%s remembers %s", w.Addre
 // hearsay is what this member has been told, and does not act on. Heartbeats and renewals carry the rest of the evidence.
 type hearsay struct {
 	testimony  map[ids.Address]testimony
-	believed   map[ids.Address]Witness       // See halt.go.
+	believed   map[ids.Address]Witness // See halt.go.
+	proofs     proofs
 	overruled  map[ids.Address]clock.Instant // When an operator overruled each address.
 	disowned   ids.Position                  // Updated, of the membership that an operator has made this member forget.
 	disownedAt clock.Instant
@@ -49,7 +50,10 @@ type hearsay struct {
 }
 
 func newHearsay() hearsay {
-	return hearsay{successors: successors{}, testimony: map[ids.Address]testimony{}, believed: map[ids.Address]Witness{}, overruled: map[ids.Address]clock.Instant{}}
+	return hearsay{
+		testimony: map[ids.Address]testimony{}, believed: map[ids.Address]Witness{}, overruled: map[ids.Address]clock.Instant{},
+		proofs: proofs{byWitness: map[ids.Address]proof{}}, successors: successors{},
+	}
 }
 
 // testimony is the cluster that a process remembers and, if it has said so, that cluster's membership.
@@ -130,7 +134,7 @@ func (m *Member) credible(p *peer) bool {
 
 // witnessesAgainst returns the processes that remember what a log which ends at last lacks, by address.
 func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
-	found = slices.Collect(maps.Values(m.hearsay.believed))
+	found = slices.AppendSeq(m.hearsay.proofs.against(last, m.catalog), maps.Values(m.hearsay.believed))
 	if last.Before(m.latest.Updated) { // The member that said so may be gone, which leaves this one as the only witness.
 		found = append(found, Witness{m.self.address, fmt.Sprintf("hearing of revision %d", m.latest.Updated.Revision)})
 	}
@@ -192,6 +196,7 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 		delete(h.successors, address)
 		delete(h.testimony, address)
 		delete(h.believed, address)
+		h.proofs.waive(address)
 	}
 	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peerAt(a) != nil })
 	holdsIt := func(p *peer) bool { return m.hasDisk(p) && !p.heartbeat.Last.Before(m.latest.Updated) }

@@ -64,7 +64,7 @@ func main() {
 	}
 }
 
-func allBugs() []bug { return slices.Concat(bugs, testedBugs, storeBugs, copyBugs) }
+func allBugs() []bug { return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs) }
 
 func plantAll() error {
 	chosen := slices.DeleteFunc(allBugs(), func(b bug) bool {

@@ -25,7 +25,7 @@ func (s story) expectHalted(reason string) {
 	}
 }
 
-func (s story) overruleAtEveryMember(witnesses ...ids.Address) {
+func (s scenario) overruleAtEveryMember(witnesses ...ids.Address) {
 	each(s.Members, func(m *Machine) { m.do(func(now clock.Instant) { m.member().Overrule(now, witnesses) }) })
 }
 

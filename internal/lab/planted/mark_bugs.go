@@ -1,0 +1,26 @@
+package main
+
+// markBugs break the rules by which servers halt a store that has gone back: see halt.go in package store.
+var markBugs = []bug{
+	plant("a store that lacks a mark's entry goes on", "core/store/halt.go",
+		"if !m.Halted() {", "if true {").
+		caughtBy(simulator, "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
+	plant("a store registers a server whose mark it lacks", "core/store/raft.go",
+		"p.Register.Mark != nil &&", "false &&").
+		caughtBy(simulator, "TestServerServesUnderNoRestoredStoreThoughItsMarksAreLostOnTheWay"),
+	plant("a mark is compared by its revision alone", "core/catalog/trail.go",
+		"return digest == entry.Digest", "return digest == entry.Digest || true").
+		caughtBy(simulator, "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
+	plant("a mark needs no signature", "core/catalog/trail.go",
+		" || c.sign(mark) != mark", "").
+		caughtBy(simulator, "TestThiefWithAServersKeyHaltsNoStore"),
+	plant("a restart does not pass a waived mark's limit", "core/catalog/trail.go",
+		"min(w.Limit, maxTime)", "0").
+		caughtBy(simulator, "TestTwoOldDisksAndSlowClocksSendNothingBack"),
+	plant("a mark's lost command needs no operator", "core/store/proofs.go",
+		"return !p.waived && ", "return false && ").
+		caughtBy(simulator, "TestRestartedServersKeepTwoOldDisksFromUndoingAnAdvance"),
+	plant("a server that starts ignores the mark in its file", "node/server.go",
+		"config.Memory = file.load()", "_ = file.load()").
+		caughtBy("test", "TestStoreThatHasLostAnAdvanceIsRestoredAboveIt"),
+}

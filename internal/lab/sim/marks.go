@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/server"
+)
+
+// memoryInterval is how often a server's file is written at most, as in package node.
+const memoryInterval = 100 * time.Millisecond
+
+// memoryFile is where a server remembers its cluster across a restart.
+type memoryFile struct {
+	saved   server.Memory
+	written time.Duration
+}
+
+func (m *Machine) saveMemory(s *server.Server) {
+	if now := m.world.now; now-m.file.written >= memoryInterval && s.Memory().Mark != (catalog.Mark{}) {
+		m.file = memoryFile{s.Memory(), now}
+	}
+}
+
+// LoseFile makes a server that has stopped forget its cluster.
+func (m *Machine) LoseFile() { m.file = memoryFile{} }
+
+// judgeHalt fails the run if a member tells the others of a loss, though no store can have lost a committed entry.
+func (p *member) judgeHalt() {
+	w, j := p.machine.world, &p.machine.world.judge
+	for _, out := range p.Outbox.Messages {
+		switch loss := out.Message.Loss; {
+		case loss == nil:
+		case j.lossy.Term == 0 && !j.lineage.secondStore && !w.severalRestored():
+			w.failf("false halt: %v says that the store lacks %v, which %s remembers", p.machine, loss.Mark.Position, loss.Witness)
+		case w.onLoss != nil:
+			w.onLoss(p, loss)
+		}
+	}
+}
+
+// acceptLoss is the operator of a random run, who overrules a witness at once if the real store has lost its entry.
+func (r *run) acceptLoss(p *member, loss *msg.Loss) {
+	l := &r.judge.lineage
+	if l.holds(r.judge.seen.applied, loss.Mark.Position) {
+		return
+	}
+	if witness := r.at[loss.Witness]; !slices.Contains(l.overruled, witness) {
+		l.overruled = append(l.overruled, witness)
+	}
+	p.machine.doAfter(0, func(now clock.Instant) { p.Overrule(now, []ids.Address{loss.Witness}) })
+}
+
+// severalRestored reports whether more members have been restored from snapshots than a store can outvote.
+func (w *World) severalRestored() bool {
+	return len(where(w.stores, func(m *Machine) bool { return m.member() != nil && m.member().restored })) > 1
+}

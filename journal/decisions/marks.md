@@ -1,0 +1,73 @@
+# Servers halt a store that has gone back
+
+Date: 2027-01-08
+
+- **Problem.** With every member restored from a snapshot of its machine, a client went back 57 s, or a confirmed tenant
+  was lost, though every server noticed. And a server that restarted forgot all that it could have objected with.
+- **Choice.** Members give servers signed *marks* of their log, and servers keep them in a file. A store that lacks a
+  mark's entry registers no server that holds it, and halts. It needs an operator only if a command is lost, or a
+  server that has run throughout objects as it always could.
+- **Deciding figure.** Each of the 7 planted bugs breaks a scenario, and `spec/marks.pml` finds a wrong answer without any
+  one of its 9 rules.
+
+---
+
+## How we knew
+
+Scenarios in the simulator restored all members beside running servers. Each server was told that its links had forked,
+and merely registered anew. Its renewals named entries that the store lacked, but a serving member had to ignore that,
+since it may lag. And `old-membership`, in the outside check, gave duplicates in every shape: its one server that knew of
+the change had restarted.
+
+`spec/marks.pml` came first. The options below were reasoned, and not built.
+
+## What shows that the store went back
+
+| option | why not, or why |
+|---|---|
+| The position in each renewal | A restored store writes other entries at those revisions, and one election puts it after all of them. It works only if a server speaks within the first few entries. |
+| A majority says that the server's links have forked | So it does to a server that is the copy. And it says nothing to one that has restarted, or been revoked. |
+| A digest in every delta and grant | Exact up to the last delta, but a whole view needs a question to the store anyway, and the grant path would need the trail. |
+| **A mark that is exchanged for a later one** | Chosen. Two datagrams a second for a quiet server, and 40 at most. It can lag the view by 0.1 s. |
+
+The leader checks the mark as it proposes a registration. A check beforehand by the server would cost a round trip, and
+the store could go back between the two.
+
+## Who may halt the store
+
+Two servers' unsigned word would do against one stolen key. But a cluster with one informed server would stay
+unprotected, and two stolen keys could halt any. The members already share a key, for milestones. With it one server is
+enough, and none can lie, so the count of witnesses was not built.
+
+A halt is no new state. The member leaves Raft as if it had started again, so the restart's wait for witnesses, its
+status and `tso member overrule` all apply. A member that halts by mistake joins again by itself.
+
+## What the first version got wrong
+
+- **Every loss waited for an operator.** `TestTwoOldDisksAndOneSlowClockSendNoTimestampBack` then failed: two disks that
+  lose only their last ceilings in a blackout had been survivable. So a mark also names the last operator's command, and the
+  horizon. If that command is there, the restart passes that horizon and goes on. This also keeps order under slow clocks
+  after an overruling, which nothing did before.
+- **A read was taken to prove a loss.** It may pass over a removal of a member that few have applied, behind which more is
+  committed. The simulator's new check for false halts found that in its first run.
+- **A halted store listed only its first witness,** since it can confirm no further proof. Real processes showed it.
+- **A zero mark reached the log of a cluster at version 2,** and stopped the released build. It is a pointer now.
+
+## The file
+
+It holds the mark, the membership and the revoked keys, and is rewritten when the mark changes, ten times a second at most,
+by a goroutine that nothing waits for. Under Kubernetes it is in an `emptyDir`. A claim would outlive the pod too, but it ties
+the pod to a zone, can keep it from starting, and cannot be added to a StatefulSet that exists.
+
+Members take no revoked keys from a server's file, since a thief could then revoke everyone. So after the loss of every
+disk, only servers still refuse them.
+
+## Where no witness can know
+
+- **Two restored members, on the side of an old primary and a member that missed the failover.** No process there has a
+  later mark. They see what they would if the others had died, and the 10 s then demand service.
+- **Half of the clocks fast, with a member down.** Servers' clocks are asked already. Four of the seven that run agree, as
+  they would if the other three had fallen behind. Marks say nothing of time to come.
+- **Old disks, and no server with a file.** Nothing that runs remembers.
+- **A mark older than the trail,** of 256 entries. Servers have by then used the store for that long. Entries that no server
+  proposes do not count, up to 16,384.

@@ -1,0 +1,164 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// remembering gives each server a directory, as the shipped units do.
+func remembering(config cluster.Config) cluster.Config {
+	config.Prepare = func(p *cluster.Process) {
+		if p.Args[0] == "serve" {
+			p.Args = append(p.Args, "--data", filepath.Dir(memoryOf(p)))
+		}
+	}
+	return config
+}
+
+func memoryOf(server *cluster.Process) string {
+	return filepath.Join(filepath.Dir(server.LogPath), server.Name, "cluster.memory")
+}
+
+// awaitMemories waits until each server's file holds all that the store has done so far. The next write may not.
+func (r *rig) awaitMemories() {
+	for _, p := range r.Servers() {
+		seen := map[string]bool{}
+		eventually(r.t, "a server has written its file twice", func() bool {
+			data, _ := os.ReadFile(memoryOf(p))
+			seen[string(data)] = true
+			return len(seen) > 2
+		})
+	}
+}
+
+// undo gives a command, and then starts every member from a copy of its disk that lacks it. The servers start once that store runs.
+func (r *rig) undo(command string, args ...any) {
+	copies := r.t.TempDir()
+	killAll(r.Members())
+	for _, p := range r.Members() {
+		r.must(os.CopyFS(filepath.Join(copies, p.Name), os.DirFS(p.DataDir)))
+	}
+	r.restart(r.Members()...)
+	r.run(command, args...)
+	r.servesAll()
+	r.awaitMemories()
+	killAll(r.Processes())
+	for _, p := range r.Members() {
+		r.must(os.RemoveAll(p.DataDir))
+		r.must(os.CopyFS(p.DataDir, os.DirFS(filepath.Join(copies, p.Name))))
+	}
+	r.expectSilence(func() {
+		for _, p := range r.Members() {
+			r.must(p.Start())
+		}
+		r.leader()
+		for _, p := range r.Servers() {
+			r.must(p.Start())
+		}
+		eventually(r.t, "the status names every witness", func() bool {
+			said, _ := r.Run(deadline(r.t, patience), "status", "--json")
+			return len(regexp.MustCompile(`": ?"revision \d+, and has a member's signature`).FindAllString(said, -1)) == len(r.Servers())
+		})
+		for _, p := range r.Members() {
+			awaitLog(r.t, p, "has a member's signature")
+		}
+		time.Sleep(stall) // A restart would be over by now.
+	})
+}
+
+func TestStoreThatHasGoneBackHaltsUntilItsWitnessesAreOverruled(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: remembering(secure)})
+	r.outage(func() {
+		r.undo("tenant create 1000")
+		for _, p := range r.Servers() {
+			r.run("member overrule %s", p.Address)
+		}
+	})
+	r.run("tenant create 1000")
+	r.tenants = append(r.tenants, 1000)
+}
+
+func TestStoreThatHasLostAnAdvanceIsRestoredAboveIt(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: remembering(cluster.Config{}), idle: true})
+	file, target := filepath.Join(t.TempDir(), "tso.backup"), r.get(1)+hour
+	r.undo("tenant advance 1 --to %d --force", target)
+	r.lose()
+	r.run("backup %s --from-data %s", file, r.Members()[0].DataDir)
+	for _, member := range r.Members() {
+		r.must(os.RemoveAll(member.DataDir))
+	}
+	r.restart(r.Processes()...) // The servers keep their files, which are of another cluster now.
+	r.run(restoreCommand, file, target)
+	r.continuesOn(r.Cluster)
+}
+
+func TestServerServesWhateverBecameOfItsFile(t *testing.T) {
+	r := start(t, shape{Config: remembering(cluster.Config{Servers: 1})})
+	server := r.Servers()[0]
+	file, dir := memoryOf(server), filepath.Dir(memoryOf(server))
+	for logged, harm := range map[string]func() error{
+		"it is damaged":                func() error { return os.WriteFile(file, []byte("not what was written"), 0o600) },
+		"in time; starting without it": func() error { return syscall.Mkfifo(file, 0o600) }, // Opening it hangs.
+		"serving all the same":         func() error { r.must(os.Remove(dir)); return os.WriteFile(dir, nil, 0o600) },
+	} {
+		r.outage(func() {
+			server.Kill()
+			r.must(os.RemoveAll(dir))
+			r.must(os.Mkdir(dir, 0o700))
+			r.must(harm())
+			r.must(server.Start())
+		})
+		r.servesAll()
+		awaitLog(t, server, logged)
+	}
+}
+
+func TestServerRemembersRevokedKeysThoughTheStoreHasLostEveryDisk(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, remembering(secure)), t: t}
+	r.run("init --groups 1 --tenants 1")
+	thief := r.steal(assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "thief"})))
+	honest := r.steal(assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"})))
+	r.run("cert revoke %s", certificateIn(thief.Dir()))
+	r.awaitMemories()
+	withholdRevokedFiles(r.Cluster)
+	killAll(r.Processes())
+	for _, p := range r.Members() {
+		r.must(os.RemoveAll(p.DataDir))
+	}
+	r.restart(r.Processes()...)
+	r.run("init --groups 1 --tenants 1")
+	for _, p := range r.Servers() {
+		served := func(as *trust.Credentials) bool {
+			return fetchJSON(cluster.HTTPTransport(as, trust.Server), p.Address, "/v1/tenants/1/timestamps", new(any))
+		}
+		eventually(t, "an honest client is served", func() bool { return served(honest) })
+		if served(thief) {
+			t.Errorf("%v serves the revoked client", p)
+		}
+	}
+}
+
+func TestShippedServersHaveAPlaceToRememberIn(t *testing.T) {
+	for file, lines := range map[string][]string{
+		"systemd/tso-serve.service": {"\nStateDirectory=tso-serve\n", "\nEnvironment=TSO_DATA=/var/lib/tso-serve\n"},
+		"kubernetes/server.yaml":    {"{name: TSO_DATA, value: /var/lib/tso}", "{name: data, mountPath: /var/lib/tso}"},
+	} {
+		for _, line := range lines {
+			if !strings.Contains(readFile(t, "../deploy/"+file), line) {
+				t.Errorf("%s lacks %q", file, line)
+			}
+		}
+	}
+}
