@@ -10,6 +10,8 @@ RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/ledgerline/tso/inte
 FROM scratch
 COPY --from=build /out/tso /tso
 COPY --from=build --chown=65532:65532 /out/data /var/lib/tso
+# A server remembers its cluster here, with or without a volume.
+ENV XDG_STATE_HOME=/var/lib
 USER 65532:65532
 EXPOSE 7001/tcp 7001/udp 7101/tcp 7101/udp
 ENTRYPOINT ["/tso"]

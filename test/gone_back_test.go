@@ -14,26 +14,27 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-// remembering gives each server a directory, as the shipped units do.
-func remembering(config cluster.Config) cluster.Config {
-	config.Prepare = func(p *cluster.Process) {
-		if p.Args[0] == "serve" {
-			p.Args = append(p.Args, "--data", filepath.Dir(memoryOf(p)))
-		}
-	}
-	return config
+// stateDirOf returns where a server remembers its cluster. It has no flag for that.
+func stateDirOf(server *cluster.Process) string {
+	return filepath.Join(filepath.Dir(server.LogPath), server.Name, "tso")
 }
 
-func memoryOf(server *cluster.Process) string {
-	return filepath.Join(filepath.Dir(server.LogPath), server.Name, "cluster.memory")
+// awaitFile returns the path of the one file that a server has written in a directory.
+func (r *rig) awaitFile(dir string) string {
+	var paths []string
+	eventually(r.t, "a server has written its file", func() bool {
+		paths = assert.Must(filepath.Glob(filepath.Join(dir, "*.memory")))
+		return len(paths) == 1
+	})
+	return paths[0]
 }
 
 // awaitMemories waits until each server's file holds all that the store has done so far. The next write may not.
 func (r *rig) awaitMemories() {
 	for _, p := range r.Servers() {
-		seen := map[string]bool{}
+		file, seen := r.awaitFile(stateDirOf(p)), map[string]bool{}
 		eventually(r.t, "a server has written its file twice", func() bool {
-			data, _ := os.ReadFile(memoryOf(p))
+			data, _ := os.ReadFile(file)
 			seen[string(data)] = true
 			return len(seen) > 2
 		})
@@ -77,7 +78,7 @@ func (r *rig) undo(command string, args ...any) {
 
 func TestStoreThatHasGoneBackHaltsUntilItsWitnessesAreOverruled(t *testing.T) {
 	longTest(t)
-	r := start(t, shape{Config: remembering(secure)})
+	r := start(t, shape{Config: secure})
 	r.outage(func() {
 		r.undo("tenant create 1000")
 		for _, p := range r.Servers() {
@@ -90,7 +91,7 @@ func TestStoreThatHasGoneBackHaltsUntilItsWitnessesAreOverruled(t *testing.T) {
 
 func TestStoreThatHasLostAnAdvanceIsRestoredAboveIt(t *testing.T) {
 	longTest(t)
-	r := start(t, shape{Config: remembering(cluster.Config{}), idle: true})
+	r := start(t, shape{idle: true})
 	file, target := filepath.Join(t.TempDir(), "tso.backup"), r.get(1)+hour
 	r.undo("tenant advance 1 --to %d --force", target)
 	r.lose()
@@ -104,9 +105,10 @@ func TestStoreThatHasLostAnAdvanceIsRestoredAboveIt(t *testing.T) {
 }
 
 func TestServerServesWhateverBecameOfItsFile(t *testing.T) {
-	r := start(t, shape{Config: remembering(cluster.Config{Servers: 1})})
-	server := r.Servers()[0]
-	file, dir := memoryOf(server), filepath.Dir(memoryOf(server))
+	longTest(t)
+	dir := filepath.Join(t.TempDir(), "data")
+	r := start(t, shape{Config: cluster.Config{Servers: 1, ServerFlags: []string{"--data", dir}}})
+	server, file := r.Servers()[0], r.awaitFile(dir)
 	for logged, harm := range map[string]func() error{
 		"it is damaged":                func() error { return os.WriteFile(file, []byte("not what was written"), 0o600) },
 		"in time; starting without it": func() error { return syscall.Mkfifo(file, 0o600) }, // Opening it hangs.
@@ -126,7 +128,7 @@ func TestServerServesWhateverBecameOfItsFile(t *testing.T) {
 
 func TestServerRemembersRevokedKeysThoughTheStoreHasLostEveryDisk(t *testing.T) {
 	t.Parallel()
-	r := &rig{Cluster: startCluster(t, remembering(secure)), t: t}
+	r := &rig{Cluster: startCluster(t, secure), t: t}
 	r.run("init --groups 1 --tenants 1")
 	thief := r.steal(assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "thief"})))
 	honest := r.steal(assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"})))
@@ -153,6 +155,7 @@ func TestServerRemembersRevokedKeysThoughTheStoreHasLostEveryDisk(t *testing.T) 
 func TestShippedServersHaveAPlaceToRememberIn(t *testing.T) {
 	for file, lines := range map[string][]string{
 		"systemd/tso-serve.service": {"\nStateDirectory=tso-serve\n", "\nEnvironment=TSO_DATA=/var/lib/tso-serve\n"},
+		"Dockerfile":                {"\nENV XDG_STATE_HOME=/var/lib\n", " /var/lib/tso\n"},
 		"kubernetes/server.yaml":    {"{name: TSO_DATA, value: /var/lib/tso}", "{name: data, mountPath: /var/lib/tso}"},
 	} {
 		for _, line := range lines {

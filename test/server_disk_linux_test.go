@@ -1,7 +1,6 @@
 package test
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -19,10 +18,7 @@ func TestServerServesWhileItsDiskHangs(t *testing.T) {
 		server.Args = append(server.Args, "--data", filepath.Join(machine.Disk(), "data"))
 		r.restart(server)
 	})
-	eventually(t, "the server has written its file", func() bool {
-		_, err := os.Stat(filepath.Join(machine.Disk(), "data", "cluster.memory"))
-		return err == nil
-	})
+	r.awaitFile(filepath.Join(machine.Disk(), "data"))
 	machine.HangDisk(true)
 	time.Sleep(stall) // Several writes fall due. The rig then demands service.
 }

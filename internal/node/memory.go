@@ -4,60 +4,109 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/durable"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/server"
 )
 
 const (
-	memoryName = "cluster.memory"
-	// memoryWait is how long a starting server waits for its file. It then does without.
-	memoryWait = time.Second
-	// memoryInterval is how often the file is written at most.
-	memoryInterval = 100 * time.Millisecond
+	memorySuffix = ".memory"
+	// memoryWait is how long a starting server waits for its files, out of the 10 s in which it must serve. It then does without.
+	memoryWait = 3 * time.Second
 	// maxMemoryBytes has room for the longest lists of revoked keys and of changes of members.
 	maxMemoryBytes = 4 << 20
+	// maxMemories is how many earlier clusters a server remembers.
+	maxMemories = 32
 )
 
-// memoryFile keeps a server's Memory for its next process. It holds the encoded Memory, and then a CRC-32 of that. The server
-// never depends on it: whatever goes wrong with the file is only logged.
-type memoryFile struct {
-	dir string
-	log *slog.Logger
+// memoryFiles keep a server's Memory for its next process. There is one for each address and cluster, so servers can share a
+// directory, and a cluster that was formed by mistake erases nothing. A file holds the encoded Memory, and then a CRC-32 of
+// that. The server never depends on them: whatever goes wrong is only logged.
+type memoryFiles struct {
+	dirs []string // All are read. The first that can be is written.
+	self ids.Address
+	log  *slog.Logger
 }
 
-func (f memoryFile) path() string { return filepath.Join(f.dir, memoryName) }
+// prefix begins the names of this server's files, and of no other's.
+func (f memoryFiles) prefix() string {
+	return url.QueryEscape(strings.ReplaceAll(string(f.self), ":", "_")) + "@"
+}
 
-// load returns what the file holds, or nothing if it cannot be read in time.
-func (f memoryFile) load() server.Memory {
-	loaded := make(chan server.Memory, 1)
-	go func() {
-		memory, err := f.read()
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			f.log.Warn("cannot read what this server remembered of its cluster; starting without it", "file", f.path(), "error", err)
+// list returns the paths of this server's files, the latest first.
+func (f memoryFiles) list() (paths []string) {
+	written := map[string]time.Time{}
+	for _, dir := range f.dirs {
+		if checkOwnDir(dir) != nil {
+			continue
 		}
-		loaded <- memory
-	}()
-	select {
-	case memory := <-loaded:
-		return memory
-	case <-time.After(memoryWait):
-		f.log.Warn("cannot read what this server remembered of its cluster in time; starting without it", "file", f.path())
-		return server.Memory{}
+		entries, _ := os.ReadDir(dir) // The first write reports what is wrong with it.
+		for _, entry := range entries {
+			if !strings.HasPrefix(entry.Name(), f.prefix()) {
+				continue
+			}
+			if info, err := entry.Info(); err == nil {
+				path := filepath.Join(dir, entry.Name())
+				paths, written[path] = append(paths, path), info.ModTime()
+			}
+		}
+	}
+	slices.SortStableFunc(paths, func(a, b string) int { return written[b].Compare(written[a]) })
+	return paths
+}
+
+// load returns what the files hold, the latest first. It leaves out those that cannot be read in time.
+func (f memoryFiles) load() (memories []server.Memory) {
+	loaded, timeout := make(chan server.Memory, maxMemories), time.After(memoryWait)
+	go f.readAll(loaded)
+	for {
+		select {
+		case memory, more := <-loaded:
+			if !more {
+				return memories
+			}
+			memories = append(memories, memory)
+		case <-timeout:
+			f.log.Warn("cannot read what this server remembered of its cluster in time; starting without it", "directories", f.dirs)
+			return memories
+		}
 	}
 }
 
-func (f memoryFile) read() (server.Memory, error) {
-	file, err := os.Open(f.path())
+// readAll sends what the latest files hold. It removes the rest, and what processes left that died in the middle of a write.
+func (f memoryFiles) readAll(loaded chan<- server.Memory) {
+	defer close(loaded)
+	sent := 0
+	for _, path := range f.list() {
+		if sent == maxMemories || !strings.HasSuffix(path, memorySuffix) {
+			_ = os.Remove(path) // It only takes up room.
+			continue
+		}
+		memory, err := readMemory(path)
+		if err != nil {
+			f.log.Warn("cannot read what this server remembered of its cluster; starting without it", "file", path, "error", err)
+			continue
+		}
+		loaded <- memory
+		sent++
+	}
+}
+
+func readMemory(path string) (server.Memory, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return server.Memory{}, err
 	}
@@ -71,45 +120,46 @@ func (f memoryFile) read() (server.Memory, error) {
 		return server.Memory{}, errors.New("it is damaged")
 	}
 	var memory server.Memory
-	if err := codec.Decode(data[:end], &memory); err != nil {
-		return server.Memory{}, err
-	}
-	return memory, nil
+	err = codec.Decode(data[:end], &memory)
+	return memory, err
 }
 
-func (f memoryFile) write(memory server.Memory) error {
-	if err := durable.MkdirAll(f.dir); err != nil {
-		return err
-	}
+// save writes a Memory into the first directory that takes it.
+func (f memoryFiles) save(memory server.Memory) (path string, err error) {
 	data := codec.Encode(memory)
-	return durable.WriteFile(f.path(), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600)
+	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	var failures []error
+	for _, dir := range f.dirs {
+		path := filepath.Join(dir, fmt.Sprintf("%s%016x%s", f.prefix(), uint64(memory.Cluster), memorySuffix))
+		err := makeOwnDir(dir)
+		if err == nil {
+			err = durable.WriteFile(path, data, 0o600)
+		}
+		if err == nil {
+			return path, nil
+		}
+		failures = append(failures, err)
+	}
+	return "", errors.Join(failures...)
 }
 
-// keep writes each new Memory until ctx ends. It leaves the file alone while the server remembers nothing.
-func (f memoryFile) keep(ctx context.Context, current func() server.Memory) {
-	f.removeLeftovers()
+// keep saves each new Memory until ctx ends.
+func (f memoryFiles) keep(ctx context.Context, current func() server.Memory) {
 	var tried catalog.Mark
-	failing := false
-	for ticks := time.Tick(memoryInterval); ctx.Err() == nil; <-ticks {
+	var lastPath string // Empty after a failure.
+	for ticks := time.Tick(server.SaveInterval); ctx.Err() == nil; <-ticks {
 		memory := current()
 		if memory.Mark == tried || memory.Mark == (catalog.Mark{}) {
 			continue
 		}
-		err := f.write(memory)
+		path, err := f.save(memory)
 		switch {
-		case err != nil && !failing:
-			f.log.Warn("cannot save what this server remembers of its cluster; serving all the same", "file", f.path(), "error", err)
-		case err == nil && failing:
-			f.log.Info("saving what this server remembers of its cluster again", "file", f.path())
+		case path == lastPath && tried != catalog.Mark{}:
+		case err != nil:
+			f.log.Warn("cannot save what this server remembers of its cluster; serving all the same. Give --data a directory that it can write", "error", err)
+		default:
+			f.log.Info("saving what this server remembers of its cluster", "file", path)
 		}
-		tried, failing = memory.Mark, err != nil
-	}
-}
-
-// removeLeftovers removes the temporary files of processes that died in the middle of a write. They only take up room.
-func (f memoryFile) removeLeftovers() {
-	names, _ := fs.Glob(os.DirFS(f.dir), memoryName+".??????????")
-	for _, name := range names {
-		_ = os.Remove(filepath.Join(f.dir, name))
+		tried, lastPath = memory.Mark, path
 	}
 }

@@ -51,7 +51,7 @@ func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
 	incarnation := func() ids.Incarnation {
 		isRenewal := func(m *msg.Message) bool { return m.Renew != nil }
 		return firstMessage(t, isRenewal, func(ctx context.Context, peer ids.Address) error {
-			return RunServer(ctx, anyPort, server.Config{Store: []ids.Address{peer}, Cluster: 1, Log: quiet})
+			return RunServer(ctx, anyPort, server.Config{Store: []ids.Address{peer}, Cluster: 1, Log: quiet}, nil)
 		}).Renew.Incarnation
 	}
 	nonce := func() ids.Nonce {

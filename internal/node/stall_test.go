@@ -114,7 +114,7 @@ func startCluster(t *testing.T) (members []*memberNode, servers []*serverNode) {
 	}
 	for _, address := range addresses[4:] {
 		run(address, func(ctx context.Context, network Network) error {
-			return RunServer(ctx, network, server.Config{Store: peers, Log: quiet}, func(n api.Oracle) { startedServer <- n.(*serverNode) })
+			return RunServer(ctx, network, server.Config{Store: peers, Log: quiet}, nil, func(n api.Oracle) { startedServer <- n.(*serverNode) })
 		})
 		servers = append(servers, <-startedServer)
 	}

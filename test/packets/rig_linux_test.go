@@ -160,7 +160,7 @@ func (r *rig) relay() {
 
 func (r *rig) layOut(h host) {
 	p := &cluster.Process{Name: fmt.Sprint("host-", h), Address: h.listen(), LogPath: fmt.Sprint(h, ".log"), Binary: r.binary, Env: []string{}}
-	p.Args = []string{"serve", "--store", join(r.members)}
+	p.Args = []string{"serve", "--store", join(r.members), "--data", p.Name}
 	if slices.Contains(r.members, h) {
 		p.Args = append([]string{"store", "--peers", join(r.members), "--data", p.Name}, r.memberFlags...)
 	}

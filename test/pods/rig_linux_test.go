@@ -127,7 +127,7 @@ func (r *rig) newIP() netip.Addr {
 func (r *rig) startPod(pod string) {
 	store, role := strings.Join(addresses(members), ","), "server"
 	p := &cluster.Process{Name: pod, Address: net.JoinHostPort(r.ips[pod].String(), port), LogPath: pod + ".log", Binary: r.binary}
-	p.Args, p.Env = []string{"serve", "--store", store}, []string{"GODEBUG=netdns=go"}
+	p.Args, p.Env = []string{"serve", "--store", store, "--data", r.TempDir()}, []string{"GODEBUG=netdns=go"}
 	if strings.HasPrefix(pod, "store") {
 		p.Args, role = []string{"store", "--peers", store, "--data", pod, "--lease", "1s"}, "store"
 	}

@@ -203,6 +203,7 @@ func (c *Cluster) layOutServer() (*Process, error) {
 	}
 	c.place(p, i)
 	p.Args = append(p.Args, "--store", store)
+	p.Env = append(p.Env, "XDG_STATE_HOME="+filepath.Join(c.config.Dir, p.Name))
 	if c.config.Zones > 0 {
 		p.Args = append(p.Args, "--zone", ZoneName(i%c.config.Zones))
 	}

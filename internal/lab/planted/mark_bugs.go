@@ -21,6 +21,6 @@ var markBugs = []bug{
 		"return !p.waived && ", "return false && ").
 		caughtBy(simulator, "TestRestartedServersKeepTwoOldDisksFromUndoingAnAdvance"),
 	plant("a server that starts ignores the mark in its file", "node/server.go",
-		"config.Memory = file.load()", "_ = file.load()").
+		"config.Memories = files.load()", "_ = files.load()").
 		caughtBy("test", "TestStoreThatHasLostAnAdvanceIsRestoredAboveIt"),
 }

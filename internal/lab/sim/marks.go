@@ -11,9 +11,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/server"
 )
 
-// memoryInterval is how often a server's file is written at most, as in package node.
-const memoryInterval = 100 * time.Millisecond
-
 // memoryFile is where a server remembers its cluster across a restart.
 type memoryFile struct {
 	saved   server.Memory
@@ -21,7 +18,7 @@ type memoryFile struct {
 }
 
 func (m *Machine) saveMemory(s *server.Server) {
-	if now := m.world.now; now-m.file.written >= memoryInterval && s.Memory().Mark != (catalog.Mark{}) {
+	if now := m.world.now; now-m.file.written >= server.SaveInterval && s.Memory().Mark != (catalog.Mark{}) {
 		m.file = memoryFile{s.Memory(), now}
 	}
 }

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/lab/lacking"
+)
+
+func expectClusters(t *testing.T, f memoryFiles, want ...ids.ClusterID) {
+	t.Helper()
+	var got []ids.ClusterID
+	for _, memory := range f.load() {
+		got = append(got, memory.Cluster)
+	}
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
+		t.Errorf("%s remembers the clusters %v; want %v", f.self, got, want)
+	}
+}
+
+func TestServersThatShareADirectoryEachRememberEveryClusterOfTheirOwn(t *testing.T) {
+	dirs := []string{t.TempDir()}
+	a, b := memoryFiles{dirs, "[::1]:710", quiet}, memoryFiles{dirs, "[::1]:7101", quiet}
+	assert.Must(a.save(server.Memory{Cluster: 1}))
+	assert.Must(a.save(server.Memory{Cluster: 3}))
+	assert.Must(b.save(server.Memory{Cluster: 5}))
+	expectClusters(t, a, 1, 3)
+	expectClusters(t, b, 5)
+}
+
+func TestDamagedMemoryIsLeftOut(t *testing.T) {
+	f := memoryFiles{[]string{t.TempDir()}, "a:1", quiet}
+	assert.Must(f.save(server.Memory{Cluster: 1}))
+	path := assert.Must(f.save(server.Memory{Cluster: 3}))
+	whole := assert.Must(os.ReadFile(path))
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1
+		for _, data := range [][]byte{whole[:i], flipped, make([]byte, i)} {
+			assert.NoError(os.WriteFile(path, data, 0o600))
+			expectClusters(t, f, 1)
+		}
+	}
+}
+
+func TestMemoriesTakeBoundedRoom(t *testing.T) {
+	f := memoryFiles{[]string{t.TempDir()}, "a:1", quiet}
+	for cluster := range ids.ClusterID(2 * maxMemories) {
+		path := assert.Must(f.save(server.Memory{Cluster: cluster}))
+		assert.NoError(os.WriteFile(path+".UNFINISHED", nil, 0o600))
+	}
+	if loaded := f.load(); len(loaded) != maxMemories || len(f.list()) != maxMemories {
+		t.Errorf("%d are loaded, and %d files are left; want %d", len(loaded), len(f.list()), maxMemories)
+	}
+}
+
+func TestServerWithoutAHomeRemembersElsewhere(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", "")
+	t.Setenv("HOME", os.DevNull)
+	dirs := StateDirs()
+	if len(dirs) != 2 || dirs[0] != "/dev/null/.local/state/tso" || filepath.Dir(dirs[1]) != "/var/tmp" {
+		t.Fatalf("the directories are %v", dirs)
+	}
+	f := memoryFiles{[]string{dirs[0], filepath.Join(t.TempDir(), "new")}, "a:1", quiet}
+	assert.Must(f.save(server.Memory{Cluster: 1}))
+	expectClusters(t, f, 1)
+}
+
+func TestServerUsesNoDirectoryThatAnotherUserPutInItsWay(t *testing.T) {
+	public := t.TempDir()
+	assert.NoError(os.Chmod(public, os.ModeSticky|0o777))
+	f := memoryFiles{[]string{filepath.Join(public, "tso")}, "a:1", quiet}
+	assert.Must(f.save(server.Memory{Cluster: 1}))
+	if os.Chown(f.dirs[0], os.Geteuid()+1, -1) != nil {
+		lacking.Skip(t, "the right to give a directory away")
+	}
+	expectClusters(t, f)
+	if path, err := f.save(server.Memory{Cluster: 1}); err == nil {
+		t.Errorf("it wrote %s", path)
+	}
+}

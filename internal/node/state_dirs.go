@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"os/user"
+	"path/filepath"
+	"syscall"
+
+	"github.com/ledgerline/tso/internal/base/durable"
+)
+
+// StateDirs returns where a server remembers its cluster if it is given no directory, the best place first. The last is for a
+// user who has no home, as a service's often has not. Unlike /tmp, it outlasts a reboot.
+func StateDirs() []string {
+	fallback := fmt.Sprint("/var/tmp/tso-", os.Geteuid())
+	if state := os.Getenv("XDG_STATE_HOME"); state != "" {
+		return []string{filepath.Join(state, "tso"), fallback}
+	}
+	home := os.Getenv("HOME")
+	if home == "" {
+		account, err := user.LookupId(fmt.Sprint(os.Geteuid()))
+		if err != nil {
+			return []string{fallback}
+		}
+		home = account.HomeDir
+	}
+	return []string{filepath.Join(home, ".local", "state", "tso"), fallback}
+}
+
+// checkOwnDir refuses a directory that another user has put where anyone may write. Its files could revoke any key.
+func checkOwnDir(dir string) error {
+	dir = filepath.Clean(dir)
+	parent, err := os.Stat(filepath.Dir(dir))
+	if err != nil || parent.Mode().Perm()&0o002 == 0 {
+		return err
+	}
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return err
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != 0 && owner != os.Geteuid() {
+		return fmt.Errorf("%s belongs to another user, and anyone could have made it", dir)
+	}
+	return nil
+}
+
+// makeOwnDir makes a directory if there is none, and checks it.
+func makeOwnDir(dir string) error {
+	if _, err := os.Stat(dir); err != nil {
+		if err := durable.MkdirAll(dir); err != nil {
+			return err
+		}
+	}
+	return checkOwnDir(dir)
+}
