@@ -440,6 +440,7 @@ func TestGroupDoesNotPassBetweenTwoCrashingServersWhileAThirdHasRecovered(t *tes
 
 func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 	s := newScenario(t)
+	s.withholdMarks() // Or the store would halt for the lost move.
 	var backups [][]byte
 	each(s.Members, func(m *Machine) { backups = append(backups, m.Backup()) })
 	s.do(move(2, 1))
@@ -452,13 +453,10 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 		m.SwapDisk(backups[i])
 	}
 	each(s.Members, (*Machine).Start)
-	fresh.LoseFile()
 	fresh.Start() // It asks for a whole view while the members have only the old disks' to give.
 	s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
 	s.Run(time.Second)
 	survivor.Resume()
-	s.until("the store halts for the lost move", s.Members[0].member().Halted)
-	s.acceptLoss()
 	s.until("it has registered again", func() bool { return s.Catalog().Servers[survivor.Address].State == catalog.Live })
 }
 

@@ -20,9 +20,16 @@ import (
 // proved is in the reason that a member gives, once a server has proved a loss.
 const proved = "has a member's signature for it"
 
+func withFiles(s *Setup) { s.Files = true }
+
+// withholdMarks loses every mark on its way to a server from now on. Servers then cannot prove what they see.
+func (s scenario) withholdMarks() {
+	s.Disturb(s.Members, s.Servers, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.NextMark != nil }})
+}
+
 func inFourAndSix(t *testing.T, tell func(story)) {
 	for _, n := range []int{4, 6} {
-		t.Run(fmt.Sprint(n), func(t *testing.T) { tell(newStory(t, withMembers(n))) })
+		t.Run(fmt.Sprint(n), func(t *testing.T) { tell(newStory(t, withFiles, withMembers(n))) })
 	}
 }
 
@@ -236,7 +243,7 @@ func TestTwoOldDisksAndSlowClocksSendNothingBackThoughNoServerRemembers(t *testi
 	if knownbug.Expect(t, wentBack) {
 		return
 	}
-	s := newStory(t)
+	s := newStory(t, withFiles)
 	before := s.twoOldDisksAndSlowClocks()
 	each(s.Servers, (*Machine).LoseFile)
 	s.powerOn(s.bare...)
@@ -244,7 +251,7 @@ func TestTwoOldDisksAndSlowClocksSendNothingBackThoughNoServerRemembers(t *testi
 }
 
 func TestRestartedServerKeepsOldDisksFromStartingASecondStore(t *testing.T) {
-	s := newStory(t)
+	s := newStory(t, withFiles)
 	first, server, stray := s.Members, s.Servers[3], s.Clients[1]
 	old := first[:s.majority()]
 	var disks [][]byte
@@ -274,7 +281,7 @@ func TestTwoRestoredMembersSendNothingBack(t *testing.T) {
 	if knownbug.Expect(t, wentBack) {
 		return
 	}
-	s := newStory(t)
+	s := newStory(t, withFiles)
 	restored, unaware := s.followers()[:2], s.followers()[2]
 	old, client := s.Primary(2), s.NewClient()
 	s.get(client, 2)
@@ -297,7 +304,7 @@ func TestHalfOfTheClocksDragNothingWhileAMemberIsDown(t *testing.T) {
 		if fault && knownbug.Expect(t, `a timestamp is .* ahead`) {
 			return
 		}
-		s := newStory(t)
+		s := newStory(t, withFiles)
 		if fault {
 			s.Members[3].PowerOff()
 		}
@@ -315,7 +322,7 @@ func TestHalfOfTheClocksDragNothingWhileAMemberIsDown(t *testing.T) {
 
 // The store never hears a mark, and so does not halt. But each registration brings one too.
 func TestServerServesUnderNoRestoredStoreThoughItsMarksAreLostOnTheWay(t *testing.T) {
-	s := newStory(t)
+	s := newStory(t, withFiles)
 	restore := s.snapshotAll(s.Members)
 	s.Run(time.Minute)
 	before := s.get(s.Clients[0], 2)
@@ -325,4 +332,17 @@ func TestServerServesUnderNoRestoredStoreThoughItsMarksAreLostOnTheWay(t *testin
 	setWalls(s.Members, -time.Minute)
 	each(s.Servers, (*Machine).Start)
 	s.expectAbove(before, s.ask(s.NewClient(), 2))
+}
+
+// The store restarts under fast clocks, and then from old disks under right ones. The only server's file is from the lost era,
+// whose number is the higher. No command is lost, so the restart that its mark brings about must not wait for an operator.
+func TestFileFromALostEraHoldsUpNoRestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("few seeds would show the bug, so this runs many")
+	}
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			newStory(t, withFiles, func(s *Setup) { s.Seed += seed }).serveAfterALostEra(false)
+		})
+	}
 }

@@ -36,30 +36,31 @@ func TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow(t *testing.T) {
 // The store restarts from A and the pair under fast clocks, and then from C and old disks of the pair under right ones. The only
 // server that is left has run since the first restart. In the control it is restarted.
 func TestServerThatRanInALostEraServesInTheNext(t *testing.T) {
-	withAndWithout(t, func(t *testing.T, fault bool) {
-		s := newStory(t)
-		s.blackout()
-		disk := s.pair.Backup()
-		each(s.machines, func(m *Machine) { m.SetWall(time.Minute) })
-		s.powerOn(s.pair.and(s.a)...)
-		s.Run(5 * time.Second)
-		survivor := s.Primary(2)
-		heal := s.cutOff(survivor)
-		each(append(where(s.Servers, func(m *Machine) bool { return m != survivor || !fault }), s.pair.and(s.a)...), (*Machine).PowerOff)
-		s.Run(time.Second)
-		each(s.machines, func(m *Machine) { m.SetWall(0) })
-		s.pair.SwapDisk(disk)
-		each(s.pair.and(s.c), (*Machine).Start)
-		s.unjudged(10*time.Second, nil) // The judge would take the lost era for the real one.
-		s.a.Start()
-		s.unjudged(10*time.Second, nil)
-		heal()
-		survivor.Start()
+	withAndWithout(t, func(t *testing.T, fault bool) { newStory(t).serveAfterALostEra(fault) })
+}
 
-		call := s.Clients[0].Call(2, 1, 2*time.Minute)
-		s.unjudged(3*time.Minute, func() bool { return call.Ended })
-		s.expect(call.Outcome == history.Issued && call.Wait() <= recoveryLimit, "not served in time: %v", call.Call)
-	})
+func (s story) serveAfterALostEra(keepsRunning bool) {
+	s.blackout()
+	disk := s.pair.Backup()
+	each(s.machines, func(m *Machine) { m.SetWall(time.Minute) })
+	s.powerOn(s.pair.and(s.a)...)
+	s.Run(5 * time.Second)
+	survivor := s.Primary(2)
+	heal := s.cutOff(survivor)
+	each(append(where(s.Servers, func(m *Machine) bool { return m != survivor || !keepsRunning }), s.pair.and(s.a)...), (*Machine).PowerOff)
+	s.Run(time.Second)
+	each(s.machines, func(m *Machine) { m.SetWall(0) })
+	s.pair.SwapDisk(disk)
+	each(s.pair.and(s.c), (*Machine).Start)
+	s.unjudged(10*time.Second, nil) // The judge would take the lost era for the real one.
+	s.a.Start()
+	s.unjudged(10*time.Second, nil)
+	heal()
+	survivor.Start()
+
+	call := s.Clients[0].Call(2, 1, 2*time.Minute)
+	s.unjudged(3*time.Minute, func() bool { return call.Ended })
+	s.expect(call.Outcome == history.Issued && call.Wait() <= recoveryLimit, "not served in time: %v", call.Call)
 }
 
 // Two members of six return from a long absence just as a third dies. The leader's snapshots are lost, though any other

@@ -18,7 +18,7 @@ type memoryFile struct {
 }
 
 func (m *Machine) saveMemory(s *server.Server) {
-	if now := m.world.now; now-m.file.written >= server.SaveInterval && s.Memory().Mark != (catalog.Mark{}) {
+	if now := m.world.now; m.world.setup.Files && now-m.file.written >= server.SaveInterval && s.Memory().Mark != (catalog.Mark{}) {
 		m.file = memoryFile{s.Memory(), now}
 	}
 }

@@ -96,7 +96,6 @@ func TestServerThatMissedAChangeOfMembersStillForwardsForAClientThatKnowsIt(t *t
 func (s story) rollBack(first []*Machine, disks [][]byte) {
 	each(s.Members, (*Machine).Retire)
 	each(s.Servers, (*Machine).Kill)
-	each(s.Servers, (*Machine).LoseFile)
 	for i, m := range first {
 		m.SwapDisk(disks[i])
 		m.retired = false
@@ -241,7 +240,6 @@ func TestClientWithLargeCallsGivesUpTheRouteOfASecondStore(t *testing.T) {
 	rest := append(slices.Clone(s.Members), primary)
 	s.Cut(append(side, client), rest)
 	each(side, (*Machine).Kill)
-	each(side, (*Machine).LoseFile)
 	for i, m := range first[:3] {
 		m.SwapDisk(disks[i])
 		m.retired = false

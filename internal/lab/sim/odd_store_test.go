@@ -119,7 +119,6 @@ func TestOldDisksOfMostOfAnEarlierMembershipStartNoSecondStore(t *testing.T) {
 	side := append([]*Machine{server, stray}, first[:3]...)
 	s.cutOff(side...)
 	each(side, (*Machine).Kill)
-	each(side, (*Machine).LoseFile)
 	s.Run(time.Second)
 	for i, m := range first[:3] {
 		m.SwapDisk(disks[i])
@@ -164,7 +163,6 @@ func TestSeveralOldDisksUndoNoAdvance(t *testing.T) {
 			each(s.Members, (*Machine).PowerOff)
 			if !overrules {
 				s.blackout()
-				each(s.Servers, (*Machine).LoseFile)
 			}
 			each(s.bare, func(m *Machine) { m.SwapDisk(disks[m]) })
 			s.powerOn(s.bare...)

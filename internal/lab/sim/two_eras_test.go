@@ -26,6 +26,7 @@ type eras struct {
 
 func newEras(t *testing.T) eras {
 	s := newOrderScenario(t)
+	s.withholdMarks() // Or the store would halt for the lost entries.
 	e := eras{scenario: s, leader: s.Leader(), holder: s.followers()[0], laggard: s.followers()[1]}
 	e.reverted = together{e.leader, s.followers()[2]}
 	e.laggard.PowerOff()
