@@ -51,13 +51,30 @@ status and `tso member overrule` all apply. A member that halts by mistake joins
 - **A read was taken to prove a loss.** It may pass over a removal of a member that few have applied, behind which more is
   committed. The simulator's new check for false halts found that in its first run.
 - **A halted store listed only its first witness,** since it can confirm no further proof. Real processes showed it.
+- **A file from a lost era held up the restart that its own mark had caused,** in 3 seeds of 20. The remembered
+  membership named that era's restart as its last update. A server now takes only the change of members from it.
 - **A zero mark reached the log of a cluster at version 2,** and stopped the released build. It is a pointer now.
 
 ## The file
 
-It holds the mark, the membership and the revoked keys, and is rewritten when the mark changes, ten times a second at most,
-by a goroutine that nothing waits for. Under Kubernetes it is in an `emptyDir`. A claim would outlive the pod too, but it ties
-the pod to a zone, can keep it from starting, and cannot be added to a StatefulSet that exists.
+It holds the mark, the membership and the revoked keys, and is rewritten when the mark changes, by a goroutine that
+nothing waits for. At first any committed entry brought a new mark. With 60 servers that is every entry of 60 a second,
+so each would have sent 20 marks and written 10 files a second. Now only a change of the view does, and otherwise a
+second's passing.
+
+| where | why not, or why |
+|---|---|
+| Only with `--data` | Built first. A server that is started as before then has no defence. |
+| The working directory | It is `/` for a service, and differs between two starts by hand. |
+| **The user's state directory, or else `/var/tmp`** | Chosen. A service's user often has no home. Another user's directory there is refused, since its file could revoke any key. |
+| One name for the file | Two servers of a machine would share it, and a cluster that empty disks formed would erase it, revoked keys and all. The name has the address and the cluster's ID. |
+
+Under Kubernetes it is in an `emptyDir`. A claim would outlive the pod too, but it ties the pod to a zone, can keep it
+from starting, and cannot be added to a StatefulSet that exists.
+
+Most of the simulator's scenarios give servers no file. About twenty stage a loss that nobody remembers, and files
+either stopped the store before their point, or would have made up for the mistakes that they look for. Three random
+runs in four have files.
 
 Members take no revoked keys from a server's file, since a thief could then revoke everyone. So after the loss of every
 disk, only servers still refuse them.

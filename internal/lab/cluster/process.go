@@ -22,7 +22,7 @@ type Process struct {
 	Name    string
 	Address string
 	Zone    string   // Empty without Config.Zoned.
-	DataDir string   // Empty for a server, which has no disk.
+	DataDir string   // Empty for a server.
 	LogPath string   // Every run appends to it.
 	Args    []string // A change takes effect at the next Start.
 	Env     []string // Likewise.
