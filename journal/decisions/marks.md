@@ -5,8 +5,7 @@ Date: 2027-01-08
 - **Problem.** With every member restored from a snapshot of its machine, a client went back 57 s, or a confirmed tenant
   was lost, though every server noticed. And a server that restarted forgot all that it could have objected with.
 - **Choice.** Members give servers signed *marks* of their log, and servers keep them in a file. A store that lacks a
-  mark's entry registers no server that holds it, and halts. It needs an operator only if a command is lost, or a
-  server that has run throughout objects as it always could.
+  mark's entry registers no server that holds it, and halts. It needs an operator only if a command is lost.
 - **Deciding figure.** Each of the 7 planted bugs breaks a scenario, and `spec/marks.pml` finds a wrong answer without any
   one of its 9 rules.
 
@@ -53,6 +52,9 @@ status and `tso member overrule` all apply. A member that halts by mistake joins
 - **A halted store listed only its first witness,** since it can confirm no further proof. Real processes showed it.
 - **A file from a lost era held up the restart that its own mark had caused,** in 3 seeds of 20. The remembered
   membership named that era's restart as its last update. A server now takes only the change of members from it.
+- **Running servers held up that restart too,** by the positions in their renewals. A fleet that had run in a lost era
+  used to register anew, and now waited for good if the halt came first. After a halt, only marks decide. The price is
+  that a command of the last 0.1 s before the store went back can be lost without an operator's consent.
 - **A zero mark reached the log of a cluster at version 2,** and stopped the released build. It is a pointer now.
 
 ## The file

@@ -138,9 +138,11 @@ func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 	if last.Before(m.latest.Updated) { // The member that said so may be gone, which leaves this one as the only witness.
 		found = append(found, Witness{m.self.address, fmt.Sprintf("hearing of revision %d", m.latest.Updated.Revision)})
 	}
+	// Once a running store has halted for a loss, every server is ahead of it. Only their marks say whether a restart makes up for that.
+	marksDecide := m.hearsay.proofs.loss(m.catalog) != nil
 	for address, t := range m.hearsay.testimony {
 		switch {
-		case m.lacks(t) || t.cluster == m.cluster && last.Before(t.membership.Updated):
+		case m.lacks(t) || t.cluster == m.cluster && last.Before(t.membership.Updated) && (t.fromMember || !marksDecide):
 			found = append(found, Witness{address, fmt.Sprintf("the members %v", t.membership.Members)})
 		case m.cluster == 0 && !last.Before(t.membership.Updated):
 			// The log may hold the entry that formed that very cluster, and not know it to be committed.
@@ -159,7 +161,7 @@ func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 		}
 	}
 	for _, c := range m.contacts.all {
-		if c.heard.Within(witnessTime, m.now) {
+		if c.heard.Within(witnessTime, m.now) && !marksDecide {
 			saw(c.address, c.committed)
 		}
 	}

@@ -90,6 +90,23 @@ func TestStoreRestoredFromSnapshotsHaltsAndThenSendsNothingBack(t *testing.T) {
 	})
 }
 
+// Only ceilings are lost, and the marks bound those. Clients ask throughout.
+func TestStoreRestoredFromSnapshotsNeedsNoOperatorIfNoCommandIsLost(t *testing.T) {
+	for name, walls := range map[string]time.Duration{"right clocks": 0, "clocks go back too": -time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			inFourAndSix(t, func(s story) {
+				restore := s.snapshotAll(s.Members)
+				s.Run(time.Minute)
+				before := s.get(s.Clients[0], 2)
+				restore()
+				setWalls(s.Members, walls)
+				s.expectServed(s.Clients[0], 2)
+				s.expectStillAbove(before, s.NewClient())
+			})
+		})
+	}
+}
+
 func TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant(t *testing.T) {
 	for name, meanwhile := range map[string]func(s story){
 		"servers in reach": func(story) {},
@@ -345,4 +362,22 @@ func TestFileFromALostEraHoldsUpNoRestart(t *testing.T) {
 			newStory(t, withFiles, func(s *Setup) { s.Seed += seed }).serveAfterALostEra(false)
 		})
 	}
+}
+
+// The members see just what they would if every server had died at the moment of the snapshots, and must then serve.
+func TestRestoredStoreSendsNothingBackThoughOnlyANewServerReachesIt(t *testing.T) {
+	if knownbug.Expect(t, wentBack) {
+		return
+	}
+	s := newStory(t, withFiles)
+	restore := s.snapshotAll(s.Members)
+	s.Run(time.Minute)
+	before := s.get(s.Clients[0], 2)
+	each(s.Servers, (*Machine).PowerOff)
+	s.Run(time.Second)
+	restore()
+	setWalls(s.Members, -time.Minute)
+	s.Servers[0].LoseFile()
+	s.Servers[0].Start()
+	s.expectAbove(before, s.ask(s.Clients[0], 2))
 }
