@@ -1,17 +1,22 @@
 package test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/transport"
 )
 
 // stateDirOf returns where a server remembers its cluster. It has no flag for that.
@@ -148,6 +153,45 @@ func TestServerRemembersRevokedKeysThoughTheStoreHasLostEveryDisk(t *testing.T) 
 		eventually(t, "an honest client is served", func() bool { return served(honest) })
 		if served(thief) {
 			t.Errorf("%v serves the revoked client", p)
+		}
+	}
+}
+
+// The thief gets true marks from the members, and shows each again with one thing changed.
+func TestStolenServerKeyHaltsNoStore(t *testing.T) {
+	s := stealServer(t, cluster.Config{})
+	s.server.Kill()
+	id := s.ownCluster()
+	var answer atomic.Pointer[msg.NextMark]
+	thief := speakAs(t, s.key, s.server.Address, func(_ *transport.Endpoint, a transport.Arrival) {
+		if m, err := msg.Decode(bytes.Clone(a.Payload)); err == nil && m.NextMark != nil {
+			answer.Store(m.NextMark)
+		}
+	})
+	show := func(mark catalog.Mark) catalog.Mark {
+		eventually(t, "a member that serves has answered the thief", func() bool {
+			for _, p := range s.Members() {
+				thief.Send(p.Address, (&msg.Message{Cluster: id, Mark: &mark}).Encode())
+			}
+			last := answer.Load()
+			return last != nil && last.Shown == mark
+		})
+		return answer.Load().Mark
+	}
+	mark := show(catalog.Mark{})
+	for _, forge := range []func(){
+		func() { mark.Position = endOfTime },
+		func() { mark.Digest++ },
+		func() { mark.Command.Revision += 1000 },
+		func() { mark.Settled++ },
+	} {
+		forge()
+		mark = show(mark)
+		s.expectServed(1)
+	}
+	for _, p := range s.Members() {
+		if strings.Contains(p.Log(), "has halted") {
+			t.Errorf("%v has halted", p)
 		}
 	}
 }
