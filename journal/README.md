@@ -47,7 +47,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Whom a starting member believes](decisions/witnesses.md)
 - [Servers halt a store that has gone back](decisions/marks.md)
 - [Changing the members](decisions/members.md) †
-- [Four or six members](decisions/four-members.md)
+- [Four or six members](decisions/four-members.md) †
+- [An odd store has a vacant seat](decisions/vacant-seat.md)
 - [Whose clock to believe](decisions/store-time.md) †
 - [Servers that share a member's clock](decisions/shared-clocks.md) †
 - [A restart must not go by an old reading of a clock](decisions/stale-clocks.md)
@@ -239,7 +240,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A far member did not stand in for a near one that was of no use](bugs/useless-near-member.md)
 - [A member that had followed a second store refused the same append for ever](bugs/endless-appends.md)
 - [A client stayed at a dead member that its list named twice](bugs/member-named-twice.md)
-- [A member with an old command line could not rejoin a store of two](bugs/old-peers-in-a-store-of-two.md) (**limit**)
+- [A member with an old command line could not rejoin a store of two](bugs/old-peers-in-a-store-of-two.md)
 - [`tso member overrule` missed the member that it named](bugs/overrule-missed-its-member.md)
 
 ### Full, slow and failing disks
@@ -255,7 +256,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member with a full disk suspected no server that registered later](bugs/full-member-suspected-no-later-server.md)
 - [A provisional member's grants never count for a later server that is cut off](bugs/provisional-grants-never-count.md) (**open**)
 - [A transfer that is under way when the store stops saving leaves its tenants unserved](bugs/transfer-sealed-when-saves-stop.md) (**open**)
-- [An odd store's restart waits for a member that has started on a full disk](bugs/odd-restart-awaits-a-full-member.md) (**open**)
+- [An odd store's restart waits for a member that has started on a full disk](bugs/odd-restart-awaits-a-full-member.md)
 - [A little room on a provisional member's disk stops all service](bugs/provisional-member-falls-back.md) (**open**)
 - [A death just as a member withdraws for its disk stops all service](bugs/death-during-a-withdrawal.md) (**open**)
 - [A member that started on a nearly full disk stopped all service](bugs/disk-filled-in-a-restart.md)
@@ -276,14 +277,14 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Two clocks that were fast in turn dragged timestamps ahead](bugs/fast-clocks-in-turn.md)
 - [Two fast clocks of six dragged a restart ahead](bugs/two-fast-clocks-of-six.md)
 - [The leader's monotonic clock moved the horizon](bugs/monotonic-clock-moved-the-horizon.md)
-- [One slow wall clock held back a bare majority](bugs/slow-clock-held-back-a-bare-majority.md) (**limit**)
+- [One slow wall clock held back a bare majority](bugs/slow-clock-held-back-a-bare-majority.md)
 - [One member's grant could set timestamps behind real time](bugs/time-from-one-grant.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
-- [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md) (**open** in part)
+- [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)
 - [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
 - [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
-- [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md) (**open**)
+- [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md)
 
 ### Copied memory
 
@@ -400,7 +401,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A reused ID hid a command from the events](bugs/hidden-command.md)
 - [A reused ID backdated a command in the events](bugs/backdated-command.md)
 - [A drained server inherited groups from a dead one](bugs/drained-server-inherited.md)
-- [A failed advance suspended its tenant at a later restart](bugs/pending-advance.md) (**limit**)
+- [A failed advance suspended its tenant at a later restart](bugs/pending-advance.md)
 - [A drain just after a restart of the store did nothing](bugs/drain-of-vacant-groups.md)
 - [The records of dead servers stalled a failover, or kept new servers out](bugs/dead-server-records.md)
 - [The balancer handed groups to and fro for ever](bugs/endless-rebalance.md)

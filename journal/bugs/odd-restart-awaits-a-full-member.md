@@ -11,3 +11,5 @@ Date: 2027-01-07. Found by an independent tester. **Open.**
 - **Left to try.** That member could note and announce the era in memory, as a running member with a full disk does.
   Order depends on that rule, so it needs a model first. It has not been tried.
 - **Test.** `TestStoreOfThreeRestartsThoughAMemberThatHasStartedCannotSave`, in `internal/lab/sim`, is expected to fail.
+
+What was left of this ended with [the vacant seat](../decisions/vacant-seat.md): no two members are a majority now.

@@ -13,3 +13,5 @@ Date: 2027-01-06. Found by an independent tester.
   of two. The tester saw service return in 1.1 s with that.
 - **Test.** `TestEmptyMemberWithAnOldListJoinsAStoreOfTwo` is expected to fail.
   `TestStartingProcessBelievesOnlyAMajority` has the thief.
+
+What was left of this ended with [the vacant seat](../decisions/vacant-seat.md): no two members are a majority now.

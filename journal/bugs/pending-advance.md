@@ -18,3 +18,5 @@ Date: 2027-01-06. Found by the outside check.
   The disks at hand then look the same as if the offset had been used. Run four or six members.
 - **Test.** `TestAdvanceThatFailedForADeadMemberDoesNotHoldUpALaterRestart`, which failed before, and
   `TestOnlyTheLeaderThatAnnouncedAnOffsetWithdrawsIt`.
+
+What was left of this ended with [the vacant seat](../decisions/vacant-seat.md): no two members are a majority now.

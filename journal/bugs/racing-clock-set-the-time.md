@@ -51,3 +51,5 @@ Date: 2027-01-07. Found by an independent tester, who saw a lead of 1.1 to 1.4 s
   expected to fail. Taking the earlier time at the limit would set timestamps behind after a freeze, and waiting without
   a limit would stop service. One idea is untried: a member of three could leave the time out of its grants while its
   readings of the others are over half a second old.
+
+What was left of this ended with [the vacant seat](../decisions/vacant-seat.md): no two members are a majority now.

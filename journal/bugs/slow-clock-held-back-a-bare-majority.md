@@ -14,3 +14,5 @@ Date: 2027-01-06. Found by an independent tester.
   tell it from two fast ones, which are a minority. Falling behind ends with the fault, and being dragged ahead does not.
 - **Test.** `TestBareMajorityOfAnEvenStoreOutvotesOneWrongClock`. `TestTwoMembersOfThreeKeepRealTimeThoughOneClockIsSlow`
   is expected to fail.
+
+What was left of this ended with [the vacant seat](../decisions/vacant-seat.md): no two members are a majority now.

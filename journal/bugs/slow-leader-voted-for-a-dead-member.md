@@ -9,3 +9,5 @@ Date: 2027-01-07. Found by an independent tester. **Open.**
 - **Left to try.** A reading could also expire by a live member's clock. But a racing member could then void the readings
   of sound ones, and under `--trust-clocks` a restart's order depends on those. It has not been tried.
 - **Test.** `TestTimestampsStayNearRealTimeThoughAMemberDiesUnderASlowLeader`, in `internal/lab/sim`, is expected to fail.
+
+What was left of this ended with [the vacant seat](../decisions/vacant-seat.md): no two members are a majority now.

@@ -8,6 +8,7 @@ Date: 2027-01-05
   zones starts six: the Kubernetes manifests, and the experiments that had five. `tso status` lists an odd store as a
   problem, and `TsoStoreOdd` fires after 30 minutes. A member is replaced at its own address, since only that keeps the
   store even.
+- **Superseded in part.** An odd store now has [a vacant seat](vacant-seat.md), and no command is unconfirmed.
 - **Cost.** One more process, and a third or a fifth more renewals. Three zones need six machines where three did.
 - **Commands.** One that has taken effect on too few disks would only have timed out. The leader now repeats it until
   half a second before the caller's deadline, and then says so, with the detail `Unconfirmed`. The leader repeats, and

@@ -41,7 +41,9 @@ var testedBugs = []bug{
 
 	// Leases and clocks.
 	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
-		"return latest, most.Time().Sub(latest.Time())", "return min(least, latest), 0").caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
+		"return latest, most.Time().Sub(latest.Time())", "return min(least, latest), 0").
+		and("core/store/time.go", "return m.middleClock(least, most)", "return least").
+		caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
 	plant("a restore does not wait until the time is certain", "core/store/time.go",
 		"if command.BoundsThePast() {", "if false {").caughtBy(simulator, "TestRestoreWaitsUntilTheTimeIsCertain"),
 	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
