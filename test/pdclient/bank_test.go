@@ -45,14 +45,19 @@ func (r *rig) openBank() *bank {
 	for i := range b.nodes {
 		node, err := tikv.NewTestTiKVStore(storage, placement, nil, nil, 0)
 		r.must(err)
-		timestamps, err := oracles.NewPdOracle(r.dial(1), &oracles.PDOracleOptions{UpdateInterval: 2 * time.Second})
-		r.must(err)
-		node.GetOracle().Close()
-		node.SetOracle(timestamps)
-		r.t.Cleanup(timestamps.Close)
+		r.becomeOracleOf(node)
 		b.nodes[i] = node
 	}
 	return b
+}
+
+// becomeOracleOf makes a database node take the timestamps of tenant 1.
+func (r *rig) becomeOracleOf(node *tikv.KVStore) {
+	timestamps, err := oracles.NewPdOracle(r.dial(1), &oracles.PDOracleOptions{UpdateInterval: 2 * time.Second})
+	r.must(err)
+	node.GetOracle().Close()
+	node.SetOracle(timestamps)
+	r.t.Cleanup(timestamps.Close)
 }
 
 func key(account int) []byte { return fmt.Appendf(nil, "account %02d", account) }

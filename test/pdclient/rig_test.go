@@ -71,6 +71,14 @@ type rig struct {
 
 // startIdle returns a rig with no load.
 func startIdle(t *testing.T, config cluster.Config) *rig {
+	r := startEmpty(t, config)
+	r.must(r.InitAhead(r.within(patience), groups, tenants))
+	r.run("group pin 1 2 3")
+	return r
+}
+
+// startEmpty returns a rig with no groups.
+func startEmpty(t *testing.T, config cluster.Config) *rig {
 	r := &rig{t: t}
 	var err error
 	config.Binary = binary
@@ -84,8 +92,6 @@ func startIdle(t *testing.T, config cluster.Config) *rig {
 		}
 		r.Close()
 	})
-	r.must(r.InitAhead(r.within(patience), groups, tenants))
-	r.run("group pin 1 2 3")
 	return r
 }
 

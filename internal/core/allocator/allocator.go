@@ -86,6 +86,9 @@ func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.T
 	return first, true
 }
 
+// Last returns the highest value that has been taken, or the floor if that is higher.
+func (a *Allocator) Last() stamp.Timestamp { return a.last }
+
 // Lag returns how far the ceiling would keep the next value behind real time.
 func (a *Allocator) Lag(realTime stamp.Timestamp) stamp.Timestamp {
 	return realTime.Past(a.next(realTime))

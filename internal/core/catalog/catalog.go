@@ -3,7 +3,7 @@
 //
 // The package keeps the safety rule "fence, then carry". A tenant gets a new issuer in only two places, promote and
 // carry. Both run only after the old issuer has stopped, and both lift the new issuer's floor to the old ceiling as it
-// stands at that log entry.
+// stands at that log entry. If the old issuer has said what it took, that is a closing ceiling (see closing.go).
 //
 // Start with Apply, and with the records in records.go. servers.go and successors.go handle failover, plan.go,
 // operation.go and accepted.go handle operators' commands, and transfer.go moves tenants. horizon.go and offsets.go keep
@@ -52,10 +52,11 @@ type Ledger struct {
 	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`
 	LastDropped ids.Position `cbor:"17,keyasint,omitzero"`
 
-	// Watermark is at or above every group value that a deleted tenant was given. Every new tenant starts above the
-	// watermark.
-	Watermark stamp.Timestamp `cbor:"11,keyasint"`
-	Horizon   Horizon         `cbor:"4,keyasint"`
+	// Watermark is at or above every group value that a deleted tenant was given, unless that tenant is in DeletedAhead.
+	// Every new tenant starts above the watermark. See watermark.go.
+	Watermark    stamp.Timestamp                  `cbor:"11,keyasint"`
+	DeletedAhead map[ids.TenantID]stamp.Timestamp `cbor:"27,keyasint,omitempty" since:"3"`
+	Horizon      Horizon                          `cbor:"4,keyasint"`
 
 	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool         `cbor:"13,keyasint"`

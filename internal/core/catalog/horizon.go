@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 const (
@@ -80,7 +81,11 @@ func (c *Catalog) raiseCeiling(g *Group, want stamp.Timestamp) {
 // lift raises a group's floor, and raises the ceiling above the new floor so that the group can serve at once.
 func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 	g.Floor = max(g.Floor, floor)
-	c.raiseCeiling(g, g.Floor+MinReserve)
+	if g.Primary == "" && c.Version >= version.ClosingCeilings {
+		g.Ceiling = max(g.Ceiling, g.Floor+lastReserve) // Its next primary would skip any more room.
+	} else {
+		c.raiseCeiling(g, g.Floor+MinReserve)
+	}
 	c.changedGroup(g)
 }
 

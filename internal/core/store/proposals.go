@@ -26,6 +26,9 @@ func (m *Member) longestList() int { return 2*len(m.catalog.Groups) + catalog.Ma
 // chargeProposal counts a proposal against its server's limit, and reports whether the proposal may enter the log.
 func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
 	length := len(p.Raise) + len(p.Claim)
+	if p.Closing != nil {
+		length += len(p.Closing.Taken)
+	}
 	if r := p.Register; r != nil {
 		length += (len(r.Zone) + len(r.Build.Name)) / 16 // About the bytes of one raise.
 	}

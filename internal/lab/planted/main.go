@@ -64,7 +64,9 @@ func main() {
 	}
 }
 
-func allBugs() []bug { return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs) }
+func allBugs() []bug {
+	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs)
+}
 
 func plantAll() error {
 	chosen := slices.DeleteFunc(allBugs(), func(b bug) bool {

@@ -216,7 +216,7 @@ var testedBugs = []bug{
 	plant("a range for TiKV's client crosses a millisecond", "api/pd/timestamps.go",
 		"if last.Counter() >= reply.First.Counter() {", "if true {").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),
 	plant("a tenant created again starts below the watermark", "core/catalog/operation.go",
-		"c.lift(g, c.Watermark)\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/core/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
+		"c.lift(g, c.pastOf(share.Tenants...))\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/core/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
 	plant("an old fence confirms a new seal", "core/catalog/transfer.go",
 		" && t.Sealed <= upTo", "").caughtBy("internal/core/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked"),
 

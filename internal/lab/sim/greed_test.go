@@ -75,6 +75,7 @@ func TestGroupThatIsAheadServesTheNeighbourAndReturnsToRealTimeDespiteGreed(t *t
 		},
 		"handovers up to the horizon": func(s scenario) {
 			for range 20 {
+				s.do(catalog.Operation{Kind: catalog.Advance, Tenants: []ids.TenantID{greedy}, To: s.group(greedy).Ceiling})
 				s.do(handover(1, s.standby(greedy)))
 				s.Run(50 * ms)
 			}

@@ -206,4 +206,5 @@ func each(machines []*Machine, do func(*Machine)) {
 
 func deltas(m *msg.Message) bool { return m != nil && m.Deltas != nil }
 
-func proposals(m *msg.Message) bool { return m != nil && m.Proposal != nil }
+// proposals selects those that go on a connection, and so no confirmation of a seal.
+func proposals(m *msg.Message) bool { return m != nil && m.Proposal != nil && !m.Urgent() }

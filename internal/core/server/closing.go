@@ -1,0 +1,60 @@
+package server
+
+import (
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// A primary that confirms a seal, or leaves, reports how far its groups have counted. Their tenants then continue from there, and
+// not from the ceilings: see closing.go in package catalog. A report is sent only after an exclusive round that began once the
+// server had stopped serving those tenants, so no other copy of its memory can have sent, or can yet send, a value that it lacks.
+
+// closing is the state of an incarnation's reports.
+type closing struct {
+	sealsChecked clock.Instant    // When confirmSeals last ran.
+	final        *catalog.Closing // Of every group that the incarnation led when it stopped.
+}
+
+// reportOn returns what has been taken in those of this server's groups that match. It is nil if the cluster takes no reports.
+func (s *Server) reportOn(match func(ids.GroupID) bool) *catalog.Closing {
+	if s.view.Version < version.ClosingCeilings {
+		return nil
+	}
+	report := &catalog.Closing{Taken: map[ids.GroupID]stamp.Timestamp{}}
+	for id, p := range s.current.primaries {
+		if match(id) {
+			report.Taken[id] = p.Last()
+		}
+	}
+	return report
+}
+
+// confirmSeals tells the store of the seals that this server may confirm, if it has any.
+func (s *Server) confirmSeals() {
+	s.current.closing.sealsChecked = s.now
+	upTo := s.current.fenced.Revision
+	report := s.reportOn(func(id ids.GroupID) bool {
+		sealed := s.view.Groups[id].Seal.Revision
+		return sealed != 0 && sealed <= upTo
+	})
+	if report != nil && len(report.Taken) > 0 {
+		s.propose(catalog.Proposal{Fenced: upTo, Closing: report})
+	}
+}
+
+// confirmSealsAgain repeats a confirmation that has had no effect.
+func (s *Server) confirmSealsAgain() {
+	if !s.current.closing.sealsChecked.Within(proposalInterval, s.now) {
+		s.confirmSeals()
+	}
+}
+
+// keepFinalReport must be called before the incarnation stops, and drops its allocators.
+func (s *Server) keepFinalReport() {
+	if !s.current.stopped {
+		s.current.closing.final = s.reportOn(func(ids.GroupID) bool { return true })
+	}
+}
