@@ -62,6 +62,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 ### Moving tenants
 
 - [Transfers without a coordinator](decisions/transfers.md) †
+- [Planned changes carry a closing ceiling](decisions/closing-ceilings.md)
 - [What transfers cost](decisions/transfer-figures.md) †
 - [The balancer](decisions/placement.md) †
 - [Fewer rules in the balancer](decisions/smaller.md) †

@@ -8,7 +8,7 @@ Date: 2027-01-04
   every log entry.
 - **Deciding figure.** None; reasoned. [transfer-figures.md](transfer-figures.md) has the later measurements.
 - **Superseded in part.** The graves of deleted tenants [are gone](offsets.md). A command that meets an unfinished
-  transfer now [waits for it](commands.md#order).
+  transfer now [waits for it](commands.md#order). A transfer carries [a closing ceiling](closing-ceilings.md).
 
 ---
 
