@@ -1,7 +1,7 @@
-/* The real store changes its members, and advances a tenant once a change has settled. A second store starts from old disks,
+/* The real store changes its members, and advances a tenant at each change. A second store starts from old disks,
  * and may change its own members. A thief has a server's key. One client asks any of them, in any order.
  *
- * This model shows that a client which has taken a value from after a settled change takes none from a store without that
+ * This model shows that a client which has taken a value from after a committed change takes none from a store without that
  * change, whatever the thief has told it. It also shows that the real store serves the client once a member has answered it,
  * unless the second store's own change has reached it. The thief's own values are not judged. No rule asks what is revoked. */
 
@@ -13,7 +13,8 @@ mtype = {
 	lacking,      /* A server whose view lacks the request's milestone issues nothing. */
 	checksum,     /* A milestone names a change by its position as well as by its number. */
 	late_reply,   /* The reply to a request with an earlier milestone counts only if it has the present one. */
-	settled_only, /* A change is no milestone while a restart can undo it. */
+	at_commit,    /* A change is a milestone as soon as it is committed, and not only when it has settled. */
+	never_undone, /* No restart of the real store undoes a committed change, since any two quorums share two members. */
 	signed,       /* The thief cannot sign a milestone. */
 	give_up,      /* The client gives up a milestone that a member finds not to be signed. */
 	only_false,   /* It gives up no other, though members lack it. */
@@ -36,7 +37,7 @@ byte settled[2]; /* The last change that has settled. */
 byte latest[2];  /* The last change. */
 bool forked;
 #define passed(store, m) (has(changes[store], m) || !kept(checksum) && number(m) <= number(latest[store]))
-#define shown(store) (kept(settled_only) -> settled[store] : latest[store])
+#define shown(store) (kept(at_commit) -> latest[store] : settled[store])
 
 /* The client. It keeps the last true milestone, and perhaps the thief's on top. */
 byte last;
@@ -45,7 +46,7 @@ bool fooled;
 bool asking;
 byte asked; /* The milestone of its open request. */
 
-/* The judge. A value is as high as the number of the real store's changes that its store had settled. */
+/* The judge. A value is as high as the number of the real store's changes that its store had committed. */
 bool followed_fork;
 bool cluster_serves = true;
 byte value, brought;
@@ -66,7 +67,7 @@ inline take(judged) {
 
 /* A request may be answered many times over: it stands for all that left with the same milestone. */
 inline issue(store, forwarded) {
-	value = (store == FORK && settled[FORK] == OWN -> 0 : settled[store]);
+	value = (latest[store] == OWN -> 0 : latest[store]);
 	brought = (kept(with_values) && (!forwarded || kept(passed_on)) -> shown(store) : NONE);
 	followed_fork = followed_fork || store == FORK && latest[FORK] == OWN;
 	take(true)
@@ -90,10 +91,10 @@ end:
 	do
 	:: d_step { latest[REAL] == settled[REAL] && latest[REAL] < SECOND -> latest[REAL]++; changes[REAL] = changes[REAL] | 1 << latest[REAL] }
 	:: d_step { latest[REAL] != settled[REAL] -> settled[REAL] = latest[REAL] }
-	:: d_step { latest[REAL] != settled[REAL] -> changes[REAL] = changes[REAL] & ~(1 << latest[REAL]); latest[REAL]-- } /* A restart. */
+	:: d_step { latest[REAL] != settled[REAL] && !kept(never_undone) -> changes[REAL] = changes[REAL] & ~(1 << latest[REAL]); latest[REAL]-- } /* A restart. */
 
-	:: d_step { !forked && settled[REAL] != NONE -> forked = true }
-	:: d_step { !forked && settled[REAL] == SECOND -> forked = true; changes[FORK] = changes[FORK] | 1 << FIRST; latest[FORK] = FIRST; settled[FORK] = FIRST }
+	:: d_step { !forked && latest[REAL] != NONE -> forked = true }
+	:: d_step { !forked && latest[REAL] == SECOND -> forked = true; changes[FORK] = changes[FORK] | 1 << FIRST; latest[FORK] = FIRST; settled[FORK] = FIRST }
 	:: d_step { forked && latest[FORK] == NONE -> changes[FORK] = changes[FORK] | 1 << OWN; latest[FORK] = OWN; settled[FORK] = OWN }
 
 	:: d_step { asking = true; asked = milestone }

@@ -12,7 +12,7 @@ import (
 // store lacks, and the list of them must fit a server's message.
 const MaxChanges = 1500
 
-// Milestone names one change of the store's members that has settled. The milestones of one history rise. The zero Milestone
+// Milestone names one change of the store's members that no restart undoes. The milestones of one history rise. The zero Milestone
 // names none, and is in every history.
 type Milestone struct {
 	_         struct{} `cbor:",toarray"`

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // afterChanges returns the view of a server that has followed some changes of members. They were made in term 1 up to some
@@ -93,5 +94,18 @@ func TestMilestoneWithoutItsSignatureGetsNoValuesUnlessTheyBringALaterOne(t *tes
 	}
 	if unsettled.Membership.Signature == signed.Signature {
 		t.Error("a server knows the signature of a change that a restart may undo")
+	}
+}
+
+func TestChangeIsAMilestoneBeforeItSettlesFromTheThirdVersion(t *testing.T) {
+	for v, want := range map[version.Cluster]uint64{version.InheritedPin: 2, version.EarlyMilestones: 3} {
+		c := New()
+		c.View = *afterChanges(2, 2, true)
+		c.Version, c.Applied = v, ids.Position{Term: 1, Revision: 3}
+		c.updateMembership(Membership{Members: []ids.Address{"a", "c"}, Unsaved: []ids.Address{"a"}, Updated: c.Membership.Updated})
+		got := c.Membership.Milestone()
+		if got.Number() != want || c.MilestoneKey.Sign(got) != got || !c.Passed(got) {
+			t.Errorf("at version %d the milestone is %+v; want change %d, signed", v, got, want)
+		}
 	}
 }

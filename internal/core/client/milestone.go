@@ -11,7 +11,7 @@ import (
 )
 
 // Old disks can start a second store, with processes at addresses that the client still uses. It lacks a change of members
-// that has settled, which no restart of the real store does. So every request carries a milestone: the last such change that
+// that was committed, which no restart of the real store does. So every request carries a milestone: the last such change that
 // the client knows of. A process whose history lacks it gives the client nothing of its own. spec/milestone.pml models this.
 //
 // The client learns milestones from the members' lists, and with values, because it may be served without hearing any member.
@@ -19,7 +19,7 @@ import (
 // a second store has too (see ids.MilestoneKey). So one rule takes a milestone back: a member says that it is not signed. No
 // store says that of a true one, whatever it lacks and whatever it has revoked.
 
-// history is what the client knows of the settled changes of its store's members.
+// history is what the client knows of the changes of its store's members.
 type history struct {
 	// kept has every milestone that the client has taken, since any may turn out to be the last true one. Their numbers rise,
 	// and are at most ids.MaxChanges.

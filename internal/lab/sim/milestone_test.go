@@ -153,12 +153,8 @@ func TestOneForwardedValueKeepsAClientOutOfASecondStore(t *testing.T) {
 	s.expectAbove(before, s.ask(client, 2))
 }
 
-// The client is served while the last member has yet to save the change. A restart of the real store could still undo
-// that change, and would then have to serve the client. So it knows nothing that tells the real store from a second one.
+// The client is served while the last member has yet to save the change, and hears no more of it.
 func TestClientThatWasServedOnlyBeforeAChangeSettledStaysOutOfASecondStore(t *testing.T) {
-	if knownbug.Expect(t, wentBack) {
-		return
-	}
 	s := newStory(t)
 	first, disks, client := s.Members, disksOf(s.Members), s.Clients[0]
 	s.get(client, 2)
@@ -167,13 +163,13 @@ func TestClientThatWasServedOnlyBeforeAChangeSettledStaysOutOfASecondStore(t *te
 	s.do(addMember(s.NewMember()))
 	s.Run(time.Second)
 	before := s.get(client, 2)
-	if m := &s.Catalog().Membership; m.Changes != 1 || m.Milestone().Number() != 0 {
+	if m := &s.Catalog().Membership; m.Changes != 1 || len(m.Unsaved) == 0 {
 		t.Fatalf("the change is not under way: %+v", m)
 	}
 	client.Pause()
 	s.c.Start()
 	s.Run(recoveryLimit)
-	if s.Catalog().Membership.Milestone().Number() == 0 {
+	if len(s.Catalog().Membership.Unsaved) > 0 {
 		t.Fatal("the change has not settled")
 	}
 	s.rollBack(first, disks)
