@@ -21,3 +21,20 @@ With 42 packets the test is as it was before requests were confirmed. With 8, a 
 since no design could pass otherwise. A port carries 850 packets a second, of which 600 are requests. A round needs two
 grants, so there is room for one in 8 ms. A call needs its own packet, the next round's start, and two grants. Even with
 no queue, a quarter of the calls would then take about 1.2 + 6 + 2.4 ms, and a full queue takes 9.4.
+
+## With four members
+
+Date: 2027-01-08. These scenarios ran with three members, which form no store any more. With four they failed, and so
+does 0.1.0: a fourth grant for each round takes a port from about 85% busy to about 90%. The table has the share of
+calls that still meet a full queue, over the four stories under ten or twelve seeds. The limit is 25%.
+
+| build and store | share | stories over the limit |
+|---|---|---|
+| 0.1.0, three members | 3 to 13% | 0 of 48 |
+| 0.1.0, four members | 12 to 65% | 13 or 14 of 40 |
+| four members; the pause after a loss is 24 ms; 32 ms | 10 to 65% | 7 of 40; 6 or 7 of 40 |
+| four members; the fourth's packets bypass the port | 4 to 13% | 0 of 48 |
+
+A longer pause is no cure, and would slow every lossy path. So the old scenarios keep their ports, load and limits, with
+three members' grants in each port as before. The harder case is a known issue with its own test,
+`TestOverloadOfManyQuietClientsEndsThoughPortsCarryEveryMembersGrants`. It needs a bound on the whole fleet's retries.

@@ -17,6 +17,7 @@ type Capacity struct {
 	// Arrivals makes Messages a limit on arriving packets alone, as on a switch's port. Every packet then costs the
 	// same, whatever it holds, and a grant costs as much as a request.
 	Arrivals bool
+	Bypass   *Machine // If set, this machine's messages take another way in.
 }
 
 // entriesPerMessage is how many further requests or replies in a message cost as much as another message.
@@ -62,9 +63,9 @@ func (t *throttle) sendDelay(now time.Duration, message *msg.Message, entries in
 
 // receiveThroughQueue receives a message once it has passed through the machine's queue. If the queue is full,
 // the message is dropped.
-func (m *Machine) receiveThroughQueue(message *msg.Message, entries int, event func(clock.Instant)) {
+func (m *Machine) receiveThroughQueue(from *Machine, message *msg.Message, entries int, event func(clock.Instant)) {
 	switch w, t := m.world, &m.throttle; {
-	case t.Messages == 0:
+	case t.Messages == 0, from == t.Bypass:
 		m.receive(message, event)
 	case t.idleAt-w.now <= t.Queue:
 		w.After(t.enqueue(w.now, message, entries), func() { m.receive(message, event) })

@@ -42,11 +42,16 @@ func withQuietFleets(t *testing.T, story func(*quietFleet)) {
 			t.Parallel()
 			f := newQuietFleet(t)
 			f.queue = queuedPackets * time.Second / quietPacketsPerServer
-			for _, m := range f.Servers {
-				m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true})
-			}
+			f.limitPorts(f.Members[3]) // The ports are sized for three members' grants, of which a round needs two.
 			story(f)
 		})
+	}
+}
+
+// limitPorts puts each server behind a port that carries all but one machine's packets, or all if bypass is nil.
+func (f *quietFleet) limitPorts(bypass *Machine) {
+	for _, m := range f.Servers {
+		m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true, Bypass: bypass})
 	}
 }
 
@@ -111,10 +116,21 @@ func (f *quietFleet) loseZone() {
 // Ports of 8 packets drain only because rounds pause. With that pause, half of the calls take a full queue's wait and 10 ms more.
 func TestShortQueuesDrainAfterAnOverloadOfManyQuietClients(t *testing.T) {
 	knownbug.OnlyOnRequest(t)
+	withBothOverloads(t, func(f *quietFleet) { f.rounds = 10 * ms }) // The round that is on its way, and then the call's own.
+}
+
+// The fourth member's grants make each port about 90% busy, and in many runs some port then stays full.
+func TestOverloadOfManyQuietClientsEndsThoughPortsCarryEveryMembersGrants(t *testing.T) {
+	knownbug.OnlyOnRequest(t)
+	withBothOverloads(t, func(f *quietFleet) { f.limitPorts(nil) })
+}
+
+// withBothOverloads runs the stories of a doubled load and of a lost zone, each after prepare.
+func withBothOverloads(t *testing.T, prepare func(*quietFleet)) {
 	for name, story := range map[string]func(*quietFleet){"doubled load": (*quietFleet).doubleLoad, "lost zone": (*quietFleet).loseZone} {
 		t.Run(name, func(t *testing.T) {
 			withQuietFleets(t, func(f *quietFleet) {
-				f.rounds = 10 * ms // The round that is on its way, and then the call's own.
+				prepare(f)
 				story(f)
 			})
 		})
