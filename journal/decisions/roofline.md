@@ -18,7 +18,8 @@ runs of 1 to 3 s. One build varies by 15% between runs, and up to twofold when s
 
 **A wait is at least two round trips:** from the client to the primary, and from there to a majority of the store.
 Standbys cannot confirm in the store's place. A majority of the store and one standby may replace a primary. If that
-standby is then restored from a snapshot, no server knows of the successor, and an answer that asks only servers goes back.
+standby is then restored from a snapshot, no server knows of the successor, and an answer that asks only servers goes
+back.
 
 **A datagram in and out costs about 7 µs,** however the socket is read.
 
@@ -72,8 +73,8 @@ The first column is why the benchmark has [a raw generator](raw-generator.md).
 | the same on four cores | 560,000 | 167,000 to 171,000 | A request holds the server's one lock for about 2.5 µs. |
 | renewals a second for a member | 150,000 with one reader, 400,000 with three | 40,000 | The pacer allows no more. |
 
-The pacer's pause of 16 ms is also a cliff. On one core at 50,000 a second, just after a burst, the median was 11, 12 and
-15 ms, and without the pause 1.2, 2.2 and 1.6. The pause protects against overload, so it cannot simply be removed.
+The pacer's pause of 16 ms is also a cliff. On one core at 50,000 a second, just after a burst, the median was 11, 12
+and 15 ms, and without the pause 1.2, 2.2 and 1.6. The pause protects against overload, so it cannot simply be removed.
 
 ## What each sketch gained by itself
 
@@ -99,5 +100,5 @@ The pacer's pause of 16 ms is also a cliff. On one core at 50,000 a second, just
 | The generator reuses goroutines | client µs | 84, 99, 102 | 93, 93, 93 | within noise |
 
 The best of them together, with the pacer kept, took a busy server from 20 µs to 14, one core from about 80,000 requests
-a second to 113,000, and four cores from 167,000 to about 250,000. So small changes close about half of the gap in CPU. The
-wait needs more renewals a second, and four cores need more than one lock.
+a second to 113,000, and four cores from 167,000 to about 250,000. So small changes close about half of the gap in CPU.
+The wait needs more renewals a second, and four cores need more than one lock.

@@ -22,12 +22,13 @@ So datagrams pass through threads with exact timers, one thread for every four c
 stamp on the datagram, so the relay's own waking is not added. A thread wakes 60 µs early, and polls. Streams stay with
 the proxies, which end a delay with an exact sleep.
 
-`--home-zones` deals the tenants to the zones in order of popularity, each to the zone with the least load so far. Tenants
-keep their popularity, and the zones get about equal loads.
+`--home-zones` deals the tenants to the zones in order of popularity, each to the zone with the least load so far.
+Tenants keep their popularity, and the zones get about equal loads.
 
 ## Its error
 
-One server in zone 1, six members, and 200 requests a second, all on three cores of a shared VM. One run each; medians in ms.
+One server in zone 1, six members, and 200 requests a second, all on three cores of a shared VM. One run each; medians
+in ms.
 
 | `--zone-rtt` | the clients' zone | the echo | its error | the oracle |
 |---|---|---|---|---|
