@@ -1,5 +1,6 @@
 /* The store's members change, and the store restarts from disks of which one may be old. This model shows that a
- * restart always stops the store that was running, so that two stores never serve side by side.
+ * restart always stops the store that was running, so that two stores never serve side by side. It also shows that a
+ * restart finds a command that every member has saved, once any removed member has saved its removal.
  *
  * With the quorums of quorums.pml, these rules matter only once two disks are old. To keep the search small, this model counts
  * no vacant seat, and its one old disk stands for two.
@@ -44,6 +45,7 @@ typedef Log {
 	unsigned prior : 3;    /* The log that made the change before. That change has settled. */
 	unsigned lineage : 7;  /* The logs that made all the changes. */
 	unsigned changed : 3;  /* The later of since and the last log with which a restart updated the membership. */
+	unsigned command : 1   /* It holds the command. */
 };
 Log log[STORY_ENTRIES + 1];
 byte last;            /* The newest log. */
@@ -55,6 +57,7 @@ byte disk[ADDRESSES];
 byte sure;    /* The addresses whose disks say that their last entry is committed. */
 byte old;     /* The addresses whose disks have gone back in time. */
 byte running; /* The processes that take part in the era that opened last. */
+bool spread;  /* Every member has saved the command. */
 #define applied(m) (has(sure, m) -> disk[m] : log[disk[m]].base)
 
 /* These last only for one step. */
@@ -70,7 +73,7 @@ inline choose(v, least, most) {
 }
 
 inline copy(to, from) {
-	log[to].era = log[from].era;
+	log[to].era = log[from].era; log[to].command = log[from].command;
 	log[to].members = log[from].members; log[to].previous = log[from].previous; log[to].unsaved = log[from].unsaved;
 	log[to].since = log[from].since; log[to].changed = log[from].changed;
 	log[to].prior = log[from].prior; log[to].lineage = log[from].lineage
@@ -187,7 +190,7 @@ inline restart() {
 #define survives(rest) (majority(rest, log[head].members) || majority(rest, log[committed].members) || majority(rest & each(lags), log[committed].previous))
 
 /* If a new era could open while the old store survives, the new store would serve one client and then the old store
- * another. */
+ * another. If the new era lacked the command, which may be an advance, timestamps would go back too. */
 inline judge_restarts() {
 	for (m : 0 .. ADDRESSES - 1) {
 		for (latest : 1 .. last) {
@@ -196,7 +199,7 @@ inline judge_restarts() {
 			:: set == 0 -> break
 			:: else ->
 				if
-				:: elected(set) && may_open(set) && survives(running & ~set) ->
+				:: elected(set) && may_open(set) && (survives(running & ~set) || spread && !log[disk[m]].command) ->
 					receive(2, highest); receive(1, highest)
 				:: else
 				fi;
@@ -235,6 +238,7 @@ inline lead() {
 	if
 	:: committed == head ->
 		log[head].unsaved = log[head].unsaved & ~each(saved);
+		spread = spread || log[head].command && !(log[head].members & ~each(follows)) && !(log[head].unsaved & removed)
 	:: else
 	fi
 }
@@ -253,7 +257,7 @@ end:	do
 	:: atomic {
 		if
 		:: (may_append(1) || may_append(2)) && committed == head && settled -> change()
-		:: may_append(4) && committed == head -> append(head, head); head = last
+		:: may_append(4) && committed == head && !log[head].command -> append(head, head); head = last; log[head].command = 1
 		:: may_append(3) -> restart()
 		:: replicate()
 		:: !story && committed == head && log[head].unsaved -> destroy()

@@ -71,7 +71,7 @@ var storeBugs = []bug{
 		"!m.reachable(p) && (m.Outsider()", "(m.Outsider()").
 		caughtBy(simulator, "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
 	plant("a removed member stops for one process of another cluster", "core/store/heartbeat.go",
-		"len(foreign) >= quorum.Most(len(expected))", "len(foreign) >= quorum.Most(len(expected)) || m.Outsider() && len(foreign) > 0").
+		"!m.Outsider() && m.mostlyForeign", "m.Outsider() || m.mostlyForeign").
 		caughtBy(simulator, "TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses"),
 }
 

@@ -91,7 +91,7 @@ var testedBugs = []bug{
 		and("core/server/renew.go", "return s.store.quorum().ReachedBy(s.membersHeard())", "return s.membersHeard() >= 1").
 		caughtBy(simulator, "TestNewcomersGrantMakesNoLease"),
 	plant("a change of members does not wait for the leases from before the last", "core/store/members.go",
-		"lease.GrantLength(m.longestLease())", "0").
+		"lease.GrantLength(m.longestLease())", "0*lease.Max").
 		caughtBy(simulator, "TestSecondChangeWaitsForLeasesFromBeforeTheFirst"),
 	plant("a change of members waits only for a majority to save the last", "core/store/members.go",
 		"case len(current.Unsaved) > 0:", "case len(current.Unsaved) > 1:").

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,10 +140,20 @@ func TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving(t *testing.T) {
 	mustPass(t, Run(700196683168623, Size{}, nil))
 }
 
-// See journal/bugs/removed-member-exits-beside-another-cluster.md.
+// The judge fails the run if the removed member exits.
 func TestRemovedMemberRunsThoughItsOldPeersAreAnotherClusters(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
-	mustPass(t, Run(519386701332024, Size{}, nil))
+	s := newScenario(t)
+	removed, taken := s.Members[0], slices.Clone(s.Members[1:])
+	each(taken, s.replace)
+	removed.Kill()
+	s.do(removeDead(removed))
+	s.formStrayCluster(taken)
+	s.Run(3 * time.Second)
+	removed.Start()
+	s.Run(5 * time.Second)
+	said := fmt.Sprint(removed.member().Ready())
+	s.expect(strings.Contains(said, "check --peers and --data"), "it says: %s", said)
+	s.do(addMember(removed))
 }
 
 // A hidden primary keeps a group while a member is restored from snapshots again and again. See journal/bugs/seeds-that-miss.md.

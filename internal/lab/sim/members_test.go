@@ -162,38 +162,55 @@ func TestNewcomersGrantMakesNoLease(t *testing.T) {
 	s := newOrderScenario(t)
 	s.cutOff(s.halfAdd(), s.followers()[0], s.followers()[1], s.Primary(1), s.Clients[0])
 	s.askBothSides(2 * time.Second)
+	call := s.Clients[0].Call(1, 1, time.Second)
+	s.until("the call ends", func() bool { return call.Ended })
+	s.expect(call.Outcome != history.Issued, "two members and a newcomer have confirmed a request")
 }
 
-// The primary's view still shows the first four members. Three of those go on granting, while three of the latest four revoke it.
+// The primary's view still shows the first six members. Four of those go on granting, while three of the latest four revoke it.
 func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
-	s := newOrderScenario(t)
-	s.missTwoChanges()
+	s := newOrderScenario(t, withMembers(6))
+	s.missChanges()
 	s.askBothSides(2 * time.Second)
 }
 
 // A member or another server would give the client a milestone, and that alone would keep it from the old primary.
 func TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, withMembers(6))
 	s.get(s.Clients[0], 1)
 	s.Cut(s.Clients[:1], s.Members)
 	s.Clients[0].Pause()
-	s.missTwoChanges()
+	s.missChanges()
 	s.Clients[0].Resume()
 	s.askBothSides(recoveryLimit)
 }
 
-func (s scenario) missTwoChanges() {
-	primary, removed, kept := s.Primary(1), s.followers()[0], together(s.followers()[1:])
-	newcomer := s.halfAdd()
-	s.Cut([]*Machine{removed}, where(s.Others(removed), func(m *Machine) bool { return m != primary }))
+// missChanges takes a store of six through four changes, since majorities that are any closer still share a member.
+func (s scenario) missChanges() {
+	primary, old := s.Primary(1), together(s.followers()[:4])
+	cutOffWithPrimary := func(removed *Machine) {
+		s.Cut([]*Machine{removed}, where(s.Others(removed), func(m *Machine) bool { return m != primary }))
+	}
+	change := func(op catalog.Operation) {
+		op.Members = addressesOf(old[:3])
+		s.do(op)
+	}
+	newcomer := s.NewMember()
+	s.Run(200 * ms)
+	s.begin(removeFor(old[0], newcomer)) // This one step lets it catch up.
+	s.Run(2 * time.Second)
+	each(old[:2], cutOffWithPrimary)
 	s.Run(time.Second)
 	s.Disturb(s.stores, []*Machine{primary}, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Grant == nil }})
-	s.do(addMember(newcomer))
-	s.do(removeDead(removed))
-	s.cutOff(kept.and(primary, removed, s.Clients[0])...)
+	change(removeMember(old[0]))
+	change(addMember(newcomer))
+	cutOffWithPrimary(old[2])
+	change(removeMember(old[1]))
+	change(removeMember(old[2]))
+	s.cutOff(old.and(primary, s.Clients[0])...)
 }
 
-// The primary's long lease comes from three of the first four members. It is revoked two changes later.
+// The primary's long lease comes from three members. After four quick changes, three others could revoke it.
 func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
 	s := newOrderScenario(t, withLease(lease.Max))
 	primary, leader, removed := s.Primary(1), s.Leader(), s.follower()
@@ -204,6 +221,7 @@ func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
 	s.cutOff(primary, s.Clients[0])
 	s.do(addMember(newcomer))
 	s.try(500*ms, removeMember(removed))
+	s.expect(slices.Contains(s.Members, removed), "a second change was made within one lease")
 	for range 2 * lease.Max / (20 * ms) {
 		s.expectNoOverlap(1, primary)
 		s.askBothSides(20 * ms)
@@ -235,6 +253,7 @@ func TestTwoOldDisksAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) 
 	s.cutOff(missed)
 	s.do(addMember(s.newMemberHiddenFrom(missed)))
 	s.try(3*time.Second, addMember(s.newMemberHiddenFrom(missed)))
+	s.expect(len(s.Members) == 5, "a second change was made, though a member has not saved the first")
 	s.restartBeside(missed, reverted, old)
 }
 
@@ -245,6 +264,7 @@ func TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.
 	s.cutOff(missed)
 	s.try(time.Second, removeMember(missed))
 	s.try(3*time.Second, addMember(s.newMemberHiddenFrom(missed)))
+	s.expect(len(s.Members) == 3, "a second change was made, though the removed member has not saved the first")
 	s.restartBeside(missed, reverted, old)
 }
 
