@@ -164,7 +164,7 @@ func TestMemberReturnsOnADiskFromBeforeEveryChangeWithItsPeersUpToDate(t *testin
 	r.hasVoters(4)
 }
 
-func TestNewcomerWithAnotherClustersDiskStopsAndSaysSo(t *testing.T) {
+func TestNewcomerWithAnotherClustersDiskSaysSoAndIsNotAdded(t *testing.T) {
 	r := start(t, shape{idle: true})
 	other := startCluster(t, cluster.Config{Servers: 1})
 	donor := other.Members()[0]
@@ -176,6 +176,10 @@ func TestNewcomerWithAnotherClustersDiskStopsAndSaysSo(t *testing.T) {
 	r.must(os.Rename(donor.DataDir, newcomer.DataDir))
 	r.must(newcomer.Start())
 	awaitLog(t, newcomer, "check --peers and --data")
+	rejects(t, r.Cluster, "member add "+newcomer.Address+" --timeout 3s", "safe to repeat")
+	if voters := r.voters(); len(voters) != 4 {
+		t.Errorf("the voters are %v", voters)
+	}
 }
 
 // An operator who is told that a member was removed goes on to destroy its disk.
