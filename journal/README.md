@@ -163,7 +163,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One form for each thing in the store's cores](decisions/one-form.md)
 - [Switching off the rules of the store and the server](decisions/rules-off.md)
 - [Keeping the old client's tests](decisions/client-tests.md) †
-- [Tests in five minutes](decisions/quick-tests.md)
+- [Tests in five minutes](decisions/quick-tests.md) †
+- [One queue for all of CI](decisions/one-queue.md)
 - [Two tests that failed on busy machines](decisions/busy-machines.md)
 - [Changes before the first release](before-the-first-release.md)
 

@@ -16,7 +16,7 @@ jobs:
     container:
       image: golang:1.26
       options: --privileged # Some tests make network namespaces, and CI lets none skip.
-    timeout-minutes: 120
+    timeout-minutes: 300 # The jobs hold about seven core-hours, and a runner has two or four cores.
     steps:
       - uses: actions/checkout@v4
       # Go asks git about the checkout, which belongs to another user.

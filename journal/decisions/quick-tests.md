@@ -6,6 +6,7 @@ Date: 2027-01-04
   5 minutes, with no test made easier and nothing dropped from CI.
 - **Choice.** Only `./test.sh --long`, which CI runs, uses the race detector and the slowest tests.
 - **Deciding figure.** We measured 799 s before, and 235 to 247 s after.
+- **Superseded in part.** CI now runs from [one queue](one-queue.md).
 
 ---
 

@@ -1,0 +1,61 @@
+# One queue for all of CI
+
+Date: 2027-01-08
+
+- **Problem.** `.ci/run` took 33 minutes on 32 cores, most of them idle. The aim was 15, with no test, seed, load or
+  limit weakened.
+- **Choice.** Build once, and run every job from one queue. A test of real processes gets two cores and a network of its
+  own. Jobs that depend on no real clock run in the time that those tests leave idle.
+- **Deciding figure.** Under the race detector, 111 tests of `test/` took 1,761 s and used 1,767 s of CPU. Each had been
+  given six cores.
+
+---
+
+**Where the time went.** Seven `go test` commands and the planted bugs waited their turns. `test/` ran five clusters at
+once, `test/pods` and most of `test/pdclient` ran one, and many tests built `tso` for themselves.
+
+**Why cores are pinned.** More tests on shared cores had [starved one another before](process-tests.md). A pinned test
+meets nearly the same machine whatever runs beside it, so a failure in CI can be repeated on a laptop. The price is that
+a test cannot borrow a third core for a burst, and that a caller which asks in a loop asks less often than on 32 cores.
+The one test whose purpose is to flood the machine still gets all of it.
+
+**The estimate.** Fifteen minutes on 32 cores is 28,800 core-seconds. These figures are from seven cores of a machine
+whose other cores were busy.
+
+| jobs | number | measured | core-seconds held, in all |
+|---|---|---|---|
+| tests of `test/` | 367 | 111 | 13,500 |
+| other tests of real processes | 90 | all | 1,900 |
+| other packages, lint, alerts and manifests | 61 | all | 1,400 |
+| planted bugs that tests catch | 80 | 8 | 1,400 |
+| builds, from a partly warm cache | 141 | all | 500 |
+| scenarios, under four seeds | 2,361 | 593 | 2,000 |
+| planted bugs that scenarios catch | 102 | 8 | 1,650 |
+| models | 188 | 32 | 800 |
+| seeds 1 to 2,000, and one at full size | 2 | 200 seeds, and that one | 600 |
+| planted bugs that seeds catch | 43 | none; a guess | 1,000 |
+| total | | | 24,750 |
+
+Cores also stand idle during the first builds, and while the last three jobs take the whole machine in turn. We put that
+at 3,500, which left no margin.
+
+**Idle time.** Tests use about half of what they hold. So scenarios, models and the bugs that scenarios catch, 4,450
+core-seconds, now run under `SCHED_IDLE` on any core, where any thread of a test displaces them. By the estimate that
+saves 140 s. Only one runs for every four cores, since two virtual cores may share a real one.
+
+**What failed on two cores.**
+
+- Chaos starved its store, and gets four or six.
+- Tests of the transport and of the API waited for seconds, with their cores idle. Each socket's reader keeps one of
+  Go's processors. A real process raises `GOMAXPROCS` for that, and these tests had never needed to.
+- `go list` with an import path as its pattern fetches modules that no build needs, and a test's namespace has no way
+  out. The test of imports now names directories. For the same reason, the tests that build a kept release find only the
+  modules that are already in the cache. Today that release needs the same ones as this build.
+
+**What we left.** Each planted bug now runs its tests without the bug too, where one run had served all. A test binary
+under the race detector sleeps for a second as it exits, which holds 900 core-seconds in all. We kept that second, since
+a race among leftover goroutines can show in it.
+
+**Nothing was dropped.** We listed what the old scripts' commands select, with `go test -list`, and compared it with
+`./test.sh --long -all -list`. Both gave the same 4,216 tests, searches and bugs, each under the same seed and the same
+setting of the race detector. The suite's eleven other lines are the old scripts' remaining commands.
