@@ -33,6 +33,7 @@ single. They were taken while the changes below were being made.
 | 3 | 2,000 | 140,000 | 94,183 | 11.4 | 6; 2,300 |
 | 60 | 2,000 | 50,000 | 50,796 | 16.6 | 0.08; 2.8 |
 | 60 | 2,000 | 72,000 | collapsed | | |
+| 60 | 8,000, each with 20 tenants and not 100 | 25,000 | 25,198 | 26.6 | 0.05; 0.9 |
 | 60 | 8,000 | 25,000 | collapsed | | |
 
 **So 70,000 a second has not been shown with 60 servers.** They hardly fit on two cores, even as they ran here, with
@@ -45,7 +46,7 @@ generator was saturated too, and its part in them was not separated from the clu
 | change | figure | before | after | verdict |
 |---|---|---|---|---|
 | A thread that is behind begins 256 calls at once, not 64 | thousands a second to 60 echoes, of 120 offered | 106, 118 | 120, 120 | kept |
-| Retries leave 64 at a time | calls begun late in an outage of the store, of about 70,000 due | 39,000 | 70,000 | kept |
+| Retries leave 64 at a time | calls begun during an outage of the store, of about 70,000 due | 39,000 | 70,000 | kept |
 | A thread for each 20,000 a second in a run with a fault | p99 of the lag when one server of three is paused, ms | 1,057 at 60,000 | 176 | kept |
 | [Datagrams for one server share a system call](../../experiments/trains) | µs a request | 11.4, 11.4 | 11.0, 11.2 | dropped: it helps little, and only on loopback |
 | 512 clients connect at once, not 64 | seconds to set up 2,000 | 13, 10 | 7 | dropped: a busy store gave no ticket for 3 s |
