@@ -351,7 +351,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A forbidden call chose a starting client's cluster](bugs/forbidden-call-chose-the-cluster.md)
 - [An outage could give a permanent error](bugs/wrong-cluster-in-an-outage.md)
 - [Late heartbeats of an earlier cluster stopped a member](bugs/late-foreign-heartbeat.md)
-- [A removed member exits if most of its old `--peers` have passed to another cluster](bugs/removed-member-exits-beside-another-cluster.md) (**open**)
+- [A removed member exits if most of its old `--peers` have passed to another cluster](bugs/removed-member-exits-beside-another-cluster.md)
 - [Another cluster's refusal stopped an HTTP caller for good](bugs/final-refusal-from-another-cluster.md) (**open** in part)
 
 ### Keys, tickets and revocation

@@ -35,6 +35,7 @@ byte now;
 
 /* The catalog. A tenant that does not exist is created in a group that has served nothing yet. */
 bool exists = true;
+bool unopened; /* The disks hold only an announcement, and the restart that will use it has yet to open its era. */
 byte floor, ceiling, watermark;
 byte in_use, announced; /* They are equal unless an announcement waits. */
 byte sealed_for;        /* The target of the advance that has sealed the tenant, or zero. */
@@ -63,7 +64,7 @@ inline fence() {
 
 inline catch_up() {
 	if
-	:: exists && !sealed_for -> above = floor; upto = ceiling; offset = in_use
+	:: exists && !unopened && !sealed_for -> above = floor; upto = ceiling; offset = in_use
 	:: else -> fence()
 	fi
 }
@@ -111,9 +112,9 @@ inline carry() {
 	confirm(sealed_for); sealed_for = 0
 }
 
-/* The Saved entry needs no seal. */
+/* The Saved entry needs no seal. The entry that opens an era does the same. */
 inline use() {
-	in_use = announced; ever_used = max(ever_used, in_use);
+	in_use = announced; unopened = false; ever_used = max(ever_used, in_use);
 	advanced_to = max(advanced_to, (in_use + now) * (backed_up && kept(logged_target)))
 }
 
@@ -145,10 +146,7 @@ inline restart() {
 	:: announced = ever_used
 	:: announced = ever_announced
 	fi;
-	if
-	:: announced > in_use && kept(restart_uses) && (exists || kept(uses_absent)) -> use()
-	:: else
-	fi
+	unopened = announced > in_use && kept(restart_uses) && (exists || kept(uses_absent))
 }
 
 inline back_up() {

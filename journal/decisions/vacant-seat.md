@@ -53,9 +53,10 @@ takes two old disks, and to wait would leave the seat vacant. The simulator decl
 - Until the judge and `emptyBesideHalf` counted the seat, 53 of 1,000 seeds of a first sketch missed the 10 s.
 - Scenarios that lost entries to one old disk of three needed two of four. Fifteen were at first only given a fourth
   member. They passed without reaching their rule, as when two members started and no restart began.
-- Seven planted bugs then still went uncaught. Majorities now share a member until they are four changes apart, so a
+- Eight planted bugs then still went uncaught. Majorities now share a member until they are four changes apart, so a
   story of two changes could give no wrong answer. One story now makes four, and four others assert their rule directly.
 - `disks.pml` lost its counterexample to `agree_on_latest` when its offsets were deleted. It keeps them, as a command.
+  `offsets.pml` lost two when its restart became one step, since no time passed and no backup was taken in between.
 - The ported scenarios showed two faults of even stores. Turns that shortened as a failover began split the vote. And
   two far members outvoted a near one's time.
 - `TestMemberWhoseDiskHasJustTurnedSlowStaysProven` began to fail. Its saves were drawn from 1.5 to 4.5 s, and one of

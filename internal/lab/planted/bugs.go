@@ -145,6 +145,9 @@ var bugs = []bug{
 		"first: first + offset,", "first: first + offset*0,"),
 	plant("a restart leaves an announced offset out", "core/catalog/horizon.go",
 		"c.settleAnnounced()", "").
+		caughtBy("internal/core/catalog", "TestRestartPutsAnAnnouncedOffsetInUseAndSuspendsNobody"),
+	plant("a restart cancels an announced offset", "core/catalog/horizon.go",
+		"c.settleAnnounced()", "for tenant := range c.announced { c.setOffset(tenant, Offset{InUse: c.Offsets[tenant].InUse}) }").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
 		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(t.Tenants[0], Offset{})"),
