@@ -21,7 +21,7 @@ const (
 	probed      = 3 // Probes ask for 1 to 3.
 	firstYard   = 7 // The groups between which the operator moves tenants.
 	yardGroups  = 6
-	scratch     = 100_001 // The first of the tenants to which the operator does everything.
+	scratch     = 1_000_001 // The first of the tenants to which the operator does everything.
 	scratchSize = 6
 	kept        = scratch + scratchSize // The first of those that are left to episodes.
 	keptSize    = 6
