@@ -54,7 +54,7 @@ func (l *load) sources(ctx context.Context) []source {
 		callers := several(probed, func(i int) caller { return l.pdClient(ctx, byCaller(i), []string{agent}, "") })
 		sources = append(sources, source{"agent-pd", 10, callers, byCaller})
 	}
-	return those(sources, func(s source) bool { return !l.NoStock || usesGoClient(s.kind) })
+	return those(sources, func(s source) bool { return !l.OnlyUDP || usesGoClient(s.kind) && s.kind != "go-streams" })
 }
 
 // naming makes an asker name the cluster in each request, if the load has an ID.

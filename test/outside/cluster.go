@@ -324,7 +324,7 @@ func (c *cluster) startLoad() {
 			Store: strings.Split(addresses(c.members), ","), AllMembers: strings.Split(addresses(c.everMembers()), ","),
 			Servers: strings.Split(addresses(c.servers), ","), Agents: c.agentAddresses(), Certificates: c.certificates(m),
 			Tenants: c.groups * tenantsPerGroup, GoClients: c.goClients, RecordTo: filepath.Join(c.Dir, fmt.Sprintf("calls-%d.jsonl", c.loads)),
-			NoStock: c.noStock,
+			OnlyUDP: c.onlyUDP,
 		}
 		if c.careful {
 			config.Careful, config.Cluster = true, c.status().Store.Cluster

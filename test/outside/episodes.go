@@ -16,7 +16,7 @@ type episode struct {
 	needsTLS   bool
 	needsOlder bool // It begins with the build that -older names.
 	careful    bool // Its HTTP and gRPC callers name their cluster, and ask silent members last.
-	noStock    bool // Its only callers are Go clients and those of agents.
+	onlyUDP    bool // It has only the callers that can use UDP: Go clients by default, and agents.
 	dialled    bool // It disturbs clocks or syncs.
 	noOperator bool // It gives commands of its own, and no others.
 	extraSlots int  // It needs the CPU of further clusters.
@@ -127,7 +127,7 @@ func episodes() []episode {
 		{name: "commands", about: "creates and deletes race one another, while the store's leader dies", script: commandsRace},
 		{name: "calm-requests", about: "every process is asked for many tenants, and agents are given unsafe directories", script: func(c *cluster) { askEveryProcess(c); offerUnsafeSockets(c) }, storeFlags: steady, noOperator: true},
 		{name: "other-cluster", about: "the addresses of a member and a primary pass to another cluster", script: addressesPassOn, shows: namesCluster, spares: 3, careful: true},
-		{name: "no-tcp", about: "TCP is blocked everywhere; a primary dies; then everything restarts", script: noTCP, shows: withoutTCP, noStock: true},
+		{name: "no-tcp", about: "TCP is blocked everywhere; a primary dies; then everything restarts", script: noTCP, shows: withoutTCP, onlyUDP: true},
 		{name: "hidden-store", about: "a client machine reaches every server and no member", script: storeIsHidden, needsTLS: true},
 
 		{name: "restore-predecessor", about: "a cluster is restored at other addresses, and the old one regains power", script: predecessorReturns, shows: haltsPredecessor, spares: 4, noOperator: true},

@@ -40,7 +40,7 @@ type loadConfig struct {
 	GoClients       int
 	RecordTo        string
 
-	NoStock bool   // Only Go clients and agents call.
+	OnlyUDP bool   // Leave out the callers that cannot use UDP.
 	Careful bool   // See searcher.
 	Cluster string // The ID that HTTP and gRPC callers name, if any.
 }
