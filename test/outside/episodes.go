@@ -114,6 +114,7 @@ func episodes() []episode {
 
 		{name: "vacant-seat", about: "a lone removal; then a blackout, an old disk, an empty one and clocks set back", script: seatIsVacated, shows: vacantSeat, noOperator: true, dialled: true},
 		{name: "replace-dead", about: "`member replace` of a dead member; the newcomer dies meanwhile, and the dead one returns", script: replaceDeadMember, shows: replaces, spares: 1, dialled: true},
+		{name: "replace-returns", about: "dead members are replaced, and return with one old disk, cut off with a server and clients", script: replacedMembersReturn, shows: replaces, spares: 2, noOperator: true},
 		{name: "replace-blackouts", about: "`member replace` of a majority, each cut short by a blackout with an old disk", script: replaceInBlackouts, shows: replaces, spares: 3, dialled: true},
 		{name: "resize-blackouts", about: "two members are added and two removed, likewise", script: resizeInBlackouts, shows: replaces, spares: 2, dialled: true},
 
