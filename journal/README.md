@@ -139,6 +139,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Who is busy, and who did what](decisions/activity.md) †
 - [One status type, and a role that only reads it](decisions/one-status.md) †
 - [Less code between the operator and the store](decisions/operator-code.md)
+- [Looking at millions of tenants](decisions/looking.md)
 - [Figures of the builds before the first release](earlier-figures.md)
 
 ### Checking

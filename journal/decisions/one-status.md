@@ -8,6 +8,7 @@ Date: 2027-01-05
   from the history. A new role, the viewer, may only read.
 - **Deciding figure.** The options were reasoned. The change removed about 230 lines of Go and 220 of protobuf.
 - **Superseded in part.** `openssl`, and not `tso cert`, [now writes](operator-code.md) the file for a browser.
+  Commands now fetch [only a part of the status](looking.md), and all readers take turns.
 
 ---
 
