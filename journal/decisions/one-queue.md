@@ -24,7 +24,7 @@ whose other cores were busy.
 
 | jobs | number | measured | core-seconds held, in all |
 |---|---|---|---|
-| tests of `test/` | 367 | 111 | 13,500 |
+| tests of `test/` | 379 | 111 | 13,500 |
 | other tests of real processes | 90 | all | 1,900 |
 | other packages, lint, alerts and manifests | 61 | all | 1,400 |
 | planted bugs that tests catch | 80 | 8 | 1,400 |
@@ -33,7 +33,7 @@ whose other cores were busy.
 | planted bugs that scenarios catch | 102 | 8 | 1,650 |
 | models | 188 | 32 | 800 |
 | seeds 1 to 2,000, and one at full size | 2 | 200 seeds, and that one | 600 |
-| planted bugs that seeds catch | 43 | none; a guess | 1,000 |
+| planted bugs that seeds catch | 43 | a guess, for a fresh `seeds.txt` | 1,000 |
 | total | | | 24,750 |
 
 Cores also stand idle during the first builds, and while the last three jobs take the whole machine in turn. We put that
@@ -51,6 +51,12 @@ saves 140 s. Only one runs for every four cores, since two virtual cores may sha
 - `go list` with an import path as its pattern fetches modules that no build needs, and a test's namespace has no way
   out. The test of imports now names directories. For the same reason, the tests that build a kept release find only the
   modules that are already in the cache. Today that release needs the same ones as this build.
+
+**Stale seeds cost most.** After changes to the store, twelve of the 43 bugs that seeds must catch outlived their first
+49 runs. A run takes about 0.2 s, so a bug that survives all 31,000 takes the whole machine for over three minutes.
+
+**The short tests.** `./test.sh` passed in 825 s on two cores, as an ordinary user with an empty build cache. `test/`
+took 517 s, and the simulator 469 s beside it. That is far above the [five minutes](quick-tests.md) that it once took.
 
 **What we left.** Each planted bug now runs its tests without the bug too, where one run had served all. A test binary
 under the race detector sleeps for a second as it exits, which holds 900 core-seconds in all. We kept that second, since
