@@ -77,6 +77,11 @@ A run with 200 readers and 200 waiting commands on one core missed by far. Their
 a restart of the store, leaders were deposed, a tenant waited 2.9 s, and 125 of 1,844 reads failed. The benchmark now
 makes its outages last.
 
+In that order, the same crowd failed no command, but still missed the target of 50 ms. The longest wait rose from 46 to
+165 ms, that of a failover from 114 to 556 ms, and that after two members returned from 4.1 to 7.2 s. A member's peak
+rose from 698 to 744 MiB. Servers that compete with the members for a core choose longer leases, which may explain the
+failover.
+
 ## Waiting commands wrote to the log
 
 At first the benchmark made commands wait only while the store had no leader. When it made them wait beside a leader,
