@@ -55,6 +55,9 @@ status and `tso member overrule` all apply. A member that halts by mistake joins
 - **Running servers held up that restart too,** by the positions in their renewals. A fleet that had run in a lost era
   used to register anew, and now waited for good if the halt came first. After a halt, only marks decide. The price is
   that a command of the last 0.1 s before the store went back can be lost without an operator's consent.
+- **After a change of members, a server with its file could never register.** Members reused a whole view from before
+  the change, which the server took for a second store's. The outside check found that; 3,000 random runs had not.
+  Members now encode a new one after a change.
 - **A zero mark reached the log of a cluster at version 2,** and stopped the released build. It is a pointer now.
 
 ## The file

@@ -381,3 +381,22 @@ func TestRestoredStoreSendsNothingBackThoughOnlyANewServerReachesIt(t *testing.T
 	s.Servers[0].Start()
 	s.expectAbove(before, s.ask(s.Clients[0], 2))
 }
+
+func TestServerRegistersWithItsFileAfterAChangeOfMembers(t *testing.T) {
+	for name, flagUpdated := range map[string]bool{"its flag names the former members": false, "its flag names the present ones": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, withFiles)
+			server, former := s.Servers[0], addressesOf(s.Members)
+			s.do(removeMember(s.c))
+			s.Run(2 * time.Second)
+			server.Kill()
+			s.Run(2 * time.Second)
+			server.storeFlag = former
+			if flagUpdated {
+				server.storeFlag = s.Catalog().Membership.Members
+			}
+			server.Start()
+			s.until("it has a lease", func() bool { return server.process.(*timestampServer).Ready(server.clock()) == nil })
+		})
+	}
+}
