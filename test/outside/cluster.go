@@ -259,23 +259,27 @@ func (c *cluster) watchCatchUp(m *machine, p *process) {
 	}
 }
 
-// get returns a process's answer to an HTTP GET, or "" unless that is 200.
-func (c *cluster) get(m *machine, path string) string {
+// get returns a process's answer to an HTTP GET, and whether that is 200.
+func (c *cluster) get(m *machine, path string) (text string, ok bool) {
 	client, scheme := httpClient(clientTLS(c.certificates(nil)), time.Second)
 	defer client.CloseIdleConnections()
 	response, err := client.Get(scheme + m.address + path)
 	if err != nil {
-		return ""
+		return err.Error(), false
 	}
 	defer response.Body.Close()
-	if response.StatusCode != 200 {
-		return ""
-	}
 	body, _ := io.ReadAll(response.Body)
-	return string(body)
+	return strings.TrimSpace(string(body)), response.StatusCode == 200
 }
 
-func (c *cluster) ready(m *machine) bool { return c.get(m, "/readyz") != "" }
+func (c *cluster) ready(m *machine) bool { _, ok := c.get(m, "/readyz"); return ok }
+
+func (c *cluster) whyUnready(m *machine) string { text, _ := c.get(m, "/readyz"); return text }
+
+func (c *cluster) forwards(m *machine) bool {
+	metrics, _ := c.get(m, "/metrics")
+	return strings.Contains(metrics, "\ntso_server_busy_tenants 1")
+}
 
 // await returns those machines that are still not ready after a time.
 func (c *cluster) await(limit time.Duration, machines ...*machine) []*machine {
@@ -394,7 +398,7 @@ func (c *cluster) play() (failure string) {
 		c.startOperator()
 	}
 	time.Sleep(3 * time.Second)
-	if slices.ContainsFunc(c.servers, func(m *machine) bool { return strings.Contains(c.get(m, "/metrics"), "\ntso_server_busy_tenants 1") }) {
+	if slices.ContainsFunc(c.servers, c.forwards) {
 		c.expect(forwarded, true, "")
 	}
 	c.awaitFullLease()
@@ -430,7 +434,7 @@ func (c *cluster) mend() {
 	running := those(c.nodes(), func(m *machine) bool { return !m.retired })
 	c.boot(running...)
 	unready := c.await(30*time.Second, running...)
-	c.expect(noCrash, len(unready) == 0, "%v were not ready 30 s after the last fault", names(unready))
+	c.expect(noCrash, len(unready) == 0, "%v were not ready 30 s after the last fault: %q", names(unready), each(unready, c.whyUnready))
 	for _, m := range those(unready, func(m *machine) bool { return m.forgot }) {
 		c.expect(catchesUp, false, "%s did not catch up", m.name)
 	}
