@@ -15,7 +15,9 @@ Date: 2027-01-05
   [test/outside](../../test/outside). [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810, and
   [all of it](#the-third-check-repeated) at commit c967ba4, and [twice more](#the-third-check-around-the-testers-finds).
   It ran with [a fifth seed](#the-third-check-with-a-fifth-seed) at commit 31927c0.
-  [The latest run](#the-third-check-with-a-sixth-seed) was at commit d5fd3f4.
+  [An eighth seed](#the-third-check-with-an-eighth-seed) ran at commit 8c4a9bc.
+  It has since gained [the promises of cluster version 3](#the-promises-of-cluster-version-3), and
+  [two episodes stay late](#two-episodes-that-stay-late).
 
 ---
 
@@ -599,3 +601,90 @@ In `old-membership`, the second store again served only HTTP and gRPC callers wi
 cut off with it. Without those answers, the four records have no duplicate and no step back.
 
 In five runs that held, the longest wait was 9.0 to 9.6 s. Each was a caller's with a timeout of 3 s.
+
+## The promises of cluster version 3
+
+Date: 2027-01-08
+
+A review of release 0.1.0 found 17 groups of promises that the list lacked, and version 3 made more. They are now
+numbers 58 to 93: 22 are judged from outside, 11 rest on the project's tests, and 3 are not checked. Promise 34, on
+upgrades, is now judged too. That took 34 new episodes.
+
+**A snapshot of memory needs no copy of a process.** The list had said that the harness could not show one. But a process
+that is frozen with its clocks is a snapshot. The member goes on from a copy of its disk on a second host, and the router
+later gives the address back. This differs from a real snapshot in that the member restarts when it is taken.
+
+Each episode was run on the builds of that morning, with seed 1, in two or three shapes. These were also run on 0.1.0,
+with four members:
+
+| episode | broken on 0.1.0 |
+|---|---|
+| `memory-store` | 2, 9, 12 to 15, 58: an advanced tenant goes back |
+| `memory-store-behind`, `memory-store-overruled` | 1, 2, 15, 58: over 800 duplicates each |
+| `old-store` | 2, 8 to 14, 59 |
+| `vacant-seat` | 2, 10, 61: back by 5.8 s |
+| `planned-changes` | 63: 11,441 answers over 50 ms ahead |
+| `commands` | 64 |
+| `restore-predecessor` | 1, 2, 65: 16 duplicates |
+| `crowd-readers` | 67, 72: Go clients wait 3.4 s, against 0.2 s now |
+| `clock-needed` | nothing, so it does not show the bug of a crawling clock that 0.1.0 has; the simulator's tests do |
+
+**It found two bugs in the new code,** and both are fixed.
+
+- After a change of members, servers that restarted with their files never registered again. `brief-merge` showed it with
+  three members, and a script on loopback in 5 clusters of 18. After commit 36d3305e it was none of 18.
+- Against members of 0.1.0, a repeated `tso tenant create` said that it had created the tenant. `upgrade` showed it.
+
+**Changes to the older episodes.** No timing changed. Servers now have a directory for their file. A witness would hide a
+mistake in the store's own rules, so they lose it in the blackouts of `old-majority*` and `clock-stale*`. The operator's
+tenants begin at 1,000,001, to clear a catalog of 400,000. Promise 72 judges the lag of every answer, where 18 needs a
+leader and 15 calm seconds. Promise 71 judges the 3 s that 17 only named. The old planted bugs no longer applied, so four
+of `internal/lab/planted` were tried in their place, and all were caught. The judge of waits counts a vacant seat as a dead
+member. That is looser than before for three or five members, and is what the product now promises.
+
+**Four new episodes were wrong at first.** One expected a halt though no command was lost, and became two. One blocked
+the TCP of clients that are set to use no UDP. One looked in the logs for an advance's exact target, and members log what
+it has grown to, 17 ms more. One replaced two dead members without the `--destroyed` that the command asked for.
+
+Four runs seemed 6 to 45 s ahead of real time. The virtual machine's wall clock had been stepped, as the processes' logs
+showed. Such a run is now called invalid, and its breaches are still printed.
+
+## Two episodes that stay late
+
+Date: 2027-01-08
+
+Both were traced at commit 42eed870, with `-episode clock-one-wrong,strict-restart -shape 6,6+tls -seed 7903`.
+
+### `clock-one-wrong`: 12.8 s, for one to three calls in a run
+
+Clocks play no part. After the second blackout, two of six members stay off, and the store serves again 3.6 s after the
+rest start. A caller with a gRPC stream to each member, and a timeout of 3 s, then does this:
+
+| from | it asks | and gets |
+|---|---|---|
+| 0 s | the two members that are off | two timeouts |
+| 6.0 s | the four others, on its streams from before the blackout | four resets |
+| 6.8 s | the two that are off, again | two timeouts |
+| 12.8 s | a live member, on a new stream | its timestamps |
+
+**The product cannot fix that.** The resets come from the kernels, so no process of the oracle hears from the caller for
+12.8 s. To reset the old connections sooner, a member would have to know them after a power cut, and so sync each one to
+disk before it accepts it. A silent server and two silent members would still cost such a caller 9 s.
+
+The caller can. [The API](../../docs/api.md#finding-a-server) says to ask a silent member only after the others have
+failed twice. The check's callers are older than that rule, and are left as they are, so the episode stays broken.
+`clock-one-wrong-careful` is the same script with callers that keep the rule. Their longest wait was 7.2 s, in 6+tls.
+
+### `strict-restart`: 14.6 to 17.5 s, until the dead members return
+
+A minority is off, and one more member restarts. The store must then restart, and with `--strict` it waits for all.
+
+**A rule that would pass the episode was considered.** There is no blackout here: half of the seats never stopped. Every
+quorum meets that half, so its memory holds every committed entry, whatever any disk holds. `--strict` could wait for all
+only while fewer than half of the seats have run throughout.
+
+**It was not taken.** Release 0.1.0 promises that `--strict` makes any minority of old disks safe, and that a member which
+was restored from a snapshot of its memory counts as one. Such a member cannot tell that it has not run throughout. Among
+six, it, one old disk and the two absent members are a whole quorum, so an entry could be lost. The rule would break that
+promise for the very users who gave up promise 4 to have it. After a real blackout no rule helps: two absent members and
+two old disks are a quorum too.
