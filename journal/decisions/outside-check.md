@@ -610,11 +610,11 @@ A review of release 0.1.0 found 17 groups of promises that the list lacked, and 
 numbers 58 to 93: 22 are judged from outside, 11 rest on the project's tests, and 3 are not checked. Promise 34, on
 upgrades, is now judged too. That took 34 new episodes.
 
-**A snapshot of memory needs no copy of a process.** The list had said that the harness could not show one. But a process
-that is frozen with its clocks is a snapshot. The member goes on from a copy of its disk on a second host, and the router
-later gives the address back. This differs from a real snapshot in that the member restarts when it is taken.
+**A snapshot of memory needs no copy of a process.** The list had said that the harness could not show one. But a
+process that is frozen with its clocks is a snapshot. The member goes on from a copy of its disk on a second host, and
+the router later gives the address back. This differs from a real snapshot in that the member restarts when it is taken.
 
-Each episode was run on the builds of that morning, with seed 1, in two or three shapes. These were also run on 0.1.0,
+Each episode was run on the builds of that morning, with seed 1, in one to three shapes. These were also run on 0.1.0,
 with four members:
 
 | episode | broken on 0.1.0 |
@@ -631,20 +631,21 @@ with four members:
 
 **It found two bugs in the new code,** and both are fixed.
 
-- After a change of members, servers that restarted with their files never registered again. `brief-merge` showed it with
-  three members, and a script on loopback in 5 clusters of 18. After commit 36d3305e it was none of 18.
+- After a change of members, servers that restarted with their files never registered again. `brief-merge` showed it
+  with three members, and a script on loopback in 5 clusters of 18. After commit 36d3305e it was none of 18.
 - Against members of 0.1.0, a repeated `tso tenant create` said that it had created the tenant. `upgrade` showed it.
 
-**Changes to the older episodes.** No timing changed. Servers now have a directory for their file. A witness would hide a
-mistake in the store's own rules, so they lose it in the blackouts of `old-majority*` and `clock-stale*`. The operator's
-tenants begin at 1,000,001, to clear a catalog of 400,000. Promise 72 judges the lag of every answer, where 18 needs a
-leader and 15 calm seconds. Promise 71 judges the 3 s that 17 only named. The old planted bugs no longer applied, so four
-of `internal/lab/planted` were tried in their place, and all were caught. The judge of waits counts a vacant seat as a dead
-member. That is looser than before for three or five members, and is what the product now promises.
+**Changes to the older episodes.** No timing changed. Servers now have a directory for their file. A witness would hide
+a mistake in the store's own rules, so they lose it in the blackouts of `old-majority*` and `clock-stale*`. The
+operator's tenants begin at 1,000,001, to clear a catalog of 400,000. Promise 72 judges the lag of every answer, where
+18 needs a leader and 15 calm seconds. Promise 71 judges the 3 s that 17 only named. The old planted bugs no longer
+applied, so four of `internal/lab/planted` were tried in their place, and all were caught. The judge of waits counts a
+vacant seat as a dead member. That is looser than before for three or five members, and is what the product now
+promises.
 
 **Four new episodes were wrong at first.** One expected a halt though no command was lost, and became two. One blocked
-the TCP of clients that are set to use no UDP. One looked in the logs for an advance's exact target, and members log what
-it has grown to, 17 ms more. One replaced two dead members without the `--destroyed` that the command asked for.
+the TCP of clients that are set to use no UDP. One looked in the logs for an advance's exact target, and members log
+what it has grown to, 17 ms more. One replaced two dead members without the `--destroyed` that the command asked for.
 
 Four runs seemed 6 to 45 s ahead of real time. The virtual machine's wall clock had been stepped, as the processes' logs
 showed. Such a run is now called invalid, and its breaches are still printed.
@@ -680,11 +681,11 @@ failed twice. The check's callers are older than that rule, and are left as they
 A minority is off, and one more member restarts. The store must then restart, and with `--strict` it waits for all.
 
 **A rule that would pass the episode was considered.** There is no blackout here: half of the seats never stopped. Every
-quorum meets that half, so its memory holds every committed entry, whatever any disk holds. `--strict` could wait for all
-only while fewer than half of the seats have run throughout.
+quorum meets that half, so its memory holds every committed entry, whatever any disk holds. `--strict` could wait for
+all only while fewer than half of the seats have run throughout.
 
-**It was not taken.** Release 0.1.0 promises that `--strict` makes any minority of old disks safe, and that a member which
-was restored from a snapshot of its memory counts as one. Such a member cannot tell that it has not run throughout. Among
-six, it, one old disk and the two absent members are a whole quorum, so an entry could be lost. The rule would break that
-promise for the very users who gave up promise 4 to have it. After a real blackout no rule helps: two absent members and
-two old disks are a quorum too.
+**It was not taken.** Release 0.1.0 promises that `--strict` makes any minority of old disks safe, and that a member
+which was restored from a snapshot of its memory counts as one. Such a member cannot tell that it has not run
+throughout. Among six, it, one old disk and the two absent members are a whole quorum, so an entry could be lost. The
+rule would break that promise for the very users who gave up promise 4 to have it. After a real blackout no rule helps:
+two absent members and two old disks are a quorum too.
