@@ -22,8 +22,8 @@ func withAndWithoutRestore(t *testing.T, story func(t *testing.T, restores bool)
 	t.Run("control", func(t *testing.T) { story(t, false) })
 }
 
-// restorablePrimary returns a server that has just been handed tenant 2's group. For the next 3 s the group is ahead of
-// real time, so its values come from the counter alone. Only the two clients that are returned ask.
+// restorablePrimary returns a server that has just been handed tenant 2's group. The group is ahead of real time, as
+// handOverAhead leaves it. Only the two clients that are returned ask.
 func (s scenario) restorablePrimary() (old *Machine, process *restorable, first, second *Machine) {
 	each(s.Clients, (*Machine).Kill)
 	old = s.Primary(2)
@@ -31,12 +31,29 @@ func (s scenario) restorablePrimary() (old *Machine, process *restorable, first,
 	old.launch = startRestorable
 	old.Start()
 	s.Run(15 * time.Second)
-	s.do(handover(s.group(2).ID, old))
+	s.handOverAhead(2, old)
 	first, second = s.NewClient(), s.NewClient()
 	s.get(first, 2)
 	s.get(second, 2)
 	s.Run(150 * ms)
 	return old, old.process.(*restorable), first, second
+}
+
+// handOverAhead hands a tenant's group over, just after its primary has issued a value near its ceiling. For the next 1.8 s
+// at least, the group's values come from the counter alone. A clock that moved them would hide a repeat.
+func (s scenario) handOverAhead(tenant ids.TenantID, to *Machine) {
+	client := s.NewClient()
+	defer client.Kill()
+	lead := func() time.Duration {
+		return s.get(client, tenant).Past(s.Catalog().Offsets[tenant].InUse).Time().Sub(origin) - s.now
+	}
+	s.Primary(tenant).BiasTime(time.Hour)
+	for end := s.now + recoveryLimit; s.now < end && lead() < 2*time.Second; {
+		s.Run(100 * ms)
+	}
+	s.do(handover(s.group(tenant).ID, to))
+	ahead := lead()
+	s.expect(ahead > 1800*ms, "the group is only %v ahead, so this test proves nothing", ahead)
 }
 
 // getMany takes so many of tenant 2's values that a restored copy repeats one, whichever try of a call it answers.

@@ -137,7 +137,7 @@ func TestServerRestoredWithinItsLeaseRepeatsNothingToALaterCall(t *testing.T) {
 	old.launch = startRestorable
 	old.Start()
 	s.Run(15 * time.Second)
-	s.do(handover(s.group(1).ID, old))
+	s.handOverAhead(1, old)
 	client := s.NewClient()
 	s.get(client, 1)
 
