@@ -17,7 +17,7 @@ func (b bug) and(file, old, new string) bug {
 	return b
 }
 
-// bugs are those that the simulator can show. One that takes over a thousand seeds to find names a test instead.
+// bugs are those that the simulator can show. One that takes hundreds of siblings to find names a test instead.
 var bugs = []bug{
 	// Between floor and ceiling.
 	plant("a ceiling is used before it is saved", "core/server/groups.go",
@@ -66,7 +66,8 @@ var bugs = []bug{
 	plant("a deleted tenant's ceiling is forgotten", "core/catalog/transfer.go",
 		"c.keepPast(t.Tenants, closing)", ""),
 	plant("a command overtakes an unfinished one on the same tenant", "core/catalog/conflicts.go",
-		"return busy(\"an earlier %s from group %d has not ended\", t.Kind, t.Source)", "if op.Kind != Create { return busy(\"\") }"),
+		"return busy(\"an earlier %s from group %d has not ended\", t.Kind, t.Source)", "if op.Kind != Create { return busy(\"\") }").
+		caughtBy(simulator, "TestUnfinishedDeleteUndoesNoLaterCreate"),
 	plant("a command that arrives late undoes a later one", "core/catalog/accepted.go",
 		"if op.Basis == nil {", "if true {"),
 	plant("any command under a completed ID is confirmed", "core/catalog/accepted.go",
@@ -84,18 +85,22 @@ var bugs = []bug{
 		"call.First, first = first, first+stamp.Timestamp(call.Count)", "call.First = first; if !call.OnlyPrimary { first += stamp.Timestamp(call.Count) }"),
 	plant("a restarted client reuses request IDs", "core/client/datagram.go",
 		"id := firstID(wire.RequestID(c.config.Rand.Uint64()))", "c.lastID += wire.MaxRequests; id := c.lastID").
-		and("core/client/client.go", "type Core struct {", "type Core struct { lastID wire.RequestID"),
+		and("core/client/client.go", "type Core struct {", "type Core struct { lastID wire.RequestID").
+		caughtBy(simulator, "TestRestartedClientTakesNoReplyToItsEarlierProcess"),
 
 	// Disks.
 	plant("a member acknowledges what it has not synced", "core/store/log.go",
 		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.self.id { m.deliver([]*pb.Message{r}) } }\n"),
 	plant("a member votes before it has caught up", "core/store/member.go",
-		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n"),
+		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n").
+		caughtBy(simulator, "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("an empty disk counts toward a restart", "core/store/restart.go",
 		"!m.blank() && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()").
-		and("core/store/join.go", "&& m.blank()", "&& false"), // The member would leave Raft again at once.
+		and("core/store/join.go", "&& m.blank()", "&& false"). // The member would leave Raft again at once.
+		caughtBy(simulator, "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("a strict restart does not wait for every member", "core/store/member.go",
-		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
+		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{").
+		caughtBy(simulator, "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
 	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",
 		"(m.role.wantsLog || m.assumesCommitted(message))", "false").
 		caughtBy(simulator, "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
@@ -104,14 +109,16 @@ var bugs = []bug{
 	plant("a restart does not wait for the leases", "core/store/restart.go",
 		"surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator, lengthenedLease),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
-		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)"),
+		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)").
+		caughtBy(simulator, "TestTwoOldDisksAndSlowClocksSendNothingBack"),
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
 		"h.RestoredLimit+now.Past(h.RestoredAt)/2", "h.RestoredLimit").
 		caughtBy(simulator, "TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor"),
 
 	// Changes of the store's members; tested_bugs.go has more.
 	plant("Raft goes on counting the members that it began with", "core/store/peers.go",
-		"if old.Members != nil {", "if false {"),
+		"if old.Members != nil {", "if false {").
+		caughtBy(simulator, "TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced"),
 	plant("a server goes on counting the members that it began with", "core/server/renew.go",
 		"if slices.Equal(s.store.counted, membership.Members) {", "if s.store.counted != nil { s.store.setMembers(s.store.counted);"),
 
@@ -133,7 +140,8 @@ var bugs = []bug{
 	plant("a restart does not ask the servers that its disk names", "core/store/witnesses.go",
 		"m.tellSilentServers()", ""),
 	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
-		"m.credible(p) && m.connected(p) &&", "m.credible(p) && m.connected(p) && p.heartbeat.InRaft && m.healthy(p) &&"),
+		"m.credible(p) && m.connected(p) &&", "m.credible(p) && m.connected(p) && p.heartbeat.InRaft && m.healthy(p) &&").
+		caughtBy(simulator, "TestRestartLosesNothingThatAReachableMemberHolds"),
 	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
 		"if !d.sawEveryLog {", "if false {").caughtBy(simulator, lengthenedLease),
 	plant("a restart counts votes by members that it knows to be replaced", "core/store/restart.go",
@@ -160,7 +168,8 @@ var bugs = []bug{
 	// Only an outage of minutes shows this one.
 	plant("a client's retries grow ever rarer during an outage", "core/client/destination.go",
 		"\treturn c.backoff(d, d.failures)\n", "if quiet := c.streams.silent[d.address].since; quiet != 0 && c.now.Sub(quiet) > 40*time.Second { return c.now.Sub(quiet) / 2 }\nreturn c.backoff(d, d.failures)\n").
-		and("core/client/search.go", "c.now.Sub(s.began)/spread, slowestStep)", "c.now.Sub(s.began)/spread, 3600e9)"),
+		and("core/client/search.go", "c.now.Sub(s.began)/spread, slowestStep)", "c.now.Sub(s.began)/spread, 3600e9)").
+		caughtBy(simulator, "TestCallThatWaitedOutALongBlackoutIsServedInTime"),
 	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
 	plant("under a short lease, commands put off every failover", "core/store/lead.go",
 		"m.revoke()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").
