@@ -51,7 +51,9 @@ change's own entry signs its milestone. No format changes, and a client of 0.1.0
 back without the rule, and strands a client if a restart may undo a change.
 
 **Cost.** If several old disks do undo an unsettled change, the clients that heard of it are refused until they are
-restarted. That is a wait in place of a possible wrong answer.
+restarted. That is a wait in place of a possible wrong answer. One scenario had demanded service for just such clients,
+and no rule can pass both it and the second store's, since a client sees the same in each. Its story now has two tests:
+restarted clients are served within the same 10 s, and those that ran throughout are a known issue.
 
 ## An unknown keyspace
 

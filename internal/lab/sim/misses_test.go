@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // Each scenario here is the cause of a seed that missed the 10 s, at 490ba75 unless it says otherwise. See journal/decisions/last-misses.md.
@@ -43,6 +44,27 @@ func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T
 // The members must not go by the lost era's five, once the restart has committed an entry with four.
 func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T) {
 	s := newScenario(t)
+	s.loseAnAddition()
+	began := s.now
+	s.Run(recoveryLimit / 2)             // Until it has rejoined, the member that remembers the addition would tell a client of it.
+	each(s.Clients, (*Machine).PowerOff) // They have heard of the addition: see the next test.
+	each(s.Clients, (*Machine).Start)
+	s.served()
+	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+}
+
+// To such a client, the store looks just like a second one that old disks have started.
+func TestClientThatHeardOfAnAdditionIsServedThoughTwoOldDisksLoseIt(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := newScenario(t)
+	s.loseAnAddition()
+	s.served()
+}
+
+// loseAnAddition commits an addition, and restarts the store from two disks that lack it.
+func (s scenario) loseAnAddition() {
 	newcomer := s.halfAdd()
 	leader, forgetful, absent := s.Leader(), together{s.followers()[0], s.followers()[2]}, s.followers()[1]
 	backup, era := forgetful.Backup(), s.Catalog().Era
@@ -58,7 +80,6 @@ func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T
 	s.until("a restart has lost the addition", func() bool { return s.Catalog().Era > era })
 	each(forgetful.and(absent), (*Machine).PowerOff) // No disk knows yet that the era has opened.
 	each(append(forgetful.and(leader), s.Servers...), (*Machine).Start)
-	s.served()
 }
 
 // Seed 9417008512. Whenever the good server lost two renewals in a row, the deaf one became the best, and its 2 s began again.
