@@ -455,7 +455,8 @@ func TestClientsFindTwoMembersToVouchWithinTenSeconds(t *testing.T) {
 	}
 }
 
-// The thief says that its two members are the whole store, and that the others are revoked. The server hears only them at first.
+// The thief says that its two members are the whole store, and that the others are revoked. The server hears only them at first,
+// and has no file that remembers the members.
 func TestTwoRevokedMembersCannotMisleadAServerThatStarts(t *testing.T) {
 	longTest(t)
 	if knownbug.Expect(t, `after the thief has left`) {
@@ -489,6 +490,7 @@ func TestTwoRevokedMembersCannotMisleadAServerThatStarts(t *testing.T) {
 	}
 	withholdRevokedFiles(r.Cluster)
 	server.Kill()
+	r.must(os.RemoveAll(stateDirOf(server)))
 	for _, p := range honest {
 		p.Pause()
 	}
