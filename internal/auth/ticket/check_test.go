@@ -60,7 +60,7 @@ func TestMemberWithAFastClockTellsClientsOfEveryRevokedKey(t *testing.T) {
 func TestFullListKeepsAServerWhoseCertificateHasJustExpired(t *testing.T) {
 	now := time.Now()
 	keys := []ids.RevokedKey{RevocationOf(trust.Identity{Role: trust.Server, Key: 7, Expires: now.Add(-time.Minute)})}
-	for key := range ids.KeyID(ids.MaxRevokedKeys) {
+	for key := range ids.KeyID(ids.KeptRevokedKeys) {
 		keys = append(keys, ids.RevokedKey{Key: 100 + key, Until: now.Add(time.Hour).UnixMilli()})
 	}
 	var revoked trust.Revocations
