@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -45,6 +46,7 @@ func TestUnregisteredServerTakesANewIncarnationInEachEra(t *testing.T) {
 
 func TestUnregisteredServerConfirmsNoSeal(t *testing.T) {
 	s := beginUnregistered(t)
+	s.view.Version = version.ClosingCeilings // So it could confirm them by a proposal too.
 	s.renewal = msg.Renew{}
 	s.pass(leaseLength)
 	s.grant(members...)
@@ -52,5 +54,10 @@ func TestUnregisteredServerConfirmsNoSeal(t *testing.T) {
 	s.noteRenewal()
 	if s.renewal.View != s.view.Changed || s.renewal.Fenced != (ids.Position{}) {
 		t.Errorf("it renews with the view %v, and confirms the seals up to %v; want %v, and none", s.renewal.View, s.renewal.Fenced, s.view.Changed)
+	}
+	for _, m := range s.Outbox.Messages {
+		if p := m.Message.Proposal; p != nil && p.Fenced != 0 {
+			t.Errorf("it proposes to confirm the seals up to %v", p.Fenced)
+		}
 	}
 }

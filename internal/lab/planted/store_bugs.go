@@ -75,7 +75,10 @@ var storeBugs = []bug{
 		caughtBy(simulator, "TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses"),
 }
 
-// fencesUnregistered makes a server confirm the seals in its view before it has a lease to begin a round under.
+// fencesUnregistered makes a server confirm the seals in its view before it has a lease to begin a round under. It does so
+// both in its renewals and by a proposal, since the cluster's version decides which of the two counts.
 func fencesUnregistered(name string) bug {
-	return plant(name, "core/server/renew.go", "Stopped: s.current.stopped,", "Stopped: s.current.stopped, Fenced: s.view.Changed,")
+	return plant(name, "core/server/renew.go", "Stopped: s.current.stopped,", "Stopped: s.current.stopped, Fenced: s.view.Changed,").
+		and("core/server/closing.go", "s.current.fenced.Revision", "s.view.Changed.Revision").
+		and("core/server/closing.go", "len(report.Taken) > 0", "(len(report.Taken) > 0 || s.current.holder == nil)")
 }
