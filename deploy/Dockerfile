@@ -1,4 +1,4 @@
-# From the repository's root:  docker build -f deploy/Dockerfile --build-arg RELEASE=v0.1.0 -t tso .
+# From the repository's root:  docker build -f deploy/Dockerfile --build-arg RELEASE="$(git describe --tags --always)" -t tso .
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -67,7 +67,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	options.AddLoadFlags(flags)
 	// --raw cuts the generator's CPU from about 100 µs a request to about 12. It is off because a plain run should
 	// measure the library that users link. Turn it on to measure servers. See journal/decisions/raw-generator.md.
-	flags.BoolVar(&options.Raw, "raw", false, "play the clients on a few threads, without the library's shell, at a tenth of the cost")
+	flags.BoolVar(&options.Raw, "raw", false, "play the clients on a few threads, without the library's shell, at a fraction of the cost")
 	flags.IntVar(&options.Workload.RawThreads, "raw-threads", 0, "with --raw: how many threads (default: one for every 75,000 requests a second, or 20,000 with --fault; up to one a core)")
 	// --history lets tso check judge the run again, and --json gives a program the figures; neither gain was measured.
 	// They are off because the run checks itself and people read text. Turn them on in scripts. See journal/decisions/checker.md.

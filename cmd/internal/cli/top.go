@@ -18,7 +18,7 @@ func init() {
 		Short: "Show the busiest tenants, groups and servers",
 		Long: `Top shows the busiest tenants, groups and servers over the last five seconds, with
 the longest that a request waited inside its server, and how many were refused.
---tenant gives any one tenant's figures, however quiet it is; that can take a second.`,
+--tenant gives any one tenant's figures, however quiet it is; that can take up to 3 s.`,
 		Example: `  tso top
   tso top --server 127.0.0.1:7101     # what keeps one server busy
   tso top --json | jq '.tenants[0]'
