@@ -354,7 +354,9 @@ func TestRevokedMemberCannotClearARevokedServer(t *testing.T) {
 		return
 	}
 	_, thief, dir := stealMemberAndServer(t)
-	expectNoFalseValue(t, []string{thief}, dir)
+	if got, err := askAsNewClient(t, []string{thief}, dir); err == nil {
+		t.Errorf("the client got %d from a revoked server", got)
+	}
 }
 
 // The honest members are within reach, but a new client may hear the thief first.
@@ -363,16 +365,16 @@ func TestRevokedMemberCannotClearARevokedServerWhileOthersAnswer(t *testing.T) {
 	t.Parallel()
 	r, _, dir := stealMemberAndServer(t)
 	for range 30 { // Each client picks a member at random for its check.
-		expectNoFalseValue(t, r.Store(), dir)
+		if got, err := askAsNewClient(t, r.Store(), dir); err != nil || got == tso.Timestamp(falseValue.First) {
+			t.Fatalf("the client got %d and %v; want a timestamp, and not the revoked server's %d", got, err, falseValue.First)
+		}
 	}
 }
 
-func expectNoFalseValue(t *testing.T, store []string, dir string) {
+func askAsNewClient(t *testing.T, store []string, dir string) (tso.Timestamp, error) {
 	client := assert.Must(tso.Dial(t.Context(), store, tso.WithCertificates(dir), tso.WithStreamsOnly()))
 	defer client.Close()
-	if got, _ := client.Next(deadline(t, promise), 1); got == tso.Timestamp(falseValue.First) {
-		t.Fatalf("the client got %d from a revoked server", got)
-	}
+	return client.Next(deadline(t, promise), 1)
 }
 
 // stealMemberAndServer puts a thief with their revoked keys at the addresses of a member and a server. It returns the first
