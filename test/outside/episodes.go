@@ -137,6 +137,8 @@ func episodes() []episode {
 		{name: "upgrade", about: "a released build rolls forward, back and forward, and is finalized", script: rollAndFinalize, shows: upgrades, needsOlder: true},
 		{name: "upgrade-disks", about: "this build starts from a released one's disks, and restores its backup", script: openOlderFiles, shows: upgrades, needsOlder: true},
 		{name: "crowd-readers", about: "200 commands at once keep reading a catalog of 400,000 tenants, and a primary dies", script: crowdReads, shows: readersAreFree, groups: 20_000, noOperator: true, extraSlots: alone},
+
+		{name: "old-membership-forgotten", about: "old-membership, but the server has lost its file", script: oldMembershipForgotten, spares: 3, noOperator: true},
 	}))
 }
 

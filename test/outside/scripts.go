@@ -173,7 +173,14 @@ func (o oldMajority) run(c *cluster) {
 	hold()
 }
 
-func oldMembership(c *cluster) {
+func oldMembership(c *cluster) { c.startOldMembership(func(*machine) {}) }
+
+// oldMembershipForgotten lets the second store serve, so that only the clients' own memory keeps them from it.
+func oldMembershipForgotten(c *cluster) {
+	c.startOldMembership(func(server *machine) { c.wipeServers(server) })
+}
+
+func (c *cluster) startOldMembership(whileStopped func(server *machine)) {
 	before, old := c.members, c.members[:c.majority()]
 	disks := each(old, c.copyDisk)
 	for i, m := range old {
@@ -181,6 +188,7 @@ func oldMembership(c *cluster) {
 	}
 	server := c.servers[0]
 	c.kill(server)
+	whileStopped(server)
 	c.isolate(append(slices.Clone(old), server, c.clients[0])...)
 	cutOff := c.now()
 	for i, m := range old {
