@@ -38,3 +38,17 @@ calls that still meet a full queue, over the four stories under ten or twelve se
 A longer pause is no cure, and would slow every lossy path. So the old scenarios keep their ports, load and limits, with
 three members' grants in each port as before. The harder case is a known issue with its own test,
 `TestOverloadOfManyQuietClientsEndsThoughPortsCarryEveryMembersGrants`. It needs a bound on the whole fleet's retries.
+
+**The port is a little easier than the original, and both are marginal.** Under the default seed the member that
+bypasses the ports is the leader, so its deltas and ceilings take no room either. These are the two stories with ports
+of 8 packets, under seeds from 1 on:
+
+| build and store | usual share | stories over the limit |
+|---|---|---|
+| 0.1.0, three members | about 10% | 2 of 96 (27 and 30%) |
+| 0.1.0, four members | 12 to 65% | 16 of 32 |
+| all of the fourth's packets bypass the port | about 10% | 0 of 32; and 28% after one more random draw under seed 1 |
+| only its grants do | about 10% | 1 of 96 (53%, with the doubled load under seed 1) |
+
+So the last row, which is the exact port, shows no regression: about one run in fifty never drains, in either build. It
+is not used, because it would fail CI for that known issue.
