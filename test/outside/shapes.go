@@ -25,7 +25,7 @@ func usualShapes(e episode, turn uint64) []shape {
 	if !e.routine && !e.needsTLS {
 		chosen = slices.Concat(chosen, pair(4, turn+1, false))
 	}
-	if !e.routine {
+	if !e.routine || turn%2 == 0 {
 		chosen = append(chosen, pair(4, turn, true)[turn/2%2])
 	}
 	if e.vacantSeat {

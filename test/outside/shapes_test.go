@@ -17,12 +17,14 @@ func TestEveryEpisodeRunsInTheShapesThatAreShipped(t *testing.T) {
 			needs("4", "4+tls")
 			needs("6", "6+tls")
 			needs("4+tls", "6+tls")
+			if !e.routine || turn%2 == 0 {
+				needs("4+lease", "4+tls+lease", "6+lease", "6+tls+lease")
+			}
 			if e.routine {
 				continue
 			}
 			needs("4+tls")
 			needs("6+tls")
-			needs("4+lease", "4+tls+lease", "6+lease", "6+tls+lease")
 			if !e.needsTLS {
 				needs("4")
 				needs("6")
