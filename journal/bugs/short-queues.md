@@ -46,7 +46,7 @@ of 8 packets, under seeds from 1 on:
 | build and store | usual share | stories over the limit |
 |---|---|---|
 | 0.1.0, three members | about 10% | 2 of 96 (27 and 30%) |
-| 0.1.0, four members | 12 to 65% | 16 of 32 |
+| 0.1.0, four members | 12 to 65% | 15 of 32 |
 | all of the fourth's packets bypass the port | about 10% | 0 of 32; and 28% after one more random draw under seed 1 |
 | only its grants do | about 10% | 1 of 96 (53%, with the doubled load under seed 1) |
 
