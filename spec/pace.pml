@@ -5,7 +5,8 @@
 
 mtype = {
 	answers, /* A member sends its heartbeat when that is overdue by another member's clock. */
-	gives_up /* It gives up a leader whose silence is too long by the clocks of the rest of a majority. */
+	gives_up, /* It gives up a leader whose silence is too long by the clocks of the rest of a majority. */
+	campaigns /* It takes its turn to campaign when that is overdue by those clocks. */
 };
 
 #define REACH 10   /* The others drop the Raft messages of a member that has sent no heartbeat for this long. */
@@ -15,11 +16,14 @@ mtype = {
 byte now, ceiling = LEAD;
 byte unheard, leaderless; /* Ticks since the slow member's last heartbeat, and since the leader's death. */
 bool died, led = true, loyal = true; /* While loyal to a leader, the slow member votes for nobody. */
+bool ahead; /* The slow member has the longest log, so nobody else can win, and it has not campaigned. */
 
 init {
 end:
 	do
 	:: atomic { !died -> died = true; led = false }
+	:: atomic { !died -> died = true; led = false; ahead = true }
+	:: atomic { !loyal -> ahead = false }
 	:: unheard = 0
 	:: atomic { leaderless >= ELECTION -> loyal = false }
 	:: atomic {
@@ -27,7 +31,8 @@ end:
 		leaderless = (led -> 0 : leaderless + 1);
 		unheard = (kept(answers) && unheard > 2 -> 0 : unheard);
 		loyal = (kept(gives_up) && leaderless > 2 * ELECTION -> false : loyal);
-		led = led || (!loyal && unheard < REACH);
+		ahead = (kept(campaigns) && leaderless > 4 * ELECTION -> false : ahead);
+		led = led || (!loyal && !ahead && unheard < REACH);
 		ceiling = (led && unheard < REACH -> now + LEAD : ceiling);
 		highest = min(now, ceiling);
 		assert(highest == now)

@@ -11,6 +11,9 @@ Date: 2027-01-07. Found by an independent tester. Fixed on 2027-01-08.
   a heartbeat that is overdue by any member's clock ended the lag at rates from a thousandth to 1,000 times, in 19 of 21
   simulated cases. In the other two the dead member had led, and the slow one refused its vote until its own timeout.
   Giving up a leader by the clocks of the rest of a majority mended those.
+- **A third timer,** which that fix missed. If the dead leader's last entry had reached only the slow member, no other
+  could win its vote, and its own turn to campaign came by its own clock. Timestamps fell behind at a fiftieth of the
+  rate, and not at a tenth. The turn now comes by the others' clocks too.
 - **A wrong guess.** We had thought that the fix must change which heartbeats count as fresh, on which a restart's
   bound on the time rests. It need not. Once its heartbeats are answered, a racing member sees the others as merely
   far away, and it already allows for distance.
@@ -24,5 +27,6 @@ Date: 2027-01-07. Found by an independent tester. Fixed on 2027-01-08.
   dead, as such a path would. With two of four dead the store cannot save.
 - **Tests.** In `internal/lab/sim`: `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockCrawls`,
   `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndAnothersClockRaces`,
+  `TestTimestampsStayNearRealTimeThoughADeadLeadersLastEntryReachedOnlyAClockThatCrawls`,
   `TestTimestampsStayNearRealTimeThoughTheLeaderDiesAndAnothersClockCrawls` and
   `TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndTheLeadersClockCrawls`.

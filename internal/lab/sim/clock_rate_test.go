@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 // expectNoLagFor demands timestamps near real time, and calls step before each.
@@ -34,6 +38,19 @@ func TestTimestampsStayNearRealTimeThoughTheLeaderDiesAndAnothersClockCrawls(t *
 	s.followers()[0].changeClock(0.001, 0)
 	s.Leader().Kill()
 	s.expectNoLagFor(30*time.Second, func() {})
+}
+
+// The slow member votes for no shorter log, so only it can be elected.
+func TestTimestampsStayNearRealTimeThoughADeadLeadersLastEntryReachedOnlyAClockThatCrawls(t *testing.T) {
+	s := newScenario(t)
+	s.Run(2 * maxLead)
+	leader, followers := s.Leader(), s.followers()
+	followers[0].changeClock(0.001, 0)
+	s.Disturb([]*Machine{leader}, followers[1:], Noise{Loss: 1, Only: raftMessages(pb.MsgApp)})
+	s.begin(catalog.Operation{Kind: catalog.Pause})
+	s.Run(30 * ms)
+	leader.Kill()
+	s.expectNoLagFor(15*time.Second, func() {})
 }
 
 func TestTimestampsStayNearRealTimeThoughAMemberIsDeadAndTheLeadersClockCrawls(t *testing.T) {
