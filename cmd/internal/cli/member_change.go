@@ -28,7 +28,7 @@ To swap one member for another, use "tso member replace".`
 type memberChange struct {
 	addresses, destroyed []string
 	report.Store
-	// known says that Store is the leader's word. Otherwise it may be out of date, and only the store checks the command.
+	// known says that Store is the leader's word. Otherwise it may be out of date, or empty.
 	known bool
 	warn  func(string)
 }
@@ -68,6 +68,11 @@ func (c memberChange) remove(address, replacement string) *tsov1.ChangeRequest {
 	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveMember{RemoveMember: remove}}
 }
 
+// splitAddresses reads addresses that have commas or spaces between them.
+func splitAddresses(words []string) []string {
+	return strings.Fields(strings.ReplaceAll(strings.Join(words, " "), ",", " "))
+}
+
 // changeMembers makes cmd a command that changes the store's members, in the steps that plan returns. Each is safe to repeat.
 func changeMembers(cmd *cobra.Command, plan func(memberChange) (steps []*tsov1.ChangeRequest, effect string, _ error)) *cobra.Command {
 	// --destroyed lets a change of members finish while one is dead; the gain was not measured. It is off because a
@@ -75,6 +80,10 @@ func changeMembers(cmd *cobra.Command, plan func(memberChange) (steps []*tsov1.C
 	// See journal/bugs/removal-assumed-a-disk-destroyed.md.
 	destroyed := cmd.Flags().StringSlice("destroyed", nil, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
 	return change(cmd, func(req *draft, args []string) (string, error) {
+		args = splitAddresses(args)
+		if err := cmd.ValidateArgs(args); err != nil {
+			return "", err
+		}
 		for i, address := range args {
 			if err := node.CheckAddress(address); err != nil {
 				return "", err
@@ -87,8 +96,9 @@ func changeMembers(cmd *cobra.Command, plan func(memberChange) (steps []*tsov1.C
 		if err != nil {
 			return "", err
 		}
+		warnIfUnconfirmed(cmd, before)
 		warn := func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
-		steps, effect, err := plan(memberChange{args, *destroyed, before.Store, !before.Unconfirmed, warn})
+		steps, effect, err := plan(memberChange{args, splitAddresses(*destroyed), before.Store, !before.Unconfirmed, warn})
 		if err != nil {
 			return "", err
 		}
@@ -140,7 +150,7 @@ its disk, and then name it with --destroyed.
 // so, since the address may be another name for a member, whose disk must be kept.
 func planRemoval(c memberChange) (steps []*tsov1.ChangeRequest, effect string, _ error) {
 	switch size := c.Size() - c.named(); {
-	case !c.known || c.named() == 0:
+	case c.named() == 0:
 	case size < quorum.FewestMembers:
 		return nil, "", fmt.Errorf("the store would have %d members, and %d is the fewest that it can have; add some first", size, quorum.FewestMembers)
 	case quorum.Of(size).HasVacantSeat():
@@ -196,7 +206,7 @@ func planReplacement(c memberChange) ([]*tsov1.ChangeRequest, string, error) {
 		return nil, "", fmt.Errorf("nothing was replaced: %s runs %s, which lacks this command; upgrade it, or use `tso member add` and `tso member remove`", c.Members[i].Address, c.Members[i].Name)
 	}
 	// Halfway through a replacement, both count or neither does, and the store is odd.
-	switch checked := c.known && !quorum.Of(c.Size()).HasVacantSeat(); {
+	switch checked := c.Size() > 0 && !quorum.Of(c.Size()).HasVacantSeat(); {
 	case checked && c.named() == 0:
 		return nil, "", fmt.Errorf("nothing was replaced: %s", c.notAMember(old))
 	case checked && c.named() == 2:
@@ -205,8 +215,16 @@ func planReplacement(c memberChange) ([]*tsov1.ChangeRequest, string, error) {
 	// The store would have a vacant seat for as long as it waited. It still waits for a member that is healthy.
 	c.destroyed = append(c.destroyed, old)
 	steps := []*tsov1.ChangeRequest{c.remove(old, newcomer), c.add(newcomer)}
-	if c.known && c.member(old).Address == "" {
-		return steps, fmt.Sprintf("%s is a member, and nothing was removed: %s was not one", newcomer, old), nil
+	if !c.known {
+		return steps, fmt.Sprintf("%s is a member of the store now, and %s is not\nIf it was one, stop it and destroy its data directory.\n%s", newcomer, old, oldCopies), nil
+	}
+	if c.member(old).Address == "" {
+		added := "added " + newcomer
+		if c.counts(newcomer) {
+			added = newcomer + " is a member already"
+		}
+		const advice = "If an earlier command removed it, stop it and destroy its data directory.\n" + oldCopies
+		return steps, fmt.Sprintf("%s, and nothing was removed: %s was not a member\n%s", added, old, advice), nil
 	}
 	return steps, fmt.Sprintf("replaced %s by %s\nStop the old member and destroy its data directory.\n%s", old, newcomer, oldCopies), nil
 }
