@@ -40,7 +40,8 @@ var bugs = []bug{
 	plant("a lease is counted from the reply", "core/lease/holder.go",
 		"r, round.sent, round.length", "r, now, round.length").caughtBy("internal/core/lease", "TestStalledPrimaryWakesWithoutItsLease"),
 	plant("one member's grant is a lease", "core/lease/holder.go",
-		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/copies.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))"),
+		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/copies.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))").
+		caughtBy(simulator, "TestRestoredMemberSendsNothingBack"),
 	plant("a server is revoked before its grants run out", "core/store/health.go",
 		"c.stopped || m.now >= m.releaseTime(s)", "true").caughtBy(simulator, waitedOut),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
@@ -122,23 +123,27 @@ var bugs = []bug{
 	plant("a server goes on counting the members that it began with", "core/server/renew.go",
 		"if slices.Equal(s.store.counted, membership.Members) {", "if s.store.counted != nil { s.store.setMembers(s.store.counted);"),
 
-	// Forming, learning of members, and restarting. The plots in package sim catch these.
+	// Forming, learning of members, and restarting.
 	plant("empty disks form a cluster though servers remember one", "core/store/witnesses.go",
 		"(m.cluster == 0 || m.serving()):", "m.serving():"),
 	plant("a new cluster takes an init though servers remember another", "core/store/submit.go",
 		"m.refuseIfRemembered(op); err != nil", "m.refuseIfRemembered(op); false").
 		caughtBy(simulator, "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
 	plant("a store without groups calls tenants unknown", "core/store/requests.go",
-		" || len(m.catalog.Groups) == 0:", ":"),
+		" || len(m.catalog.Groups) == 0:", ":").
+		caughtBy(simulator, "TestStoreThatAwaitsARestoreCallsNoTenantUnknown"),
 	plant("an empty member believes a cluster that does not list it", "core/store/peers.go",
-		"m.cluster == 0 && heard.Follows(m.self.address) &&", "m.cluster == 0 &&"),
+		"m.cluster == 0 && heard.Follows(m.self.address) &&", "m.cluster == 0 &&").
+		caughtBy(simulator, "TestEmptyMemberJoinsItsOwnClusterThoughAnotherAnswersFirst"),
 	plant("a later era undoes a settled change of members", "core/catalog/members.go",
-		"change := other.Settled()", "change := ids.Position{}"),
+		"change := other.Settled()", "change := ids.Position{}").
+		caughtBy(simulator, "TestMemberLeavesASecondStoreThatHasYetToOpenItsEra"),
 	plant("a server follows a second store", "core/server/groups.go",
 		"d.Whole && d.Membership != nil && !d.", "false && !d.").
 		caughtBy(simulator, "TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne"),
 	plant("a restart does not ask the servers that its disk names", "core/store/witnesses.go",
-		"m.tellSilentServers()", ""),
+		"m.tellSilentServers()", "").
+		caughtBy(simulator, "TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers"),
 	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
 		"m.credible(p) && m.connected(p) &&", "m.credible(p) && m.connected(p) && p.heartbeat.InRaft && m.healthy(p) &&").
 		caughtBy(simulator, "TestRestartLosesNothingThatAReachableMemberHolds"),
