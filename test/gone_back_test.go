@@ -70,15 +70,20 @@ func (r *rig) undo(command string, args ...any) {
 		for _, p := range r.Servers() {
 			r.must(p.Start())
 		}
-		eventually(r.t, "the status names every witness", func() bool {
-			said, _ := r.Run(deadline(r.t, patience), "status", "--json")
-			return len(regexp.MustCompile(`": ?"revision \d+, and has a member's signature`).FindAllString(said, -1)) == len(r.Servers())
-		})
-		for _, p := range r.Members() {
-			awaitLog(r.t, p, "has a member's signature")
-		}
-		time.Sleep(stall) // A restart would be over by now.
+		r.awaitHalt()
 	})
+}
+
+// awaitHalt waits until the store says that every server has signed proof against it, and then for as long as a restart takes.
+func (r *rig) awaitHalt() {
+	eventually(r.t, "the status names every witness", func() bool {
+		said, _ := r.Run(deadline(r.t, patience), "status", "--json")
+		return len(regexp.MustCompile(`": ?"revision \d+, and has a member's signature`).FindAllString(said, -1)) == len(r.Servers())
+	})
+	for _, p := range r.Members() {
+		awaitLog(r.t, p, "has a member's signature")
+	}
+	time.Sleep(stall) // A restart would be over by now.
 }
 
 func TestStoreThatHasGoneBackHaltsUntilItsWitnessesAreOverruled(t *testing.T) {

@@ -298,18 +298,58 @@ func TestOlderMemberWithAnOldDiskCannotUndoAnUpgradeInARestart(t *testing.T) {
 	r.expectVersion(version.Newest)
 }
 
+// goBack kills every process, and gives each member its old log.
+func (r *rig) goBack(oldLogs [][]byte) {
+	killAll(r.Processes())
+	for i, member := range r.Members() {
+		r.must(os.WriteFile(logOf(member), oldLogs[i], 0o600))
+	}
+}
+
+// The servers have lost their files, so nothing remembers the upgrade, and no operator is needed.
 func TestStoreThatRestartsFromBeforeAnUpgradeCanFinalizeItAgain(t *testing.T) {
 	r, oldLogs := finalized(t, olderBuild(t))
 	r.outage(func() {
-		killAll(r.Processes())
-		for i, member := range r.Members() {
-			r.must(os.WriteFile(logOf(member), oldLogs[i], 0o600))
+		r.goBack(oldLogs)
+		for _, server := range r.Servers() {
+			r.must(os.RemoveAll(stateDirOf(server)))
 		}
 		r.restart(r.Processes()...)
 	})
 	r.servesAll()
 	r.expectVersion(1)
 	r.finalize()
+}
+
+// Finalizing is a command, so the servers' files prove that commands are lost. An advance could be among them.
+func TestStoreThatHasLostAnUpgradeWaitsUntilOverruledAndCanFinalizeItAgain(t *testing.T) {
+	r, oldLogs := finalized(t, olderBuild(t))
+	r.awaitMemories()
+	r.outage(func() {
+		r.goBack(oldLogs)
+		r.expectSilence(func() {
+			for _, p := range slices.Concat(r.Servers(), r.Members()) {
+				r.must(p.Start())
+			}
+			r.awaitHalt()
+		})
+		var witnesses []string
+		for address := range printed[report.Status](r, "status").Store.Witnesses {
+			witnesses = append(witnesses, string(address))
+		}
+		r.run("member overrule %s", strings.Join(witnesses, " "))
+	})
+	r.servesAll()
+	r.expectVersion(1)
+
+	// At this version the servers get no later marks, so their files still have the overruled ones.
+	r.outage(func() {
+		killAll(r.Processes())
+		r.restart(r.Processes()...)
+	})
+	r.servesAll()
+	r.finalize()
+	r.awaitMemories()
 }
 
 func TestClusterOfMixedBuildsFormsAtTheOlderVersion(t *testing.T) {
