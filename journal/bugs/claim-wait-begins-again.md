@@ -12,4 +12,4 @@ Date: 2027-01-07. Found by a sweep of the simulator, with seed 891522344667228 a
 - **Fix.** None yet. The standby could keep its record of a silent primary across its own incarnations, or `handleFork`
   could give the other members longer to be heard.
 - **Tests.** `TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew` is expected to fail. It passes if
-  the restores are left out. `TestHiddenPrimaryLosesItsGroupThoughAMemberKeepsBeingRestored` replays the seed on request.
+  the restores are left out. The seed itself now takes another course.

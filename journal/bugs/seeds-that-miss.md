@@ -23,9 +23,10 @@ lost a command, and two missed the 10 s. Two small changes to the cores have fol
 - **447854594110807, at 31927c0.** After many blackouts, a bare majority with slow disks restarted, and one client with
   hundreds of waiting tenants could reach only a standby. It was served from about 5 s on, but too slowly. Later changes
   have reshuffled that run, which waited 8.8 s at f1de3b7, so it shows nothing about a fix.
-- **700196683168623, which still fails.** The store restarted in 4 s. A client then had a backlog with calls for 65,536
+- **700196683168623.** The store restarted in 4 s. A client then had a backlog with calls for 65,536
   values, while operators moved and split its tenant several times a second. It got a few answers between the moves, and
-  one call was late. `TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving` replays it on request.
+  one call was late. The seed no longer misses, which shows nothing about a fix. A scenario with 400 such calls, and a
+  move every 20 ms, was served in 4.5 s.
 
 ## The last hunt
 

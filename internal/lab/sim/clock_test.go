@@ -12,8 +12,15 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// In these scenarios a store member is missing, so one wrong wall clock is not outvoted by the other
-// members; see journal/decisions/store-time.md. The judge fails any scenario whose timestamps get 7.5 s ahead.
+// In these scenarios a store member is missing, so one wrong wall clock leaves the median in doubt;
+// see journal/decisions/store-time.md. The judge fails any scenario in which one clock puts timestamps 7.5 s ahead.
+
+// withOneWrongClockAndTwo tells a story of three running members. If the servers' clocks were ignored, the members' middle
+// clock would still outvote one wrong clock, but not two.
+func withOneWrongClockAndTwo(t *testing.T, tell func(t *testing.T, wrong int)) {
+	t.Run("one wrong clock", func(t *testing.T) { tell(t, 1) })
+	t.Run("two wrong clocks", func(t *testing.T) { tell(t, 2) })
+}
 
 func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T) {
 	for _, members := range []int{4, 6} {
@@ -77,13 +84,16 @@ func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing
 }
 
 func TestServerOnTheMachineOfAFastMemberDoesNotVouchForIt(t *testing.T) {
-	s := newScenario(t)
-	neighbour := s.addMachine(string(s.Members[0].Address)+":2", startServer)
-	s.Servers = append(s.Servers, neighbour)
-	s.Members[0].SetWall(day)
-	neighbour.wallError = day // One clock with the member's, so the judge must allow nothing for it.
-	s.restartWith(s.Members[:3]...)
-	s.served()
+	withOneWrongClockAndTwo(t, func(t *testing.T, wrong int) {
+		s := newScenario(t)
+		neighbour := s.addMachine(string(s.Members[0].Address)+":2", startServer)
+		s.Servers = append(s.Servers, neighbour)
+		together(s.Members[:wrong]).SetWall(day)
+		neighbour.wallError = day // One clock with the member's, so the judge must allow nothing for it.
+		s.restartWith(s.Members[:3]...)
+		s.served()
+		s.expectRealTime()
+	})
 }
 
 // One virtual machine, which runs a member and a server, is reverted. Only one wall clock is wrong.
@@ -114,20 +124,22 @@ func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
 // In the remaining scenarios, nothing tells the store which servers share a member's clock.
 
 func TestServersThatShareAFastMembersClockDragNothingAlong(t *testing.T) {
-	for sharers := 1; sharers <= 2; sharers++ {
-		t.Run(fmt.Sprint(sharers, " of 5 servers"), func(t *testing.T) {
-			s := newScenario(t, func(s *Setup) { s.Servers = 5 })
-			down, fast := s.followers()[0], s.followers()[1]
-			each(s.Servers[:sharers], func(m *Machine) { m.ShareWall(fast) })
-			fast.SetWall(day)
-			down.PowerOff()
-			s.Run(10 * time.Second) // Its last clock reading is forgotten.
-			fast.Kill()
-			fast.Start()
-			s.Run(5 * time.Second)
-			s.expectRealTime()
-		})
-	}
+	withOneWrongClockAndTwo(t, func(t *testing.T, wrong int) {
+		for sharers := 1; sharers <= 2; sharers++ {
+			t.Run(fmt.Sprint(sharers, " of 5 servers"), func(t *testing.T) {
+				s := newScenario(t, func(s *Setup) { s.Servers = 5 })
+				down, fast := s.followers()[0], together(s.followers()[1:1+wrong])
+				each(s.Servers[:sharers], func(m *Machine) { m.ShareWall(fast[0]) })
+				fast.SetWall(day)
+				down.PowerOff()
+				s.Run(10 * time.Second) // Its last clock reading is forgotten.
+				fast[0].Kill()
+				fast[0].Start()
+				s.Run(5 * time.Second)
+				s.expectRealTime()
+			})
+		}
+	})
 }
 
 // The machine is reverted, disk and clock, in a blackout. Its servers are up before the others.
@@ -159,25 +171,27 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 
 // The sharers are most of the servers that the old disks list, but few of those that run.
 func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
-	down, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
-	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted[0]) })
-	snapshot := reverted.Backup()
-	down.PowerOff()
-	for i := range 3 {
-		s.Servers = append(s.Servers, s.addMachine(fmt.Sprint("added", i), startServer))
-	}
-	s.Run(time.Second)
-	s.served()
+	withOneWrongClockAndTwo(t, func(t *testing.T, wrong int) {
+		s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+		down, reverted := s.followers()[0], together{s.followers()[1], s.followers()[2]}
+		each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted[0]) })
+		snapshot := reverted.Backup()
+		down.PowerOff()
+		for i := range 3 {
+			s.Servers = append(s.Servers, s.addMachine(fmt.Sprint("added", i), startServer))
+		}
+		s.Run(time.Second)
+		s.served()
 
-	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-	s.Run(time.Second)
-	reverted.SwapDisk(snapshot)
-	reverted[0].SetWall(day)
-	each(append(reverted.and(down), s.Servers...), (*Machine).Start)
-	s.served()
-	s.Run(5 * time.Second)
-	s.expectRealTime()
+		each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+		s.Run(time.Second)
+		reverted.SwapDisk(snapshot)
+		reverted[:wrong].SetWall(day)
+		each(append(reverted.and(down), s.Servers...), (*Machine).Start)
+		s.served()
+		s.Run(5 * time.Second)
+		s.expectRealTime()
+	})
 }
 
 // The sharers are most of the listed servers, but one unlisted server that answers ties the vote until the rest are up.
@@ -317,8 +331,8 @@ func TestRestartFollowsNoFastClockThatALaterOneCouldForget(t *testing.T) {
 	s.served()
 }
 
-// The member that starts has never heard the third, and waits its doubt out. The other, which is to lead, still has the
-// third's clock and forgets it only after that wait. If it then began a wait of its own, service would take over 10 s.
+// The member that starts has never heard the lost one. Another, which is to lead, still has that clock, and forgets it during
+// the restart. If it then waited for the clocks that are left to agree, service would take over 10 s.
 func TestMemberThatForgetsAThirdClockDuringARestartDoesNotWaitAnew(t *testing.T) {
 	s := newScenario(t)
 	leader, starter, lost, survivor := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
@@ -445,21 +459,25 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
 
 // Seed 71234500010883. The member ignored every server, and so waited for a day.
 func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testing.T) {
-	t.Parallel()
-	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Seed: *scenarioSeed, Members: 4, Latency: ms / 4, Sync: ms}), t}
-	early, other := s.Members[0], s.Members[1]
-	s.until("it has saved an entry", func() bool { return ids.EraOf(early.drive.last.Term) != 0 })
-	backup := early.Backup()
-	s.Form()
-	s.served()
-	s.Run(time.Second)
-	each(s.Members, (*Machine).PowerOff)
-	s.Run(100 * ms) // No heartbeat is still on its way with the fourth clock.
-	early.SwapDisk(backup)
-	early.SetWall(day)
-	each([]*Machine{early, other, s.Members[2]}, (*Machine).Start)
-	s.served()
-	s.expect(s.Verdict() == nil, "%v", s.Verdict())
+	withOneWrongClockAndTwo(t, func(t *testing.T, wrong int) {
+		t.Parallel()
+		s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Seed: *scenarioSeed, Members: 4, Latency: ms / 4, Sync: ms}), t}
+		early, other := s.Members[0], s.Members[1]
+		s.until("it has saved an entry", func() bool { return ids.EraOf(early.drive.last.Term) != 0 })
+		backup := early.Backup()
+		s.Form()
+		s.served()
+		s.Run(time.Second)
+		each(s.Members, (*Machine).PowerOff)
+		s.Run(100 * ms) // No heartbeat is still on its way with the fourth clock.
+		early.SwapDisk(backup)
+		together{early, other}[:wrong].SetWall(day)
+		each([]*Machine{early, other, s.Members[2]}, (*Machine).Start)
+		s.served()
+		lead := s.get(s.Clients[0], 1).Time().Sub(origin) - s.now
+		s.expect(lead < maxLead, "a timestamp is %v ahead of real time", lead)
+		s.expect(s.Verdict() == nil, "%v", s.Verdict())
+	})
 }
 
 // A frozen member's readings of other clocks do not age, however long the restart has waited on the other member.

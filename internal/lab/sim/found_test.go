@@ -374,7 +374,9 @@ func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
 	s.Run(450 * ms)
 	slow.Pause() // So it goes in last, with the latest era.
 	s.After(200*ms, slow.Resume)
+	heal := s.Disturb([]*Machine{slow}, s.Members, Noise{Loss: 1}) // Or the others would follow it into that era.
 	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
+	heal()
 	era, restarted := s.Catalog().Era, s.Catalog().Applied.Revision
 	s.served()
 	slow.RepairDisk()

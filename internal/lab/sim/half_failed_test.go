@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In these scenarios a process works now and then, which does more harm than if it were dead.
@@ -134,12 +133,6 @@ func TestSeedsThatMissedTheTenSecondsAreServedInTime(t *testing.T) {
 	}
 }
 
-// A client has a backlog of the largest calls, and its tenant is moved again and again. See journal/bugs/seeds-that-miss.md.
-func TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
-	mustPass(t, Run(700196683168623, Size{}, nil))
-}
-
 // The judge fails the run if the removed member exits.
 func TestRemovedMemberRunsThoughItsOldPeersAreAnotherClusters(t *testing.T) {
 	s := newScenario(t)
@@ -154,12 +147,6 @@ func TestRemovedMemberRunsThoughItsOldPeersAreAnotherClusters(t *testing.T) {
 	said := fmt.Sprint(removed.member().Ready())
 	s.expect(strings.Contains(said, "check --peers and --data"), "it says: %s", said)
 	s.do(addMember(removed))
-}
-
-// A hidden primary keeps a group while a member is restored from snapshots again and again. See journal/bugs/seeds-that-miss.md.
-func TestHiddenPrimaryLosesItsGroupThoughAMemberKeepsBeingRestored(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Any change to a core may send the seed another way.
-	mustPass(t, Run(891522344667228, Size{}, nil))
 }
 
 // The primary holds a lease only while the restarting member runs, and that member does not count toward an exclusive round.

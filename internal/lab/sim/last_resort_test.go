@@ -55,7 +55,7 @@ func TestClientIsServedThoughTheStoreHasDroppedTheOnlyStandbyThatItReaches(t *te
 
 // A member that survives still gives routes, which clients once took for the end of the outage.
 func TestClientsSendNoMoreInAnOutageThanBeforeIt(t *testing.T) {
-	for name, membersDown := range map[string]int{"every member is down": 3, "a majority is down": 2} {
+	for name, membersDown := range map[string]int{"every member is down": 4, "a majority is down": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const callsASecond = 25

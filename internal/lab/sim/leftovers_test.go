@@ -129,6 +129,7 @@ func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.
 			s.Run(time.Second)
 			s.powerOn(s.pair.and(s.c)...)
 			s.unjudged(recoveryLimit, s.c.member().Serving)
+			s.expect(s.c.member().Serving(), "the store has not restarted, so this test proves nothing")
 			s.begin(create(99))
 			s.unjudged(5*time.Second, nil)
 			if s.a.member().Catalog().Era != s.c.member().Catalog().Era {

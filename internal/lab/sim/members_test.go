@@ -131,8 +131,7 @@ func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
 func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *testing.T) {
 	s := newScenario(t)
 	first := s.Members
-	s.replace(first[1])
-	s.replace(first[2])
+	each(first[1:], s.replace)
 	first[0].SwapDisk(nil)
 	first[0].Start()
 	s.until("the member has joined", func() bool { return first[0].member().Ready() == nil })
@@ -333,6 +332,7 @@ func TestRepeatOfAChangeCanNameAnotherDestroyedDisk(t *testing.T) {
 			op := removeDead(first)
 			if kind == catalog.AddMember {
 				op = addMember(s.NewMember())
+				op.Members = []ids.Address{first.Address} // It runs on, since five members cannot spare two.
 			} else {
 				first.Kill()
 			}

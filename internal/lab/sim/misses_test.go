@@ -180,7 +180,6 @@ func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testin
 	s.Cut([]*Machine{hidden}, s.Members)
 	each(append(where(s.Servers, func(m *Machine) bool { return m != standby }), restarted), (*Machine).PowerOff)
 	restarted.Start()
-	s.Run(8 * time.Second) // Part of the 12 s that the restart must wait.
 	s.get(s.Clients[0], 2)
 }
 

@@ -178,20 +178,26 @@ func TestSeveralOldDisksUndoNoAdvance(t *testing.T) {
 }
 
 // One member's clock is a day fast, and the member dies. Before the others have forgotten that reading, a second clock jumps.
+// Or so many jump that, with the dead one's, they are most of the clocks.
 func TestTwoFastClocksInTurnDragNoTimestamp(t *testing.T) {
 	for _, name := range []string{"four", "six", "five of four"} {
-		t.Run(name, func(t *testing.T) {
-			s := stores[name](t)
-			s.b.SetWall(day)
-			s.Run(time.Second)
-			s.b.PowerOff()
-			s.c.SetWall(day)
-			s.Run(300 * ms)
-			s.do(catalog.Operation{Kind: catalog.Resume})
-			s.Run(5 * time.Second)
-			lead := s.Catalog().Horizon.Time.Time().Sub(origin) - s.now
-			s.expect(lead < maxLead, "the store is %v ahead of real time", lead)
-		})
+		for _, most := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", most clocks: ", most), func(t *testing.T) {
+				s := stores[name](t)
+				s.b.SetWall(day)
+				s.Run(time.Second)
+				s.b.PowerOff()
+				s.c.SetWall(day)
+				if most {
+					each(s.bare[:quorum.Most(len(s.Members))], func(m *Machine) { m.SetWall(day) })
+				}
+				s.Run(300 * ms)
+				s.do(catalog.Operation{Kind: catalog.Resume})
+				s.Run(5 * time.Second)
+				lead := s.Catalog().Horizon.Time.Time().Sub(origin) - s.now
+				s.expect(lead < maxLead, "the store is %v ahead of real time", lead)
+			})
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ func (t together) and(others ...*Machine) []*Machine { return slices.Concat(othe
 func (t together) Start()                            { each(t, (*Machine).Start) }
 func (t together) PowerOff()                         { each(t, (*Machine).PowerOff) }
 
+func (t together) SetWall(ahead time.Duration) { each(t, func(m *Machine) { m.SetWall(ahead) }) }
+
 func (t together) Backup() (disks [][]byte) {
 	each(t, func(m *Machine) { disks = append(disks, m.Backup()) })
 	return disks
@@ -361,10 +363,11 @@ func TestOldDisksWaitOutALeaseThatTheyNeverKnew(t *testing.T) {
 // off with a server and a client, and with any other member that was down.
 func TestRemovedMemberAndOneOldDiskStartNoSecondStore(t *testing.T) {
 	inEveryStore(t, func(s story, fault bool) {
-		if len(s.lagging) == 0 {
-			return // A store of three can spare no member, and so removes no dead one.
-		}
 		disk, server, stray := s.b.Backup(), s.Servers[3], s.Clients[1]
+		if len(s.lagging) == 0 { // Three members can spare none, so the store grows once the disk is copied.
+			s.do(addMember(s.NewMember()))
+			s.lagging = []*Machine{s.c}
+		}
 		each(s.lagging, (*Machine).PowerOff)
 		s.Run(time.Second)
 		for _, dead := range s.lagging {

@@ -81,7 +81,7 @@ func TestLeadersMonotonicClockSteppingBackDoesNotMoveTheHorizon(t *testing.T) {
 	s.expectUsualHorizon()
 }
 
-// Two members of three go by the slower clock, which is here the leader's own. So both of its clocks agree on the jump.
+// Three members go by the middle clock. Two are slow, so that is the leader's own, and both of its clocks agree on the jump.
 func TestSlowLeaderWhoseClocksCatchUpDoesNotMoveTheHorizon(t *testing.T) {
 	const behind = 10 * time.Minute
 	for name, jump := range map[string]time.Duration{"exactly": behind, "and overshoot": 2 * behind} {
@@ -90,6 +90,7 @@ func TestSlowLeaderWhoseClocksCatchUpDoesNotMoveTheHorizon(t *testing.T) {
 			s.leaveBareMajorityAndOneServer()
 			sick := s.Leader()
 			sick.SetWall(-behind)
+			s.follower().SetWall(-behind)
 			s.Run(5 * time.Second)
 			sick.SetWall(jump - behind)
 			sick.changeClock(1, jump)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,25 +11,27 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// The leader A is slow to save a create, which B has saved already. B comes back with an old disk, and C restarts
-// too. All hear each other, and A's heartbeats name only what it has saved. If B or C is elected while A leads, A's save
-// ends, it counts what B acknowledged in its last life, and it confirms the create.
+// The leader A is slow to save a create, which the pair has saved already. The pair comes back with old disks, and C restarts
+// too. All hear each other, and A's heartbeats name only what it has saved. If another is elected while A leads, A's save
+// ends, it counts what the pair acknowledged in its last life, and it confirms the create.
 func TestRestartLosesNothingThatAReachableLeaderIsStillSaving(t *testing.T) {
 	for _, isStrict := range []bool{true, false} {
 		t.Run(fmt.Sprint("strict ", isStrict), func(t *testing.T) {
 			withAndWithout(t, func(t *testing.T, fault bool) {
 				s := newStory(t, func(s *Setup) { s.Strict = isStrict })
-				disk, era, created := s.b.Backup(), s.Catalog().Era, false
+				disk, era, created := s.pair.Backup(), s.Catalog().Era, false
 				s.c.Kill()
 				s.a.HangDisk()
 				s.Submit(create(99), func(o catalog.Outcome) { created = o.Err == nil })
 				s.Run(5 * ms)
-				s.b.Kill()
-				revertIf(fault, s.b, disk)
+				each(s.pair, (*Machine).Kill)
+				if fault {
+					s.pair.SwapDisk(disk)
+				}
 				ofLaterEra := func(m *msg.Message) bool { return ids.EraOf(raftOf(m).GetTerm()) > era } // These are 0.3 s late.
 				release := s.Disturb(s.Others(s.a), []*Machine{s.a}, Noise{Stall: true, Only: ofLaterEra})
-				each([]*Machine{s.b, s.c}, (*Machine).Start)
-				s.Await(recoveryLimit, func() bool { return s.b.member().Leading() || s.c.member().Leading() })
+				each(s.bare, (*Machine).Start)
+				s.Await(recoveryLimit, func() bool { return slices.ContainsFunc(s.bare, func(m *Machine) bool { return m.member().Leading() }) })
 				s.a.RepairDisk()
 				s.Run(5 * ms)
 				release()
@@ -71,8 +74,8 @@ func TestStrictRestartComparesTheLogOfAMemberThatDisagrees(t *testing.T) {
 	})
 }
 
-// A store of three adds a fourth member, and B dies as above. Then A and C both have old disks. With B they are enough
-// of the four, so it is --strict alone that waits for the newcomer.
+// A store of three adds a fourth member, and B dies before it hears that this is committed. Then A and C both have old disks.
+// With B they are a majority of the four, so it is --strict alone that waits for the newcomer.
 func TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds(t *testing.T) {
 	s := newStory(t, strict)
 	disks, newcomer := map[*Machine][]byte{s.a: s.a.Backup(), s.c: s.c.Backup()}, s.NewMember()

@@ -19,6 +19,9 @@ func TestMemberLeavesASecondStoreThatHasYetToOpenItsEra(t *testing.T) {
 			s.do(removeDead(dead))
 			added := s.NewMember()
 			s.do(addMember(added))
+			for range 2 { // So that the real store can spare the two.
+				s.do(addMember(s.NewMember()))
+			}
 			s.confirmACreateAndAnAdvance()
 
 			heal := s.cutOff(reverted.and(dead)...)

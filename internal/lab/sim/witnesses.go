@@ -294,7 +294,7 @@ func (d *drive) holdsNoOtherLog() bool {
 
 // mayStop reports whether a store process may exit with an error, as it must if it was started in the wrong cluster. It
 // may only for that reason, and only if the real store does not list it, even as a newcomer. Another cluster than its own must
-// really have answered at most of the addresses on its command line, or of the members that it knows.
+// really have answered at most of the addresses of the members that it knows.
 func (w *World) mayStop(m *Machine, err error) bool {
 	mostlyForeign := func(addresses []ids.Address) bool {
 		foreign := where(w.machines, func(other *Machine) bool {
@@ -304,5 +304,5 @@ func (w *World) mayStop(m *Machine, err error) bool {
 		return len(foreign) >= quorum.Most(len(addresses))
 	}
 	return strings.Contains(err.Error(), "not of the same cluster") && !slices.Contains(w.Members, m) &&
-		!w.judge.membership.Follows(m.Address) && (mostlyForeign(m.storeFlag) || mostlyForeign(m.member().Members()))
+		!w.judge.membership.Follows(m.Address) && mostlyForeign(m.member().Members())
 }

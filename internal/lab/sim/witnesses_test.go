@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -249,7 +251,7 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 		"the leader stays dead":        (*Machine).Kill,
 		"the leader has an empty disk": func(leader *Machine) { leader.SwapDisk(nil); leader.Start() },
 	} {
-		for seed := range uint64(200) { // About one seed in ten takes that course.
+		for seed := range uint64(210) { // Few seeds take that course by themselves, so the last ten are helped.
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
 				s := newScenario(t, withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
 				if name == "the leader stays dead" { // Three members could not spare it.
@@ -261,6 +263,13 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 				s.begin(removeMember(leaving))
 				s.Run(50 * ms)
 				s.expect(leaving.drive.membership().Leaving == leaving.Address, "the removal is not in the log, so this test proves nothing")
+				if removal := uint64(leaving.drive.membership().Since.Revision); seed >= 200 {
+					tooEarly := func(m *msg.Message) bool {
+						return raftMessages(pb.MsgPreVote)(m) && slices.Contains(s.Members, leaving)
+					}
+					s.Disturb(s.Others(leaving), s.Members, Noise{Loss: 1, Only: tooEarly})
+					s.Disturb([]*Machine{leaving}, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { return raftOf(m).GetCommit() >= removal }})
+				}
 				leaving.Kill()
 				lose(leader)
 				heal()
@@ -750,10 +759,10 @@ func TestStoreFormsThoughAPowerCutLosesTheNewClustersName(t *testing.T) {
 			heal := s.Disturb([]*Machine{leader}, others[:1], Noise{Loss: 1, Only: func(m *msg.Message) bool { return raftOf(m) != nil }})
 			s.until("the cluster has formed", func() bool { return leader.member().Catalog().Cluster != 0 })
 			s.Run(20 * ms)
-			each([]*Machine{leader, others[1]}, (*Machine).PowerOff)
+			each(append(others[1:], leader), (*Machine).PowerOff)
 			s.Run(10 * ms)
 			heal()
-			each([]*Machine{leader, others[1]}, (*Machine).Start)
+			each(append(others[1:], leader), (*Machine).Start)
 			s.until("the store serves", func() bool { return others[0].member().Serving() })
 		})
 	}
