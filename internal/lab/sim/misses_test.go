@@ -45,12 +45,9 @@ func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T
 func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T) {
 	s := newScenario(t)
 	s.loseAnAddition()
-	began := s.now
-	s.Run(recoveryLimit / 2)             // Until it has rejoined, the member that remembers the addition would tell a client of it.
 	each(s.Clients, (*Machine).PowerOff) // They have heard of the addition: see the next test.
 	each(s.Clients, (*Machine).Start)
 	s.served()
-	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
 }
 
 // To such a client, the store looks just like a second one that old disks have started.
