@@ -52,6 +52,24 @@ saves 140 s. Only one runs for every four cores, since two virtual cores may sha
   out. The test of imports now names directories. For the same reason, the tests that build a kept release find only the
   modules that are already in the cache. Today that release needs the same ones as this build.
 
+**Idle time is idle only within a scheduling group.** In one run, a call waited 39.6 s while a store of six rolled from
+the released build. We suspected the mix of builds. But that test used 156 s of CPU in 147 s, where it takes 1.6 cores of
+two, and a roll takes 2.0 to 2.4 of four. Other work was running on the machine, meant to be under `chrt -i 0`. With
+`kernel.sched_autogroup_enabled`, Linux first shares a core equally among the groups that `setsid` makes.
+
+| run, with the race detector | cores that it got | longest wait |
+|---|---|---|
+| the test on two cores | 1.6 | 0.45 s |
+| beside four `SCHED_IDLE` loops for 40 s, in its own group | 1.5 | 0.43 s |
+| beside the same loops, each in another group | 0.3 meanwhile | 40.0 s |
+| one roll of the members on four cores, released to new | 2.1 | 0.10 s |
+| on one core, released to new | 1 | 103 s |
+| on one core, new to new | 1 | 74 s |
+| on one core, released to released | 1 | 15 s |
+
+So it needs no mix of builds, and it ends with the starvation. Each row is one run, so the last three do not settle
+whether the new build bears starvation worse. The test now gets four cores. Run nothing else beside the suite.
+
 **Stale seeds cost most.** After changes to the store, twelve of the 43 bugs that seeds must catch outlived their first
 49 runs. A run takes about 0.2 s, so a bug that survives all 31,000 takes the whole machine for over three minutes.
 
