@@ -514,6 +514,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Tests and the lab
 
+- [Three scenarios held only under lucky seeds](bugs/scenarios-under-other-seeds.md) (**open** in part)
 - [Six seeds missed the 10 s, for five causes](bugs/seeds-that-miss.md) (**open**)
 - [Tests that invented a failure, or hid one](bugs/tests-that-hid-or-invented-failures.md)
 - [A test's free port was still in use](bugs/probed-port-in-use.md)

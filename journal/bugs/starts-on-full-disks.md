@@ -47,6 +47,7 @@ Date: 2027-01-06. Found by an independent tester.
   `TestStartingTwoMembersInTurnStopsNoServiceThoughAFullDiskIsEmpty`,
   `TestStartingTwoMembersInTurnBehindAStuckCommandStopsNoService`,
   `TestStartingTwoMembersInTurnBehindAStuckRemovalStopsNoService`,
+  `TestStuckRevocationThatReachesAHungDiskStopsNoService`,
   `TestStartingTheMembersWithGoodDisksInTurnStopsNoServerThatHasStalled` and
   `TestTenantIsCalledUnknownThoughBothMembersWithGoodDisksAreProvisional`. Left to try: the answer to a read could tell
   a stuck revocation of keys, which leases do not depend on, from a stuck change of members. A *proven* member whose

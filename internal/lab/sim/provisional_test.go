@@ -110,8 +110,32 @@ func TestStuckRevocationOfAServerStopsNoProvisionalMembersGrants(t *testing.T) {
 	s := newStory(t)
 	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
 	s.stallUntilRevocationIsSaved(s.Primary(2), s.a)
+	if stuck := s.b.drive.saving; stuck != nil && !stuck.last.Before(s.a.drive.view().Changed) {
+		s.b.drive.write(s.rand.IntN(len(stuck.record) - stuck.padding)) // A kill may otherwise let all of it reach the disk.
+	}
 	s.startInTurn(s.b, s.c)
 	s.served()
+}
+
+// The first member to start finds the revocation in its own log, so it does not grant to the primary. The second then never counts.
+func TestStuckRevocationThatReachesAHungDiskStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.stallUntilRevocationIsSaved(s.Primary(2), s.a)
+	d := s.b.drive
+	for {
+		s.until("a save has begun", func() bool { return d.saving != nil })
+		if !d.saving.last.Before(s.a.drive.view().Changed) {
+			break
+		}
+		d.finish()
+	}
+	d.write(len(d.saving.record))
+	s.startInTurn(s.b, s.c)
+	s.expectServed(s.Clients[0], 2)
 }
 
 func (s scenario) stallUntilRevocationIsSaved(server, member *Machine) {
