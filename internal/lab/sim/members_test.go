@@ -112,6 +112,7 @@ func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
 	}
 	heal := s.cutOff(cut)
 	stopped.Kill()
+	idle.Pause() // It may yet check a route, and hear of the first change.
 	for _, old := range s.Members {
 		s.replace(old)
 	}
@@ -121,11 +122,14 @@ func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
 		return s.Catalog().Servers[cut.Address].State == catalog.Live && s.Catalog().Servers[stopped.Address].State == catalog.Live
 	})
 
+	idle.Resume()
+	known := func() []ids.Address { return where(idle.process.(*clientShell).Store(), s.Catalog().Membership.Has) }
+	s.expect(len(known()) == 0, "the idle client has heard of %v", known())
 	s.Primary(3).Kill() // The only server that the client would ask about a tenant that has no route.
 	call := idle.Call(99, 1, recoveryLimit)
 	s.Await(2*recoveryLimit, func() bool { return call.Ended })
 	s.expect(call.Outcome == history.Unknown, "the idle client did not find the store: %v", call.Call)
-	s.expect(slices.Contains(idle.process.(*clientShell).Store(), s.Leader().Address), "only a server that forwards has helped the idle client")
+	s.expect(len(known()) >= ids.GroupSize, "only a server that forwards has helped the idle client") // A reply has room for so many.
 }
 
 func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *testing.T) {
