@@ -40,7 +40,22 @@ func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
 		// again. The step is small beside the lead, so that the clock still catches up.
 		number += m.config.Rand.Uint64N(min(max(lead/256, uint64(catalog.ClockSkew/eraGrain)), maxEraStep))
 	}
+	for used := m.erasOfServers(); used[number]; { // Members that go back to one snapshot twice read the same clocks twice.
+		number++
+	}
 	return ids.Era(number << spareBits)
+}
+
+// erasOfServers returns the numbers of the eras that servers remember. A server may lie, so a restart only avoids them.
+func (m *Member) erasOfServers() map[uint64]bool {
+	numbers := map[uint64]bool{}
+	for _, c := range m.contacts.all {
+		numbers[numberOf(ids.EraOf(c.committed.Term))] = true
+	}
+	for _, shown := range m.hearsay.proofs.byWitness {
+		numbers[numberOf(ids.EraOf(shown.mark.Position.Term))] = true
+	}
+	return numbers
 }
 
 // followIntoEra takes a member that is in Raft into the latest restart that another has begun. A call for votes may

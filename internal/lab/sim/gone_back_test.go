@@ -400,3 +400,30 @@ func TestServerRegistersWithItsFileAfterAChangeOfMembers(t *testing.T) {
 		})
 	}
 }
+
+// Each time the clocks go back with the disks, and so would give the second restart the era of the first. A server that ran in
+// that era would take the new one's positions for its own, and never follow the store again.
+func TestStoreThatGoesBackTwiceTakesNoEraAgain(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newStory(t, withFiles, func(s *Setup) { s.Seed += seed })
+			all := together(s.Members)
+			restore, disks, taken := s.snapshotAll(all), all.Backup(), s.now
+			for range 2 {
+				s.Run(10 * time.Second)
+				before := s.get(s.Clients[0], 2)
+				restore()
+				all.PowerOff()
+				all.SwapDisk(disks)
+				setWalls(slices.Concat(s.Members, s.Servers), taken-s.now)
+				all.Start()
+				s.Run(5 * time.Second)
+				s.acceptLoss()
+				s.expectStillAbove(before, s.Clients[0])
+				for _, m := range s.Servers {
+					s.until("every server has a lease", func() bool { return m.process.(*timestampServer).Ready(m.clock()) == nil })
+				}
+			}
+		})
+	}
+}
