@@ -50,7 +50,7 @@ func (f memoryFiles) prefix() string {
 func (f memoryFiles) list() (paths []string) {
 	written := map[string]time.Time{}
 	for _, dir := range f.dirs {
-		if checkOwnDir(dir) != nil {
+		if checkOwner(dir) != nil {
 			continue
 		}
 		entries, _ := os.ReadDir(dir) // The first write reports what is wrong with it.
@@ -106,6 +106,9 @@ func (f memoryFiles) readAll(loaded chan<- server.Memory) {
 }
 
 func readMemory(path string) (server.Memory, error) {
+	if err := checkOwner(path); err != nil {
+		return server.Memory{}, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return server.Memory{}, err

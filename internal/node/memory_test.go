@@ -85,3 +85,13 @@ func TestServerUsesNoDirectoryThatAnotherUserPutInItsWay(t *testing.T) {
 		t.Errorf("it wrote %s", path)
 	}
 }
+
+func TestServerReadsNoFileThatAnotherUserPutInAPublicDirectory(t *testing.T) {
+	f := memoryFiles{[]string{t.TempDir()}, "a:1", quiet}
+	assert.NoError(os.Chmod(f.dirs[0], os.ModeSticky|0o777))
+	assert.Must(f.save(server.Memory{Cluster: 1}))
+	if os.Chown(assert.Must(f.save(server.Memory{Cluster: 3})), os.Geteuid()+1, -1) != nil {
+		lacking.Skip(t, "the right to give a file away")
+	}
+	expectClusters(t, f, 1)
+}

@@ -28,19 +28,19 @@ func StateDirs() []string {
 	return []string{filepath.Join(home, ".local", "state", "tso"), fallback}
 }
 
-// checkOwnDir refuses a directory that another user has put where anyone may write. Its files could revoke any key.
-func checkOwnDir(dir string) error {
-	dir = filepath.Clean(dir)
-	parent, err := os.Stat(filepath.Dir(dir))
+// checkOwner refuses a directory or file that another user has put where anyone may write. It could revoke any key.
+func checkOwner(path string) error {
+	path = filepath.Clean(path)
+	parent, err := os.Stat(filepath.Dir(path))
 	if err != nil || parent.Mode().Perm()&0o002 == 0 {
 		return err
 	}
-	info, err := os.Lstat(dir)
+	info, err := os.Lstat(path)
 	if err != nil {
 		return err
 	}
 	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != 0 && owner != os.Geteuid() {
-		return fmt.Errorf("%s belongs to another user, and anyone could have made it", dir)
+		return fmt.Errorf("%s belongs to another user, and anyone could have made it", path)
 	}
 	return nil
 }
@@ -52,5 +52,5 @@ func makeOwnDir(dir string) error {
 			return err
 		}
 	}
-	return checkOwnDir(dir)
+	return checkOwner(dir)
 }
