@@ -3,8 +3,8 @@
  * off. Nothing is promised of a start out of reach, until a call has arrived.
  *
  * Meanwhile another cluster serves, which nobody has replaced. A thief has one of its members' keys, and it may take over the
- * old cluster's addresses. Its backup is restored in a drill, and by an operator who says falsely that it has stopped. To halt
- * that cluster counts as a wrong answer. So does holding up its restart, except for that operator.
+ * old cluster's addresses. Its backup is restored in a drill, and by an operator who says falsely that it has stopped. It may
+ * have been down at any other time. To halt that cluster counts as a wrong answer, and so does holding up its restart.
  *
  * A tick is the time in which a call is made and arrives. */
 
@@ -17,7 +17,7 @@ mtype = {
 	latch,       /* A wait or a halt lasts though its witnesses fall silent. */
 	inherit,     /* A backup lists the clusters that its own has replaced. */
 	outages,     /* A running store halts if its log shows that it was stopped during the restore. */
-	only_outages, /* Otherwise it does not. */
+	only_outages, /* A store that served through the restore neither halts nor waits. */
 	two_members, /* It takes two members to halt a store. */
 	named,       /* A call counts only against the cluster that it names. */
 	quiet_drill  /* A drill is no witness. */
@@ -35,10 +35,10 @@ bool servedInWait;
 bool calling; /* The successor's members call the old cluster. */
 bool other_cluster_halted;
 
-#define stops(starting, wasOut) (starting || (wasOut -> kept(outages) : !kept(only_outages)))
+#define stops(starting, wasOut) (wasOut -> (starting || kept(outages)) : !kept(only_outages))
 
-inline tellOther(members, namesIt, starting) {
-	other_cluster_halted = members >= (kept(two_members) -> 2 : 1) && (namesIt || !kept(named)) && stops(starting, false);
+inline tellOther(members, namesIt, wasOut) {
+	other_cluster_halted = members >= (kept(two_members) -> 2 : 1) && (namesIt || !kept(named)) && stops(true, wasOut);
 	assert(!other_cluster_halted)
 }
 

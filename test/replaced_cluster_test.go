@@ -179,6 +179,9 @@ func TestARehearsalWithoutDrillDoesNotHaltTheLiveCluster(t *testing.T) {
 		live.restart(member)
 	}
 	live.servesAll()
+	killAll(live.Members())
+	live.restart(live.Members()...)
+	live.servesAll()
 
 	killAll(rehearsal.Processes())
 	live.everyMemberReports("no successor", func(s report.Status) bool { return s.Store.ReplacedBy == "" })

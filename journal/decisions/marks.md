@@ -58,6 +58,10 @@ status and `tso member overrule` all apply. A member that halts by mistake joins
 - **After a change of members, a server with its file could never register.** Members reused a whole view from before
   the change, which the server took for a second store's. The outside check found that; 3,000 random runs had not.
   Members now encode a new one after a change.
+- **A store that went back to one snapshot twice, with its clocks, took the same era twice,** in 4 seeds of 8. Running
+  servers took the new history's positions for their own, and never served again. A restart now skips every era that a
+  server remembers. To rise above the marks' eras was not enough, since a running server shows its mark only once a
+  second. Its renewals come sooner, but may lie, so they can only make a restart skip a number.
 - **A zero mark reached the log of a cluster at version 2,** and stopped the released build. It is a pointer now.
 
 ## The file

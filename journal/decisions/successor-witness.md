@@ -4,10 +4,10 @@ Date: 2027-01-08
 
 - **Problem.** A region lost power, was restored elsewhere, and regained power. The shipped units start at boot, so both
   clusters served, and timestamps went back 5.2 s. Both said that all was well.
-- **Choice.** The new members call the old addresses every 250 ms. A store that hears two of them does not restart. One
-  that is running halts only if its own log shows that it was stopped during the restore.
-- **Deciding figure.** A store listens for 500 ms before it restarts, so two calls fit, and the old cluster serves
-  nothing. `spec/successor.pml` gives a wrong answer without any one of its ten rules.
+- **Choice.** The new members call the old addresses every 250 ms. A store that hears two of them does not restart, or
+  halts, but only if its own log shows that it was stopped during the restore.
+- **Deciding figure.** After an outage a store listens for 2 s before it restarts, so a call fits from any region, and the
+  old cluster serves nothing. `spec/successor.pml` gives a wrong answer without any one of its ten rules.
 
 ---
 
@@ -18,15 +18,22 @@ Date: 2027-01-08
    that a firewall opened. `--drill` helps only those who have heard of it.
 2. *Only one that is starting* (reasoned). It needs no clock. But a region's power can return before its network, and
    that store would serve for good.
-3. *One that is starting, or was stopped for the restore.* Chosen. The catalog keeps its last 16 gaps of 10 s or more
+3. *One that is starting, or was stopped for the restore.* Built second. A forgotten copy then kept the live store from
+   restarting after any blackout, as an independent check showed on real processes.
+4. *Only one that was stopped for the restore.* Chosen. The catalog keeps its last 16 gaps of 10 s or more
    between entries, and a call says when the restore began. The comparison allows the 10 s between the two clusters'
-   clocks that a restore assumes anyway. Worse clocks can only affect a running store.
+   clocks that a restore assumes anyway. With worse clocks the restore is itself unsafe.
 
-The price of 3 is that a cluster which was merely cut off goes on serving when the cut heals, where 1 halted it. That
+The price of 4 is that a cluster which was merely cut off goes on serving, even after a restart, where 1 halted it. That
 case and a rehearsal give both clusters the same history, so no rule can halt one and spare the other. Both clusters
-report it. A forgotten copy still holds up the live store's restart, but is in its status for as long as it is in reach.
+report it.
 
-A member does not judge by its own last entry: one that was down during a rehearsal would halt alone, and stay so.
+A member does not halt by its own last entry: one that was down during a rehearsal would halt alone, and stay so. It only
+withholds its vote in a restart, until it has copied a later log.
+
+**How long a store listens.** At first it was the usual 500 ms, which left a call 250 ms. But a call under TLS takes
+three round trips, so from another continent it came after the first timestamps. A store whose last entry is 10 s old
+now waits the 2 s that it would for a missing member. That adds 1.5 s to such an outage, and nothing to a brief one.
 
 **Two members, by a call of their own.** One key may be stolen. The calls avoid the links between peers, along which
 a member would take the other cluster's secrets and revocations. Each dials afresh, since a dial that began while a

@@ -22,11 +22,21 @@ type Outage struct {
 	From, To stamp.Timestamp
 }
 
+// IsOutAt reports whether an entry of some time would end an outage, in which the cluster could have been replaced.
+func (c *Catalog) IsOutAt(next stamp.Timestamp) bool {
+	return c.Version >= version.Witnesses && len(c.Groups) > 0 && next.Past(c.Time) >= shortestOutage
+}
+
 // noteOutage records the gap before an entry of some time, if it is long.
 func (c *Catalog) noteOutage(next stamp.Timestamp) {
-	if c.Version >= version.Witnesses && len(c.Groups) > 0 && next.Past(c.Time) >= shortestOutage {
+	if c.IsOutAt(next) {
 		c.Outages = slices.Concat(c.Outages[max(0, len(c.Outages)+1-maxOutages):], []Outage{{From: c.Time, To: next}})
 	}
+}
+
+// EndsBeforeRestore reports whether the last entry may be older than a restore that began at some time, by another cluster's clocks.
+func (c *Catalog) EndsBeforeRestore(began stamp.Timestamp) bool {
+	return c.Time.Past(began) <= RestoreSlack
 }
 
 // WasOutDuringRestore reports whether an outage spans the wait of a restore that began at some time, by another cluster's clocks.

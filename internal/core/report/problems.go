@@ -77,7 +77,7 @@ func (r Status) problems() []string {
 	}
 	if r.Store.ReplacedBy != "" {
 		p = append(p, fmt.Sprintf("Cluster %s was restored in place of this one, and a database that uses both can get a timestamp twice. "+
-			"Stop this cluster for good. Or if that one is only a rehearsal, stop it: this store cannot restart while it runs.", r.Store.ReplacedBy))
+			"Stop this cluster for good. Or if that one is only a rehearsal, stop it, or run `tso member forget-replaced` in it.", r.Store.ReplacedBy))
 	}
 	if r.Store.Waiting != "" {
 		p = append(p, fmt.Sprintf("Store member %s says: %s.", r.Store.Reporter, r.Store.Waiting))

@@ -11,14 +11,14 @@ import (
 
 // An operator who restores a backup vouches that its cluster has stopped for good, but machines start by themselves when their
 // power returns. So the restored cluster's members keep calling the old members' addresses, more often than a store that
-// starts listens for witnesses. A store that hears two of them does not restart. One is not enough, since its key may be stolen.
+// starts listens for witnesses. A store that hears two of them does not restart, or halts. One may be a thief.
 //
-// A store that is running halts only if it really was stopped during the restore. Otherwise the operator's word was false, and
+// That holds only for a store that really was stopped during the restore. Otherwise the operator's word was false, and
 // the restore may be a rehearsal beside the cluster that the databases use. spec/successor.pml models this.
 
 const (
-	// SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of listenTime for
-	// the call to connect and arrive.
+	// SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of a restart's wait
+	// for the call to connect and arrive.
 	SupersedeInterval = listenTime / 2
 	enoughSuccessors  = 2
 )
@@ -55,8 +55,6 @@ func (s successors) corroborated(test func(Succession) bool) (calls []Succession
 	return calls
 }
 
-func anyCall(Succession) bool { return true }
-
 // Supersede takes in a call from a member of a restored cluster.
 func (m *Member) Supersede(now clock.Instant, call Succession) {
 	m.now = now
@@ -82,7 +80,7 @@ func (m *Member) successorsAgainstRestart() (found []Witness) {
 	if m.serving() {
 		return nil
 	}
-	for _, s := range m.hearsay.successors.corroborated(anyCall) {
+	for _, s := range m.hearsay.successors.corroborated(func(s Succession) bool { return m.catalog.EndsBeforeRestore(s.Stopped) }) {
 		found = append(found, s.witness())
 	}
 	return found
@@ -90,7 +88,7 @@ func (m *Member) successorsAgainstRestart() (found []Witness) {
 
 // replacedBy returns the ID of a cluster that has been restored in place of this one, in hexadecimal, or "".
 func (m *Member) replacedBy() string {
-	if calls := m.hearsay.successors.corroborated(anyCall); len(calls) > 0 {
+	if calls := m.hearsay.successors.corroborated(func(Succession) bool { return true }); len(calls) > 0 {
 		return calls[0].Successor.Hex()
 	}
 	return ""
