@@ -170,9 +170,10 @@ func (p *Process) ready(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%v is not ready: %w", p, err)
 	}
-	response.Body.Close()
+	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%v is not ready: %s", p, response.Status)
+		why, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("%v is not ready: %s: %s", p, response.Status, strings.TrimSpace(string(why)))
 	}
 	return nil
 }
