@@ -61,3 +61,8 @@ takes two old disks, and to wait would leave the seat vacant. The simulator decl
   two far members outvoted a near one's time.
 - `TestMemberWhoseDiskHasJustTurnedSlowStaysProven` began to fail. Its saves were drawn from 1.5 to 4.5 s, and one of
   over 4 s counts as a full disk, so it had failed under 4 of 40 seeds before. It now times each save.
+- An independent check broke the same rules in 0.1.0 and in this build, and compared which scenarios failed. Over a dozen
+  more ports had lost their rule. Three members outvote one wrong clock, so no ported scenario needed the servers'
+  clocks. Other stories left the fourth member unharmed.
+- A restart still waits for the lag of far members' clocks (`wallLag`), with a margin for its own rate (`surely`). Only
+  the deleted scenarios of disagreeing clocks were seen to fail without that wait or that margin.

@@ -374,7 +374,12 @@ func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
 	s.Run(450 * ms)
 	slow.Pause() // So it goes in last, with the latest era.
 	s.After(200*ms, slow.Resume)
-	heal := s.Disturb([]*Machine{slow}, s.Members, Noise{Loss: 1}) // Or the others would follow it into that era.
+	heal := s.Disturb([]*Machine{slow}, s.Members, Noise{Only: func(m *msg.Message) bool {
+		if m != nil && m.Heartbeat != nil {
+			m.Heartbeat.Term = era.FirstTerm() // Or the others would follow it. Losing these would make them wait until it knows better.
+		}
+		return false
+	}})
 	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
 	heal()
 	era, restarted := s.Catalog().Era, s.Catalog().Applied.Revision

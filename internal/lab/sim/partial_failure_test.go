@@ -51,18 +51,22 @@ func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 }
 
 func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
-	s := newScenario(t, withLease(3*time.Second), withMembers(6))
-	leader, followers := s.Leader(), s.followers()
-	s.disturbBoth([]*Machine{leader}, followers[1:], Noise{Loss: 1, Only: allButReservations})
-	s.begin(move(2, 1))
-	s.Run(10 * ms)
-	s.expectMoveOnlyOn(leader, followers[0]) // So only that follower can be elected without a restart.
-	leader.PowerOff()
-	followers[0].SlowDisk(2 * time.Second)
-	reboot(followers[1])
-	s.Run(4500 * ms)
-	s.expect(followers[1].member().Ready() == nil, "it is still waiting")
-	s.served()
+	for name, rebooted := range map[string]int{"it is elected first": 1, "it must hand its log over": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withLease(3*time.Second), withMembers(6))
+			leader, followers := s.Leader(), s.followers()
+			s.disturbBoth([]*Machine{leader}, followers[1:], Noise{Loss: 1, Only: allButReservations})
+			s.begin(move(2, 1))
+			s.Run(10 * ms)
+			s.expectMoveOnlyOn(leader, followers[0]) // So only that follower can be elected without a restart.
+			leader.PowerOff()
+			followers[0].SlowDisk(2 * time.Second)
+			each(followers[1:1+rebooted], reboot)
+			s.Run(4500 * ms)
+			s.expect(followers[1].member().Ready() == nil, "it is still waiting")
+			s.served()
+		})
+	}
 }
 
 func TestLeaderWhoseFollowersHaveAllStartedAnewDoesNotPutOffARestart(t *testing.T) {
