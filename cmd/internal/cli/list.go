@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -78,6 +79,9 @@ func listGroups(ctx context.Context, cmd *cobra.Command, store admin.Client, of 
 	l, err := store.List(ctx, of, withTenants)
 	if err != nil {
 		return nil, report.Detail{}, err
+	}
+	if l.Unconfirmed && of == (report.Subject{}) && len(l.Groups) == 0 {
+		return nil, report.Detail{}, fmt.Errorf("%s knows of no groups, but no leader answered, so it may be behind\n`tso status` says what is wrong", l.Store.Reporter)
 	}
 	warnIfUnconfirmed(cmd, l.Status)
 	detail, err := l.Detail(of)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/base/assert"
@@ -93,5 +95,20 @@ func expectWording(t *testing.T, newStore func() api.Store, wants map[string]str
 				t.Errorf("tso %s: %v; it printed %q; want %q", line, err, &printed, want)
 			}
 		})
+	}
+}
+
+// A script would take an empty list for the truth, whatever is said on stderr.
+func TestAMemberThatKnowsNothingYetGivesNoEmptyList(t *testing.T) {
+	address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: recoveringStore{elected: time.Now().Add(time.Hour)}})
+	for _, cmd := range []*cobra.Command{tenantList(), groupList()} {
+		var printed strings.Builder
+		assert.NoError(cmd.ParseFlags([]string{"--json", "--store", address}))
+		cmd.SetContext(t.Context())
+		cmd.SetOut(&printed)
+		cmd.SetErr(io.Discard)
+		if err := cmd.RunE(cmd, nil); err == nil || !strings.Contains(err.Error(), "may be behind") || printed.Len() > 0 {
+			t.Errorf("%s: %v; it printed %q", cmd.Short, err, &printed)
+		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// Each of these calls returns the leader's answer or, if no leader answers, any member's, as Unconfirmed. A member of
+// Each of these calls returns the leader's answer or, if no leader answers, the furthest member's, as Unconfirmed. A member of
 // release 0.1.0 answers a call for a part of the status with the whole, which does as well.
 
 const (
@@ -62,8 +62,52 @@ func (c Client) status(ctx context.Context, req *tsov1.StatusRequest) (report.St
 			seen, from = again, source
 		}
 	}
+	if err == nil && !from.leader {
+		seen, from.address = c.furthest(ctx, req, seen, from.address)
+	}
 	markUnconfirmed(&seen, !from.leader)
 	return seen, from.address, err
+}
+
+// furthest asks the other members too, and returns the status of the one that has applied the most. The first to answer may lack
+// any confirmed command, even the one that made all the tenants.
+func (c Client) furthest(ctx context.Context, req *tsov1.StatusRequest, best report.Status, at string) (report.Status, string) {
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	others := slices.DeleteFunc(slices.Clone(c.Members), func(member string) bool { return member == at })
+	all, errs := askEach(ctx, c, others, func(ctx context.Context, one Client) (report.Status, error) {
+		timeout := leaderTimeout
+		if slices.ContainsFunc(best.Store.Members, func(m report.Member) bool { return m.Reachable && string(m.Address) == one.Members[0] }) {
+			timeout = unreachableAfter // It runs, though it may be slow.
+		}
+		return one.statusOnce(ctx, req, timeout)
+	})
+	for i, seen := range all {
+		if errs[i] == nil && seen.Store.Revision > best.Store.Revision {
+			best, at = seen, others[i]
+		}
+	}
+	return best, at
+}
+
+// statusOnce asks a client's one member, and does not try again if that is down.
+func (c Client) statusOnce(ctx context.Context, req *tsov1.StatusRequest, timeout time.Duration) (seen report.Status, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (jsonResponse, error) {
+		response, err := callStatus(req)(ctx, member, false)
+		if err != nil {
+			cancel()
+		}
+		return response, err
+	})
+	if err == nil {
+		err = json.Unmarshal([]byte(response.GetJson()), &seen)
+	}
+	return seen, err
 }
 
 func markUnconfirmed(seen *report.Status, unconfirmed bool) {

@@ -47,8 +47,14 @@ func (m *crowded) Status() report.Status {
 	m.statuses.Add(1)
 	time.Sleep(m.delay)
 	status := m.member.Status()
-	status.Groups = m.groups
+	status.Groups, status.Store.Revision = m.groups, m.Position().Revision
 	return status
+}
+
+func (m *crowded) Outline(focus report.Focus) report.Status {
+	outline := m.member.Outline(focus)
+	outline.Store.Revision = m.Position().Revision
+	return outline
 }
 
 func (m *crowded) dial(t *testing.T) tsov1.AdminClient {
@@ -158,5 +164,26 @@ func TestTheCallsOfOneCommandShareAConnection(t *testing.T) {
 	assert.Must(c.Status(t.Context()))
 	if connections.Load() != 1 {
 		t.Errorf("the client connected %d times", connections.Load())
+	}
+}
+
+// The member that has yet to apply the init is the quickest to answer.
+func TestWithoutALeaderAListComesFromTheFurthestMember(t *testing.T) {
+	t.Parallel()
+	behind, ahead := newMember(t), newCrowded(t, 1, 0)
+	ahead.leader.Store(nil)
+	far := relay(t, ahead.address, func(to, from net.Conn) {
+		for piece := make([]byte, 1<<20); ; {
+			n, err := from.Read(piece)
+			if err != nil {
+				return
+			}
+			time.Sleep(20 * time.Millisecond)
+			to.Write(piece[:n])
+		}
+	})
+	got, err := client(behind.address, far).Status(t.Context())
+	if err != nil || !got.Unconfirmed || got.Totals().Tenants != manyTenants {
+		t.Errorf("Status has %d tenants, %v; want %d, unconfirmed", got.Totals().Tenants, err, manyTenants)
 	}
 }
