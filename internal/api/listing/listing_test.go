@@ -122,9 +122,9 @@ func TestALongListingIsKeptInAFileThatHasNoName(t *testing.T) {
 		t.Error("the tenants have changed, or a file is left")
 	}
 
-	t.Setenv("TMPDIR", filepath.Join(dir, "missing"))
-	if _, err := receiveAll(pages, io.EOF); err == nil || !strings.Contains(err.Error(), "set TMPDIR") {
-		t.Errorf("with no room for a file: %v", err)
+	t.Setenv("TMPDIR", filepath.Join(dir, "missing")) // As in the shipped pods, whose root is read-only.
+	if l, err := receiveAll(pages, io.EOF); err != nil || !reflect.DeepEqual(assert.Must(l.Load()).Groups, status.Groups) {
+		t.Errorf("with no room for a file, the tenants are not all there: %v", err)
 	}
 }
 

@@ -89,9 +89,7 @@ func (l *Listing) fill(kept *spool, pending []uint64, receive func() (*tsov1.Lis
 				pending = page.Tenants
 			}
 			some := pending[:min(lacking, len(pending))]
-			if err := kept.add(g.ID, some); err != nil {
-				return err
-			}
+			kept.add(g.ID, some)
 			l.Highest, lacking, pending = max(l.Highest, ids.TenantID(some[len(some)-1])), lacking-len(some), pending[len(some):]
 		}
 	}

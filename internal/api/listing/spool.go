@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"os"
 
@@ -25,6 +24,8 @@ type spool struct {
 	file  *os.File // Nil until it is needed. It has no name, so it is gone however the process ends.
 	filed int64    // The bytes in the file.
 	held  []byte   // The bytes after those.
+	// The file could not be written, as in a read-only container. The rest stays in memory, at up to 10 bytes a tenant.
+	unwritable bool
 
 	runs map[ids.GroupID]run
 }
@@ -36,7 +37,7 @@ type run struct {
 }
 
 // add appends tenants to the latest group, or begins another.
-func (s *spool) add(group ids.GroupID, tenants []uint64) error {
+func (s *spool) add(group ids.GroupID, tenants []uint64) {
 	r, begun := s.runs[group]
 	if !begun {
 		r.start = s.filed + int64(len(s.held))
@@ -46,13 +47,9 @@ func (s *spool) add(group ids.GroupID, tenants []uint64) error {
 	}
 	r.end = s.filed + int64(len(s.held))
 	s.runs[group] = r
-	if len(s.held) <= maxHeldBytes {
-		return nil
+	if len(s.held) > maxHeldBytes && !s.unwritable {
+		s.unwritable = s.spill() != nil
 	}
-	if err := s.spill(); err != nil {
-		return fmt.Errorf("so long a list needs a temporary file; set TMPDIR to a directory with room: %w", err)
-	}
-	return nil
 }
 
 func (s *spool) spill() (err error) {
@@ -65,9 +62,11 @@ func (s *spool) spill() (err error) {
 			return err
 		}
 	}
-	_, err = s.file.Write(s.held)
+	if _, err := s.file.Write(s.held); err != nil {
+		return err
+	}
 	s.filed, s.held = s.filed+int64(len(s.held)), s.held[:0]
-	return err
+	return nil
 }
 
 func (s *spool) open(group ids.GroupID) func() (ids.TenantID, error) {
