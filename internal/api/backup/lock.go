@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -34,8 +35,17 @@ func lock(dir string) (unlock func(), _ error) {
 	}
 }
 
+// openLock opens another user's file only for reading, which is enough for a lock on a local disk.
 func openLock(name string) (*os.File, error) {
-	return os.OpenFile(name, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o666)
+	file, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o666)
+	if !errors.Is(err, fs.ErrPermission) {
+		return file, err
+	}
+	file, reading := os.OpenFile(name, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if reading != nil {
+		return nil, err
+	}
+	return file, nil
 }
 
 // hasName reports whether the last holder of a lock has left its file in place. It opens the name, since NFS may answer a mere
