@@ -35,3 +35,16 @@ func TestADamagedRegisterIsRefused(t *testing.T) {
 		t.Error("half a certificate was accepted")
 	}
 }
+
+// An operator keeps the list where the machines are given it from, and links to it.
+func TestARevocationReachesTheFileThatTheRegisterLinksTo(t *testing.T) {
+	dir, distributed := t.TempDir(), t.TempDir()
+	issue(assert.Must(OpenAuthority(dir)), Identity{Role: Client, Name: "app"})
+	assert.NoError(os.WriteFile(filepath.Join(distributed, RevokedFile), nil, 0o644))
+	assert.NoError(os.Symlink(filepath.Join(distributed, RevokedFile), filepath.Join(dir, RevokedFile)))
+
+	assert.NoError(Register(dir).AddRevoked(assert.Must(Register(dir).Issued())[0]))
+	if revoked, err := RevokedIn(distributed); err != nil || len(revoked) != 1 {
+		t.Errorf("the file has %d certificates, and %v; want one", len(revoked), err)
+	}
+}
