@@ -50,10 +50,15 @@ type Activity struct {
 	Top
 	Events  []Event  `json:"events"`  // Newest first.
 	Samples []Sample `json:"samples"` // Of the last few minutes, oldest first.
+	// Idle is the usage of a tenant that Top lacks, if its primary's reports show that it has had no requests.
+	Idle *Usage `json:"idle,omitempty"`
 
 	// Unconfirmed is set by the operator's client if no leader answered. The member that did may have an empty disk.
 	Unconfirmed bool `json:"-"`
 }
+
+// Own returns the usage of the subject itself, or nil if it is not known.
+func (a Activity) Own(of Subject) *Usage { return cmp.Or(a.Top.Own(of), a.Idle) }
 
 // Caveat is what a reader of an Unconfirmed activity must be told.
 func (Activity) Caveat() string {

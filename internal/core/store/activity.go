@@ -76,6 +76,9 @@ func (m *Member) Activity(run Runner, of report.Subject) (a report.Activity) {
 		past, events, now, wall = m.stats, m.catalog.History.Events(), at, m.bestTime().Time().UTC()
 	})
 	a.Top = usage(past.reports.inWindow(now), func(r *loadReport) iter.Seq[msg.Usage] { return r.within(of) })
+	if of.Tenant != 0 && len(a.Tenants) == 0 {
+		a.Idle = idleUsage(past.reports.inWindow(now), of)
+	}
 	a.Samples = report.OrEmpty(past.samplesOf(of, now, wall))
 	events = slices.DeleteFunc(events, func(e *catalog.Event) bool { return !concerns(e, of) })
 	slices.SortFunc(events, func(a, b *catalog.Event) int { return cmp.Compare(b.Number, a.Number) })
@@ -129,14 +132,36 @@ func (r *loadReport) within(s report.Subject) iter.Seq[msg.Usage] {
 				return
 			}
 		}
-		if s.Group != 0 { // A server lists its groups in order.
-			if at, found := slices.BinarySearchFunc(r.Groups, s.Group, func(u msg.Usage, id ids.GroupID) int { return cmp.Compare(u.Group, id) }); found {
+		if s.Group != 0 {
+			if at, found := r.findGroup(s.Group); found {
 				yield(r.Groups[at])
 			}
 		} else if s.Tenant == 0 {
 			yield(r.Total)
 		}
 	}
+}
+
+// findGroup returns the index of a group's figures. A server lists its groups in order.
+func (r *loadReport) findGroup(id ids.GroupID) (at int, found bool) {
+	return slices.BinarySearchFunc(r.Groups, id, func(u msg.Usage, id ids.GroupID) int { return cmp.Compare(u.Group, id) })
+}
+
+// idleUsage returns the usage of a tenant that some reports do not list. It is nil unless those on the tenant's group prove
+// that it is zero: the whole group was idle, or the list had room for every tenant that was not.
+func idleUsage(reports []loadReport, of report.Subject) (idle *report.Usage) {
+	isIdle := func(u msg.Usage) bool { return u.Rate == 0 && u.Waits == msg.Waits{} }
+	for _, r := range reports {
+		switch at, found := r.findGroup(of.Group); {
+		case !found:
+		case isIdle(r.Groups[at]) || len(r.Tenants) < msg.BusiestTenants || isIdle(r.Tenants[msg.BusiestTenants-1]):
+			of.Server = r.Server
+			idle = &report.Usage{Subject: of}
+		default:
+			return nil
+		}
+	}
+	return idle
 }
 
 // subjectOf returns what some of the report's figures are about.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
 )
@@ -38,6 +39,34 @@ func TestUsageAveragesRecentReportsAndFollowsAGroupThatMoves(t *testing.T) {
 	}
 	if servers := m.Activity(run, report.Subject{}).Servers; len(servers) != 2 || servers[0].Server != "s:1" || servers[0].Rate != 300 {
 		t.Errorf("the servers' usage is %+v; want s:1 first", servers)
+	}
+}
+
+func TestAnIdleTenantHasAUsageWhereTheReportsProveIt(t *testing.T) {
+	others := func(count int, rate uint32) (tenants []msg.Usage) {
+		for i := range ids.TenantID(count) {
+			tenants = append(tenants, msg.Usage{Tenant: 2 + i, Group: 2, Rate: rate})
+		}
+		return tenants
+	}
+	idle, busy := []msg.Usage{{Group: 1}}, []msg.Usage{{Group: 1, Rate: 9}}
+	for name, test := range map[string]struct {
+		groups, tenants []msg.Usage
+		proven          bool
+	}{
+		"its group is idle":                    {idle, others(msg.BusiestTenants, 9), true},
+		"the list had room for it":             {busy, others(msg.BusiestTenants-1, 9), true},
+		"the list is full of idle tenants":     {busy, others(msg.BusiestTenants, 0), true},
+		"the list is full of busier tenants":   {busy, others(msg.BusiestTenants, 9), false},
+		"no primary has reported on it lately": {nil, nil, false},
+	} {
+		m, of := fullSized(t), report.Subject{Tenant: 2001}
+		m.Step(1, "s:0", &msg.Message{Load: &msg.Load{Server: "s:0", Groups: test.groups, Tenants: test.tenants}})
+		got := m.Activity(func(event func(clock.Instant)) { event(1) }, of).Own(of)
+		want := report.Usage{Subject: report.Subject{Tenant: 2001, Group: 1, Server: "s:0"}}
+		if test.proven != (got != nil) || test.proven && *got != want {
+			t.Errorf("%s: the tenant's usage is %+v", name, got)
+		}
 	}
 }
 
