@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const defaultCertDir = "certs"
@@ -106,7 +107,7 @@ func listCertificates(issued []trust.Certificate) result {
 func (o certOptions) identities() (all []trust.Identity, err error) {
 	add := func(role trust.Role, names []string) {
 		for _, name := range names {
-			all = append(all, trust.Identity{Role: role, Name: name, Expires: time.Now().Add(o.life)})
+			all = append(all, trust.Identity{Role: role, Name: strings.TrimSpace(name), Expires: time.Now().Add(o.life)})
 		}
 	}
 	add(trust.Store, o.members)
@@ -117,7 +118,7 @@ func (o certOptions) identities() (all []trust.Identity, err error) {
 		name, tenants, limited := strings.Cut(client, "=")
 		add(trust.Client, []string{name})
 		if limited {
-			all[len(all)-1].Tenants, err = trust.ParseTenants(tenants)
+			all[len(all)-1].Tenants, err = trust.ParseTenants(strings.ReplaceAll(tenants, ", ", ","))
 			if err != nil {
 				return nil, fmt.Errorf("--client %s: %w", name, err)
 			}
@@ -149,7 +150,7 @@ func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) erro
 	for i, id := range identities {
 		requests[i].Identity = id
 		if id.Role == trust.Store {
-			requests[i].Aliases = o.aliases
+			requests[i].Aliases = report.List(o.aliases, strings.TrimSpace)
 		}
 	}
 	dirs, err := authority.IssueAll(requests...)

@@ -217,12 +217,17 @@ func family(use, short string, commands ...*cobra.Command) *cobra.Command {
 
 // parseIDs parses a list of arguments, each of which holds one ID or several separated by commas.
 func parseIDs(noun string, words []string) (all []uint64, _ error) {
-	for word := range strings.SplitSeq(strings.Join(words, ","), ",") {
-		id, err := ids.Parse(noun, word)
-		if err != nil {
-			return nil, err
+	for i, list := range words {
+		if i < len(words)-1 { // The shell has cut "1, 2" after the comma.
+			list = strings.TrimSuffix(list, ",")
 		}
-		all = append(all, id)
+		for word := range strings.SplitSeq(list, ",") {
+			id, err := ids.Parse(noun, word)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, id)
+		}
 	}
 	return all, nil
 }

@@ -14,7 +14,7 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-const uncompared = "\nuntil its upgrade to version 3 is finalized, the cluster cannot tell which tenants existed"
+const uncompared = "\nthe cluster cannot tell which tenants existed: its upgrade to version 3 is not finalized, or too many commands came meanwhile"
 
 // created says what a `tenant create` has done.
 func created(tenants []uint64, above stamp.Timestamp, done *tsov1.ChangeResponse) result {
@@ -74,9 +74,9 @@ func withTime(ts stamp.Timestamp) string {
 	return fmt.Sprintf("%d (%s)", ts, ts.Time().UTC().Format(millisecondLayout))
 }
 
-// except returns the tenants that a sorted list lacks.
+// except returns, in order and once each, the tenants that a sorted list lacks.
 func except(tenants, sorted []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(tenants), func(tenant uint64) bool {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tenants))), func(tenant uint64) bool {
 		_, found := slices.BinarySearch(sorted, tenant)
 		return found
 	})

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+)
+
+// --members "a:1, b:1" must not certify the host " b".
+func TestASpaceAfterACommaIsNoPartOfACertifiedName(t *testing.T) {
+	o := certOptions{dir: t.TempDir(), members: []string{" b:1"}, aliases: []string{" lb"}, clients: []string{"app=7, 10-19"}, life: time.Hour}
+	cmd := new(cobra.Command)
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	if err := o.run(cmd); err != nil {
+		t.Fatal(err)
+	}
+	issued := assert.Must(trust.Register(o.dir).Issued())
+	if member := issued[0]; member.Name != "b:1" || !slices.Equal(member.X509.DNSNames, []string{"b", "lb"}) || issued[1].Tenants.String() != "7,10-19" {
+		t.Errorf("it certified %q as %q, and the tenants %v", member.Name, member.X509.DNSNames, issued[1].Tenants)
+	}
+}
