@@ -404,6 +404,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A drain did not stay done](bugs/drain-forgotten.md)
 - [A backup or a rebalance could be missing from `tso events`](bugs/lost-notes.md) (**limit**)
 - [`tso status` named primaries while every server was dead](bugs/dead-primaries-in-status.md)
+- [A member that was behind made a list come out empty](bugs/empty-list.md)
 - [A reused ID hid a command from the events](bugs/hidden-command.md)
 - [A reused ID backdated a command in the events](bugs/backdated-command.md)
 - [A drained server inherited groups from a dead one](bugs/drained-server-inherited.md)

@@ -48,7 +48,8 @@ that fails halfway could not begin again at another member, and a slow pipe woul
 | `tenant list` alone, MiB | 217 | 209 | 54 |
 
 Most of the old `tenant show` was a wait for the primary to report a quiet tenant's load. It now prints the load only if
-the store has it, and names `tso top --tenant` otherwise.
+the store has it, and names `tso top --tenant` otherwise. The store also has it where the reports prove it zero: the
+group was idle, or the list of busiest tenants had room to spare.
 
 ## The largest catalog
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func withID(id uint64, op Operation) Operation {
@@ -104,4 +105,17 @@ func TestAClusterThatKeepsNoDeletionsGivesEveryBoundAndTakesNoDemand(t *testing.
 		t.Errorf("the catalog says %+v, and has the records %v", a, s.Deletions)
 	}
 	s.refuses(mustChange(2, remove(2)), "finalize")
+}
+
+// The first answer is lost, and other commands take the room of this one's record before it is tried again.
+func TestARetryIsKnownThoughManyCommandsCameBetween(t *testing.T) {
+	if knownbug.Expect(t, `left \[20\] unchanged`) {
+		return
+	}
+	s := small(t)
+	s.leavesUnchanged(withID(1, create(0, 20)))
+	for id := range uint64(queuedCommands) {
+		s.do(withID(2+id, remove(span[ids.TenantID](1000, MaxCommandTenants)...)))
+	}
+	s.leavesUnchanged(withID(1, create(0, 20)))
 }
