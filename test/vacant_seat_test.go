@@ -116,6 +116,22 @@ func TestReleasedStoreOfThreeRollsToThisBuild(t *testing.T) {
 	}
 }
 
+// The released member begins a restart in an era that it wants seconded, and every majority needs its vote.
+func TestStoreOfThreeRollsBackToTrustingItsClocks(t *testing.T) {
+	released, _ := buildRelease(t, releaseWithOddStores)
+	r := start(t, shape{Config: cluster.Config{Binary: released, Members: 3, MemberFlags: []string{"--trust-clocks"}}, ahead: true})
+	for _, p := range r.Members() {
+		useThisBuild(p)
+		r.restartAs(binary, p)
+		r.servesAll()
+	}
+	for _, p := range r.Members() {
+		p.Args = append(p.Args, "--trust-clocks")
+		r.restartAs(released, p)
+		r.servesAll()
+	}
+}
+
 func TestReleasedLeaderIsGivenNoReplacement(t *testing.T) {
 	released, _ := buildRelease(t, releaseWithOddStores)
 	r := start(t, shape{Config: cluster.Config{Binary: released}, idle: true})

@@ -112,7 +112,7 @@ func (r Status) problems() []string {
 	note(&p, "Cannot save: %s. The disk there is full, failing or hung. Make room or replace it, and stop or remove no other member meanwhile.", "store member", cannotSave)
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
 	if r.Store.MemberChange == "" {
-		note(&p, "Half added: %s. Repeat `tso member add`, or call it off with `tso member remove`.", "store member", members("joining"))
+		note(&p, "Half added: %s. Repeat `tso member add` or `replace`, or call it off with `tso member remove`.", "store member", members("joining"))
 		note(&p, "Removed, but has not saved that: %s. Start it, or destroy its disk and repeat `tso member remove` with `--destroyed`.", "store member", members("leaving"))
 	}
 	note(&p, "No live standby: %s. "+remedy, "group", r.AtRisk(NoStandby))

@@ -26,6 +26,16 @@ const (
 
 func numberOf(era ids.Era) uint64 { return uint64(era) >> spareBits }
 
+// usableEra returns the first era, from the given one on, in which every build votes. A member of release 0.1.0 that trusts its
+// clocks begins a restart in an era whose spare bits name only itself, and votes for nobody until another member leads it on.
+func usableEra(era ids.Era) ids.Era {
+	const seconderBits = 3
+	if era%(1<<spareBits) != 0 && era%(1<<seconderBits) == 0 {
+		return ids.Era((numberOf(era) + 1) << spareBits)
+	}
+	return era
+}
+
 // newEra returns the era in which this member begins a restart, given the latest that the store's time can be.
 func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
 	// Lost entries may have had terms that no reachable member has seen. A number taken from the clock is above those
@@ -68,7 +78,7 @@ func (m *Member) followIntoEra() {
 	era := own
 	for _, p := range m.members {
 		if m.reachable(p) && inRaft(p) && m.agrees(p) {
-			era = max(era, ids.EraOf(p.heartbeat.Term))
+			era = max(era, usableEra(ids.EraOf(p.heartbeat.Term)))
 		}
 	}
 	if era > own && !m.worksWithoutLaterEra() {
