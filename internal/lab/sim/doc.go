@@ -34,7 +34,7 @@
 //  3. A disk is "old" if it has forgotten but still reads as a log, which damage to its last
 //     record also causes. A restart may lose confirmed commands if a disk is old, another has forgotten too (in a strict
 //     store, a majority has), and no process in reach remembers them. Timestamps still do not go back,
-//     provided that no more than one machine's wall clock is set back.
+//     provided that no more than one machine's wall clock is set back, and that no lost command is an advance.
 //  4. If a disk is old while a majority have forgotten, every copy of an entry may be gone.
 //     Timestamps still do not go back, provided also that no tenant has been advanced and --lease is not changed.
 //  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time.
