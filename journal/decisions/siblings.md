@@ -64,3 +64,30 @@ because the follower acknowledges its own commit index:
 
 Neither panics, and the search counts no outage for a bug that it last caught by a panic. So a scenario now catches
 the bug: `TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost`. A plot would have changed other seeds' plots.
+
+## After odd stores went
+
+Added on 2027-01-08. Once every store was even, nine bugs survived 400 runs, and five more took hundreds. All fourteen
+now name a scenario, of which five are new. To see whether the other 32 outlast a change to the product, I gave every
+run another random stream, in eight ways. None took over 176 runs. On ten cores the stage then takes 40 s, of which
+over half is compiling.
+
+**The faults had grown weaker.** Those that aim at lost entries put back one old disk, which loses nothing in an even
+store. They now put back both disks that two majorities share, where the run's limits allow it.
+
+| of seeds 1 to 2,000 | restarted from disks that may lose entries | started a second store |
+| --- | --- | --- |
+| release 0.1.0, with odd stores | 163 | 6 |
+| even stores, one disk | 57 | 1 |
+| even stores, two disks | 123 | 1 |
+
+The plot that starts a second store still puts back one present member's disk, so mostly scenarios cover that.
+
+The first try failed 7 of 3,752 runs that have such a fault, and with that ended two of the eight searches above. In
+each of the seven, the two disks undid an advance while no server's file held it. That is known issue R5, and 0.1.0 does
+the same. The simulator's own conditions had ruled it out only for a majority of disks. A second copy is now not put
+back if it lacks an offset that is in use, and the judge is as it was. Then 2,824 such runs passed.
+
+**Five scenarios had lost their point.** They restore a server from a snapshot, and need its group ahead of real time,
+or the clock hides a repeat. They had that lead from a handover, until closing ceilings took it away. Two planted bugs
+showed it. The scenarios now make the lead themselves, and fail if it is missing.
