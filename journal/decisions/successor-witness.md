@@ -34,6 +34,9 @@ withholds its vote in a restart, until it has copied a later log.
 **How long a store listens.** At first it was the usual 500 ms, which left a call 250 ms. But a call under TLS takes
 three round trips, so from another continent it came after the first timestamps. A store whose last entry is 10 s old
 now waits the 2 s that it would for a missing member. That adds 1.5 s to such an outage, and nothing to a brief one.
+On real processes under TLS, a round trip of 300 ms had let the old cluster give 23 timestamps, and the new one's were
+then up to 5.9 s behind. Now it gave none at 400 ms. But with some 70 processes on four cores, the first calls took over
+3 s, and it gave 5.
 
 **Two members, by a call of their own.** One key may be stolen. The calls avoid the links between peers, along which
 a member would take the other cluster's secrets and revocations. Each dials afresh, since a dial that began while a

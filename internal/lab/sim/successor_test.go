@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // restoreElsewhere lets the time of a restore pass, and then has two members of the restored cluster call this one's for good.
@@ -36,7 +37,7 @@ func (s story) restoreElsewhere(handshake time.Duration) {
 }
 
 // Under TLS a call takes three round trips, each of 300 ms between the furthest regions.
-func TestReplacedStoreServesNothingHoweverFarItsSuccessorIs(t *testing.T) {
+func TestReplacedStoreServesNothingThoughItsSuccessorIsFar(t *testing.T) {
 	for name, handshake := range map[string]time.Duration{"near": ms, "far": 900 * ms} {
 		t.Run(name, func(t *testing.T) {
 			inFourAndSix(t, func(s story) {
@@ -47,6 +48,18 @@ func TestReplacedStoreServesNothingHoweverFarItsSuccessorIs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Until a call arrives, the store sees just what it would after any blackout, and must then serve.
+func TestReplacedStoreServesNothingThoughItsSuccessorsCallsAreLate(t *testing.T) {
+	if knownbug.Expect(t, `a halted store has answered`) {
+		return
+	}
+	s := newStory(t, withFiles)
+	s.blackout()
+	s.restoreElsewhere(4 * time.Second)
+	s.powerOn(s.Members...)
+	s.expectHalted("was restored in place of this one")
 }
 
 func TestRehearsalWithoutDrillHoldsUpNoRestart(t *testing.T) {
