@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -196,7 +197,7 @@ func (m *Member) proposeWaiting() {
 	for len(s.proposed) < maxProposed && len(s.waiting) > 0 {
 		next := s.waiting[0]
 		// The check comes now, since the members may have changed while the command waited.
-		if refusal := m.refuseForMembers(next.Operations[0]); refusal != nil {
+		if refusal := cmp.Or(m.refuseForMembers(next.Operations[0]), m.refuseForClocks(next.Operations[0])); refusal != nil {
 			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: next.Request, Err: refusal})
 			s.waiting = slices.Delete(s.waiting, 0, 1)
 			continue
@@ -209,5 +210,16 @@ func (m *Member) proposeWaiting() {
 			return
 		}
 		s.waiting, s.proposed = slices.Delete(s.waiting, 0, 1), append(s.proposed, next)
+	}
+}
+
+// refuseForClocks turns a restore away while it cannot be given a time. In the queue it would hold up every other command.
+func (m *Member) refuseForClocks(op catalog.Operation) *catalog.Error {
+	if op.Kind != catalog.Restore || !m.timeIsInDoubt() {
+		return nil
+	}
+	return &catalog.Error{
+		Problem: "the restore is waiting: the clocks of the store's members disagree",
+		Next:    "correct the clocks or start the missing members, and repeat the command", Busy: true,
 	}
 }
