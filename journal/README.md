@@ -140,6 +140,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One status type, and a role that only reads it](decisions/one-status.md) †
 - [Less code between the operator and the store](decisions/operator-code.md)
 - [Looking at millions of tenants](decisions/looking.md)
+- [What the rules of cluster version 3 cost](decisions/cost-of-version-3.md)
 - [Figures of the builds before the first release](earlier-figures.md)
 
 ### Checking

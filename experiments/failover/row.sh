@@ -1,5 +1,5 @@
 #!/bin/sh
-# Measures one row of the table in docs/performance.md, and prints it on one line.
+# Measures one kind of failover, and prints its figures on one line.
 #
 #   experiments/failover/row.sh ./tso kill 100000 --lease 3s
 #

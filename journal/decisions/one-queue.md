@@ -7,7 +7,7 @@ Date: 2027-01-08
 - **Choice.** Build once, and run every job from one queue. A test of real processes gets two cores and a network of its
   own. Jobs that depend on no real clock run in the time that those tests leave idle.
 - **Deciding figure.** Under the race detector, 111 tests of `test/` took 1,761 s and used 1,767 s of CPU. Each had been
-  given six cores.
+  given six cores. The first run of the queue on 32 cores took 759 s, without the planted bugs that seeds catch.
 
 ---
 
