@@ -18,6 +18,7 @@ Date: 2027-01-05
   [An eighth seed](#the-third-check-with-an-eighth-seed) ran at commit 8c4a9bc.
   It has since gained [the promises of cluster version 3](#the-promises-of-cluster-version-3), and
   [two episodes stay late](#two-episodes-that-stay-late).
+  [All of it ran](#the-whole-check-of-cluster-version-3) at commit ba71015a.
 
 ---
 
@@ -689,3 +690,34 @@ which was restored from a snapshot of its memory counts as one. Such a member ca
 throughout. Among six, it, one old disk and the two absent members are a whole quorum, so an entry could be lost. The
 rule would break that promise for the very users who gave up promise 4 to have it. After a real blackout no rule helps:
 two absent members and two old disks are a quorum too.
+
+## The whole check of cluster version 3
+
+Date: 2027-01-08
+
+An independent check ran all of it once at commit ba71015a, with `-seed 899`, and release 0.1.0 as `-older`. Its summary
+was "405 runs, 0 of them invalid; 30470110 answers and 50440 confirmed commands, in 25m28s". Every promise that it
+judges was exercised. **Five runs broke a promise, all by known issues.**
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership-forgotten` | 4, 6+tls | 1, 2, 9, 10; in 4 also 18. There were 22 and 9 duplicates. | Several old disks start a second store, beside a server that has lost its file (R5). |
+| `strict-restart` | 4, 6+tls | 4a to 4e: to 16.5 s | A strict store waits for every member. |
+| `clock-one-wrong` | 6+tls | 4d, and so 16: four calls, to 12.8 s | A caller's own timeouts, twice at each of two members that were off. |
+
+In `old-membership-forgotten`, promise 31 held. Every step back involved an HTTP or gRPC caller without an agent, on the
+machine that was cut off with the second store. `old-membership`, in which the server keeps its file, broke nothing.
+
+Three runs were starved at first, with the load 1.02 to 1.13 s late: `old-majority-forced` 5, `strict-old-majority`
+4+tls and `bare-restart` 3+tls. None had given a wrong answer, or waited over 4.3 s. They held when the harness made
+them once more.
+
+| caller | longest wait in the 400 runs that held, s | run |
+|---|---|---|
+| Go client | 7.6 | `disk-slow` 4+tls |
+| through an agent | 7.5 | the same |
+| HTTP and gRPC, timeout 1 s | 7.5 | the same |
+| HTTP and gRPC, timeout 3 s | 9.9 | `memory-leader` 6 |
+| TiKV's client | 9.2 | `member-dead-replaced` 6+tls |
+
+A caller with a timeout of 3 s waited 9.1 to 9.9 s in eight runs, all with six members. That leaves almost no slack.
