@@ -45,7 +45,8 @@ var testedBugs = []bug{
 		and("core/store/time.go", "return m.middleClock(least, most)", "return least").
 		caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
 	plant("a restore does not wait until the time is certain", "core/store/time.go",
-		"if command.BoundsThePast() {", "if false {").caughtBy(simulator, "TestRestoreWaitsUntilTheTimeIsCertain"),
+		"if command.BoundsThePast() {", "if false {").
+		and("core/store/submit.go", "|| !m.timeIsInDoubt()", "|| true").caughtBy(simulator, "TestRestoreWaitsUntilTheTimeIsCertain"),
 	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
 		"&& m.blank()", "&& false").caughtBy(simulator, "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/restart.go",
