@@ -92,6 +92,9 @@ func TestRevokedMemberCannotMisleadAServerThatStarts(t *testing.T) {
 				}
 			}()
 			server.Kill()
+			if !copied {
+				r.must(os.RemoveAll(stateDirOf(server))) // Its own file may have the revocation too, and then it never hears the thief.
+			}
 			for _, p := range honest { // So the thief is heard first. It could also just be the nearest.
 				p.Pause()
 			}
