@@ -4,7 +4,7 @@
  * the catalog at their own pace, and park requests for any time. Their reports are late or repeated. One primary's memory is
  * copied, and both copies run on.
  *
- * transfer.pml checks the seal and the fence, and copies.pml shows what this model assumes of a round: once one copy has had
+ * transfer.pml checks the seal and the fence, and clones.pml shows what this model assumes of a round: once one copy has had
  * an exclusive one, the other has none. The catalog's distrust of a low report only raises a closing ceiling, and is left out. */
 
 #define OPERATIONS 2 /* The copy counts as one. */
@@ -79,7 +79,7 @@ inline silence(q) {
 	primary[q].parked = primary[q].parked * primary[q].confirmed; primary[q].before = primary[q].before * primary[q].confirmed
 }
 
-inline revoke(orphan) {
+inline dismiss(orphan) {
 	silence(orphan);
 	if
 	:: primary[2].group == orphan -> silence(2)
@@ -124,8 +124,8 @@ inline entry() {
 	:: kind && primary[owner].fenced == seals -> /* A fence from before the upgrade has no report. */
 		value = (kept(no_report) -> (ceiling[owner]) : floor[owner] + 1); carry()
 	:: reported && leaves && report_epoch == epoch[report_group] ->
-		g = report_group; ceiling[g] = closing(g); revoke(g); carry_if_source(g)
-	:: losses > 0 && owner != NONE -> losses--; g = owner; revoke(g); carry_if_source(g)
+		g = report_group; ceiling[g] = closing(g); dismiss(g); carry_if_source(g)
+	:: losses > 0 && owner != NONE -> losses--; g = owner; dismiss(g); carry_if_source(g)
 	fi
 }
 

@@ -39,7 +39,7 @@ active proctype world() {
 	:: d_step { begin_round(LONG) }
 	:: d_step { round_won -> take_lease() }
 	:: left = true
-	:: d_step { left -> committed = REVOKED }
+	:: d_step { left -> committed = DISMISSED }
 
 	:: d_step { request == IDLE && last < 2 -> request = SENT; before = highest }
 	:: d_step { request == IDLE && !kept(read_after_arrival) -> inside = lease > 0 }

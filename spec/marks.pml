@@ -3,7 +3,7 @@
  *
  * This model shows that the first server's values never go back, and that the second serves nobody under a store that has heard
  * the first object. It also shows that a store halts only for an entry that it has lost, and has not waived.
- * It assumes that a store which goes back costs every server its registration (see copies.pml), and that a mark's limit covers
+ * It assumes that a store which goes back costs every server its registration (see clones.pml), and that a mark's limit covers
  * what its server issues until the next mark. */
 
 #include "judge.pml"

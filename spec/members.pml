@@ -1,5 +1,5 @@
-/* The store's members change while a server holds a lease and the store revokes it. A lease needs a majority of the
- * members in the server's view, and a revocation needs a majority of the members in the leader's catalog. The two
+/* The store's members change while a server holds a lease and the store dismisses it. A lease needs a majority of the
+ * members in the server's view, and a dismissal needs a majority of the members in the leader's catalog. The two
  * majorities are sure to share a member only if the two memberships are at most one change apart.
  *
  * Members apply the log at their own pace, and the server's view lags as far as it likes. lease.pml covers clocks and
@@ -28,9 +28,9 @@ byte latest;               /* The index of the last of them. */
 byte applied[ADDRESSES];   /* The membership that each process has applied. */
 
 #define NOT_YET 255
-byte revoking = NOT_YET; /* The membership under which Revoking was committed. */
-byte stopped;            /* The processes that have applied Revoking. */
-bool revoked;
+byte dismissing = NOT_YET; /* The membership under which Dismissing was committed. */
+byte stopped;            /* The processes that have applied Dismissing. */
+bool dismissed;
 
 byte grants; /* The processes whose grants have not run out. */
 
@@ -71,8 +71,8 @@ inline change() {
 
 inline process() {
 	if
-	:: applied[m] < latest && (applied[m] < revoking || has(stopped, m)) -> applied[m]++
-	:: applied[m] == revoking -> stopped = stopped | 1 << m
+	:: applied[m] < latest && (applied[m] < dismissing || has(stopped, m)) -> applied[m]++
+	:: applied[m] == dismissing -> stopped = stopped | 1 << m
 	:: round != NOT_YET && !has(stopped, m) && (round >= applied[m] || !kept(current_view)) ->
 		grants = grants | 1 << m
 	:: else
@@ -94,11 +94,11 @@ end:	do
 
 	:: d_step { !grants -> round = view } /* Further rounds in one tick would only add grants. */
 	:: d_step { round != NOT_YET && enough(grants, members[view], members_grant) -> lease = true; round = NOT_YET }
-	:: d_step { view < latest && view < revoking -> view++ }
+	:: d_step { view < latest && view < dismissing -> view++ }
 
-	:: d_step { revoking == NOT_YET -> revoking = latest }
-	:: d_step { enough(stopped & ~grants, members[latest], members_release) -> revoked = true }
+	:: d_step { dismissing == NOT_YET -> dismissing = latest }
+	:: d_step { enough(stopped & ~grants, members[latest], members_release) -> dismissed = true }
 	/* The successor serves one client, and then the old primary serves another. */
-	:: d_step { revoked && lease -> receive(2, highest); receive(1, highest) }
+	:: d_step { dismissed && lease -> receive(2, highest); receive(1, highest) }
 	od
 }

@@ -57,7 +57,7 @@ inline lift(to) {
 	ceiling = max(ceiling, floor)
 }
 
-/* The primary has seen a seal, or it has been revoked. */
+/* The primary has seen a seal, or it has been dismissed. */
 inline fence() {
 	above = 0; upto = 0; offset = 0
 }

@@ -1,13 +1,13 @@
-/* A server is revoked while the members of an even store start again and again. A member that cannot be proven becomes
+/* A server is dismissed while the members of an even store start again and again. A member that cannot be proven becomes
  * provisional, and grants from memory. Either two disks at a time are old, or one member is restored from a snapshot of its memory.
  * No clock is read: the old primary answers whenever a majority grants its round. */
 
 #include "judge.pml"
 
 mtype = {
-	ask_others, /* A provisional member grants to no server whose revocation one of a majority of the others has applied. */
+	ask_others, /* A provisional member grants to no server whose dismissal one of a majority of the others has applied. */
 	pass_on,    /* It answers such a question with what it was told. */
-	own_log     /* Nor does it grant to a server whose revocation its own log holds. */
+	own_log     /* Nor does it grant to a server whose dismissal its own log holds. */
 };
 
 #ifndef MEMBERS
@@ -18,13 +18,13 @@ mtype = {
 #define with(set, m) set = set | 1 << m
 #define without(set, m) set = set & ~(1 << m)
 
-#define REVOKING 1
-#define REVOKED 2
+#define DISMISSING 1
+#define DISMISSED 2
 byte committed;
 
 /* Each of these has one bit for each member. */
 byte proven = (1 << MEMBERS) - 1, provisional;
-byte saved;   /* Its disk holds Revoking. */
+byte saved;   /* Its disk holds Dismissing. */
 byte applied; /* Its process has applied that entry or, if it is provisional, was told that another has. */
 byte acknowledged; /* It has at some time saved the first entry that is not committed. */
 byte released;     /* It has at some time released the server. */
@@ -42,7 +42,7 @@ inline stop_asking() { asker = MEMBERS; answered = 0; told = false }
 inline member(m) {
 	if
 	:: d_step { has(proven, m) && committed == 0 -> with(saved, m); with(acknowledged, m) }
-	:: d_step { has(proven, m) && committed == REVOKING && size(released) >= MAJORITY -> with(saved, m); with(acknowledged, m) }
+	:: d_step { has(proven, m) && committed == DISMISSING && size(released) >= MAJORITY -> with(saved, m); with(acknowledged, m) }
 	:: d_step { has(proven, m) && committed != 0 -> with(saved, m); with(applied, m) }
 	:: d_step { has(proven, m) && has(applied, m) -> with(released, m) }
 
@@ -83,7 +83,7 @@ active proctype world() {
 	:: member(5)
 #endif
 	:: d_step { size(acknowledged) >= MAJORITY -> committed++; acknowledged = 0 }
-	:: d_step { committed == REVOKED && highest == 0 -> receive(2, highest) } /* The successor serves, */
+	:: d_step { committed == DISMISSED && highest == 0 -> receive(2, highest) } /* The successor serves, */
 	:: d_step { highest != 0 && size(granting) >= MAJORITY -> receive(1, highest) } /* and then the old primary. */
 	od
 }

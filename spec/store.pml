@@ -1,4 +1,4 @@
-/* One incarnation's lease, from the store's members, and its revocation.
+/* One incarnation's lease, from the store's members, and its dismissal.
  * Each round asks for a lease of either length, SHORT or LONG; LONG is the store's cap. The model that
  * includes this gives MEMBERS (1 or 3), the two lengths and MARGIN(length) in ticks, and moves the clocks. */
 
@@ -10,10 +10,10 @@ mtype = {
 	asked_length,      /* A member grants the length that the round asks for. */
 	latest_grant,      /* A grant extends the member's earlier ones. */
 	furthest_expiry,   /* A short grant does not cut an earlier long one short. */
-	stop_granting,     /* A member that has applied Revoking grants no more. */
+	stop_granting,     /* A member that has applied Dismissing grants no more. */
 	check_and_record,  /* A member checks that it may grant, and records the grant, in one step. */
 	stop_then_read,    /* A member reads when its grants run out only after it has stopped granting. */
-	apply_then_report, /* A member reports only once it has applied Revoking. */
+	apply_then_report, /* A member reports only once it has applied Dismissing. */
 	wait_for_grants,   /* A member reports only once its grants have run out. */
 	wait_after_start,  /* A restarted member assumes that it had just granted. */
 	wait_for_cap,      /* A restarted member assumes that its forgotten grant was of the longest length. */
@@ -24,11 +24,11 @@ mtype = {
 #define majority(set) (has(set, 0) + has(set, 1) + has(set, 2) > MEMBERS / 2)
 
 #define LIVE     0
-#define REVOKING 1
-#define REVOKED  2
+#define DISMISSING 1
+#define DISMISSED  2
 
 byte committed = LIVE; /* The incarnation's state in the log. */
-byte applied;          /* The members whose grant paths know of Revoking. A path may learn it long after its member's core. */
+byte applied;          /* The members whose grant paths know of Dismissing. A path may learn it long after its member's core. */
 byte reported;         /* The members that have ever said "my grants have run out". */
 byte grant[3];         /* Ticks until a member's grants run out. */
 
@@ -98,14 +98,14 @@ inline store() {
 	:: member(1)
 	:: member(2)
 #endif
-	:: d_step { committed == LIVE -> committed = REVOKING } /* For any reason, or none. */
+	:: d_step { committed == LIVE -> committed = DISMISSING } /* For any reason, or none. */
 	:: d_step {
-		committed == REVOKING && (majority(reported) || !kept(majority_reports) && reported) ->
-		committed = REVOKED
+		committed == DISMISSING && (majority(reported) || !kept(majority_reports) && reported) ->
+		committed = DISMISSED
 	}
 	:: d_step {
 		/* The successor serves another client, from above the ceiling. */
-		committed == REVOKED && highest <= CEILING -> receive(CEILING + 1, highest)
+		committed == DISMISSED && highest <= CEILING -> receive(CEILING + 1, highest)
 	}
 	fi
 }

@@ -1,11 +1,11 @@
 /* One tenant moves between two groups, is handed over, deleted and created again,
- * while servers are revoked and answer from views of any age. Group 0 starts far ahead.
+ * while servers are dismissed and answer from views of any age. Group 0 starts far ahead.
  *
  * About leases, this model assumes only what the other models show: a server gives
- * nothing to a request that was sent after it was Revoked. */
+ * nothing to a request that was sent after it was Dismissed. */
 
 #define OPERATIONS  3
-#define REVOCATIONS 2
+#define DISMISSALS 2
 #define RAISES      1
 
 #include "judge.pml"
@@ -22,7 +22,7 @@ mtype = {
 	fence,                /* Nothing is carried before the fence. */
 	fence_by_primary,     /* Only the source's primary can confirm. */
 	fence_by_revision,    /* A confirmation is for the current seal, and not one that was undone. */
-	revoking_is_no_fence, /* A primary that is only Revoking may still serve. */
+	dismissing_is_no_fence, /* A primary that is only Dismissing may still serve. */
 	promoted_since_seal   /* A primary needs no fence only if it was named since the seal. */
 };
 
@@ -30,7 +30,7 @@ mtype = {
 #define NONE    3 /* No server, or no group. */
 
 /* The catalog. */
-byte revoking, revoked; /* Sets of servers. Revoked ones are in both. */
+byte dismissing, dismissed; /* Sets of servers. Dismissed ones are in both. */
 byte primary[2] = {0, 1};
 byte floor[2] = {8, 0};
 byte ceiling[2] = {9, 1};
@@ -56,10 +56,10 @@ Request request[2];
 byte answers;
 /* Sending early only lets more servers answer. So both requests are sent at the very start,
  * or else the second is sent the moment that the first is received. */
-byte before, unreachable; /* The highest timestamp, and the Revoked servers, at that moment. */
+byte before, unreachable; /* The highest timestamp, and the Dismissed servers, at that moment. */
 byte last, last_group, last_epoch; /* The allocator that gave the first answer. */
 
-byte operations = OPERATIONS, revocations = REVOCATIONS, raises = RAISES;
+byte operations = OPERATIONS, dismissals = DISMISSALS, raises = RAISES;
 
 /* These last only for one step. */
 byte i, j, value;
@@ -70,7 +70,7 @@ byte first_floor[2] = {8, 0};
 byte ceiling_at_seal;
 bool undone;
 
-#define live(s) (s != NONE && !has(revoking, s))
+#define live(s) (s != NONE && !has(dismissing, s))
 
 inline choose(v, most) {
 	v = 0;
@@ -94,7 +94,7 @@ inline promote(g, successor) {
 /* Any live server may be the successor, or for now none. */
 inline fail_over(orphan) {
 	if
-	:: primary[orphan] == NONE || has(revoked, primary[orphan]) ->
+	:: primary[orphan] == NONE || has(dismissed, primary[orphan]) ->
 		choose(j, NONE);
 		if
 		:: live(j) -> promote(orphan, j)
@@ -106,7 +106,7 @@ inline fail_over(orphan) {
 
 #define welcome (kind == MOVE && live(primary[target]) || kind == HANDOVER && live(target) || kind == DELETE)
 #define fenced (confirmed || primary[source] == NONE || promoted[source] \
-	|| !kept(fence) || !kept(revoking_is_no_fence) && !live(primary[source]))
+	|| !kept(fence) || !kept(dismissing_is_no_fence) && !live(primary[source]))
 
 inline seal() {
 	sealed = true;
@@ -177,7 +177,7 @@ inline answer(a) {
 		receive(value, before); answers++; forget_view(a);
 		if
 		:: skip
-		:: before = highest; unreachable = revoked
+		:: before = highest; unreachable = dismissed
 		fi
 	:: else
 	fi
@@ -208,8 +208,8 @@ inline entry() {
 		pass_seal(request[0]); pass_seal(request[1]); confirmed = true
 	:: choose(i, SERVERS - 1);
 		if
-		:: live(i) && revocations > 0 -> revocations--; revoking = revoking | 1 << i
-		:: !live(i) -> revoked = revoked | 1 << i; fail_over(0); fail_over(1) /* Or, again, Adopt. */
+		:: live(i) && dismissals > 0 -> dismissals--; dismissing = dismissing | 1 << i
+		:: !live(i) -> dismissed = dismissed | 1 << i; fail_over(0); fail_over(1) /* Or, again, Adopt. */
 		:: else
 		fi
 	fi;

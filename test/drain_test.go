@@ -45,5 +45,5 @@ func TestDrainStaysDone(t *testing.T) {
 
 func awaitFailover(r *rig, server *cluster.Process) {
 	r.t.Helper()
-	r.await("the server is revoked", func(s cluster.Status) bool { return s.FailoverCount > 0 && !s.Server(server.Address).Alive })
+	r.await("the server is dismissed", func(s cluster.Status) bool { return s.FailoverCount > 0 && !s.Server(server.Address).Alive })
 }

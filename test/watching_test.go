@@ -51,7 +51,7 @@ func TestEventsSayWhoDidWhatAfterTheLeaderIsLost(t *testing.T) {
 		"operator alice   merge groups 3 --into 99: refused (there is no group 99)",
 		"operator local   rebalance: done",
 		"balancer         hand group", "(the old primary ",
-		crowded.Address + " failed, as primary of", "; revoked after",
+		crowded.Address + " failed, as primary of", "; dismissed after",
 	} {
 		if !strings.Contains(history, want) {
 			t.Errorf("the events lack %q:\n%s", want, history)

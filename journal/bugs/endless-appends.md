@@ -9,7 +9,7 @@ Date: 2027-01-06. Found by a sweep of the simulator's seeds.
   its commit index without comparing entries, so the leader counted entry 136 as matched, and would send nothing
   earlier. The member refused every append that followed it. It does check that it holds what the leader counts as
   acknowledged, but did so only beyond its last applied entry.
-- **Fix.** It checks that entry too, and joins again if it differs (`lacksAcknowledged` in `core/store/copies.go`).
+- **Fix.** It checks that entry too, and joins again if it differs (`lacksAcknowledged` in `core/store/clones.go`).
   It need not wait for that if it knows that it lacks a settled change of members. Such a member stayed in Raft during a
   restart, which may need it. It now leaves once it has applied an entry of that restart: in the real store, the change
   would have come first.

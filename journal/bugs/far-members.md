@@ -30,7 +30,7 @@ Date: 2027-01-06. Found by the review of e69f4ed.
 
   Eight and a half round trips remain. It takes about one to miss the leader, two to elect another, and two for each of
   the entries `Revoking` and `Revoked`, whose places [must be
-  reserved](../../docs/architecture.md#a-store-members-memory-is-copied). The members take one in between to release the
+  reserved](../../docs/architecture.md#a-store-members-memory-is-cloned). The members take one in between to release the
   server, and the news takes half of one to reach its successor. At 1.3 s that is 11 s. Every design misses the 10 s at
   some distance, but one that revoked with a single entry would reach 1.3 s. Its members would have to stop granting
   before anything is committed, which is a new rule of safety, and was not tried.

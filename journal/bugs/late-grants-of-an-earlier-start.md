@@ -9,7 +9,7 @@ Date: 2027-01-05. Found by a sweep of the simulator's seeds.
   member's start. But the network kept repeating grants of the earlier start. Each looked like one more restart, and
   began that second again.
 - **Fix.** A grant that names another start counts for nothing toward exclusive rounds if its round began before the
-  present start was heard of (`noteLink` in `core/server/copies.go`). An earlier start can have granted only such
+  present start was heard of (`noteLink` in `core/server/clones.go`). An earlier start can have granted only such
   rounds, and a later one will grant others too.
 - **Cost.** None. To ignore a grant is as safe as to lose it.
 - **Test.** `TestLateGrantsOfAMembersEarlierStartKeepNoPrimaryWaiting`.

@@ -8,6 +8,6 @@ Date: 2027-01-06. Found by a sweep of the simulator: seeds 32373979279698, at d9
   without it. This primary reached no such majority. A server in that state registers anew after 1 s, but each restart
   began that second anew. The store saw a server that was ready half of the time, and never bad for long enough.
 - **Fix.** If rounds were granted during the member's previous start too, and none became exclusive, the server waits only
-  125 ms and two round trips. See `reincarnateIfForgotten` in `core/server/copies.go`. To register anew is always safe.
+  125 ms and two round trips. See `reincarnateIfForgotten` in `core/server/clones.go`. To register anew is always safe.
 - **Cost.** After two such restarts of one member, a briefer loss of another member's grants causes a failover.
 - **Test.** `TestPrimaryThatNeedsAMemberWhichKeepsRestartingIsReplaced`.

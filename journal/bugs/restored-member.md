@@ -19,7 +19,7 @@ outvote a restored voter. But six things rested on one member's memory alone.
 | any, if its clock went back | The others took its heartbeats for late ones, for as long as the snapshot was old. | An unreachable member's heartbeat needs only a recent echo. |
 | any, with an old link of each server | It took every server for a [copy](restored-server.md). Two that both ran made the fleet register anew without end. | While the other members are enough, a server does so only once a minute for one member. |
 
-The rules are in `internal/core/store/copies.go`, and `spec/leaders.pml` models the first three.
+The rules are in `internal/core/store/clones.go`, and `spec/leaders.pml` models the first three.
 
 The rest of what a member forgets needed no change. Grants, releases of servers and a restart's waits are all counted by
 majorities. Requests and reads have random IDs, and the catalog knows a repeated command by its ID. A change of members

@@ -9,7 +9,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Fix.** Values are taken first. A member grants to one history of a server only, which it knows by a chain of random
   links. Values leave, a seal is reported and a server leaves only once a majority has accepted a later link. A member
   that has restarted counts only once the others have done so without it. A server that misses a whole membership
-  registers anew. See `core/server/copies.go`, and `spec/copies.pml` for the model.
+  registers anew. See `core/server/clones.go`, and `spec/clones.pml` for the model.
 - **Cost.** A renewal grows by 80 bytes, and a grant by 17. A transfer and an orderly exit each take one more round trip
   to the store. A member is ready 0.4 s later. If another member is lost in that time and leaves a bare majority, the
   servers wait 1 s and register anew, which is a failover of all their groups.

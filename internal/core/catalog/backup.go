@@ -335,7 +335,7 @@ func (c *Catalog) drainAgain(servers []SavedServer) {
 			continue
 		}
 		if c.Servers[saved.Address] == nil && len(c.Servers) < ids.MaxServers {
-			c.Servers[saved.Address] = &Server{Address: saved.Address, State: Revoked, Since: c.Time}
+			c.Servers[saved.Address] = &Server{Address: saved.Address, State: Dismissed, Since: c.Time}
 		}
 		if s := c.Servers[saved.Address]; s != nil {
 			s.Draining = true

@@ -112,10 +112,10 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.restart(cmd.Restart)
 	case cmd.Boot != nil && c.Membership.Follows(cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
-	case cmd.Revoking != nil:
-		c.beginRevoking(cmd.Revoking.Incarnations)
-	case cmd.Revoked != nil:
-		c.finishRevoking(cmd.Revoked)
+	case cmd.Dismissing != nil:
+		c.beginDismissing(cmd.Dismissing.Incarnations)
+	case cmd.Dismissed != nil:
+		c.finishDismissing(cmd.Dismissed)
 	case cmd.Adopt != nil:
 		vacant := c.GroupsWhere(func(g *Group) bool { return g.Primary == "" })
 		c.promoteSuccessors(vacant, c.anyServer())

@@ -65,7 +65,7 @@ func TestOnlyMovesThatHappenAreRecordedWithTheirReasons(t *testing.T) {
 		t.Errorf("the handover's event is %s", show(e))
 	}
 	s.kill("s2")
-	s.commit(Command{Revoked: s.revocation([]ids.Address{"s2"})}) // A repeat.
+	s.commit(Command{Dismissed: s.dismissal([]ids.Address{"s2"})}) // A repeat.
 	if list := s.History.ByKind[FailoverEvent]; len(list) != 1 || !slices.Equal(list[0].Groups, []ids.GroupID{1, 2}) {
 		t.Errorf("the failovers are %s; want one, of groups 1 and 2", show(list))
 	}

@@ -114,8 +114,8 @@ func (s *fixture) from(address ids.Address, p Proposal) Result {
 
 func (s *fixture) confirm(address ids.Address) { s.from(address, Proposal{Fenced: s.Changed.Revision}) }
 
-func (s *fixture) revocation(addresses []ids.Address) *Revocation {
-	r := &Revocation{}
+func (s *fixture) dismissal(addresses []ids.Address) *Dismissal {
+	r := &Dismissal{}
 	for _, address := range addresses {
 		r.Incarnations = append(r.Incarnations, s.Servers[address].Incarnation)
 	}
@@ -123,12 +123,12 @@ func (s *fixture) revocation(addresses []ids.Address) *Revocation {
 }
 
 func (s *fixture) suspect(addresses ...ids.Address) {
-	s.commit(Command{Revoking: s.revocation(addresses)})
+	s.commit(Command{Dismissing: s.dismissal(addresses)})
 }
 
 func (s *fixture) kill(addresses ...ids.Address) {
 	s.suspect(addresses...)
-	s.commit(Command{Revoked: s.revocation(addresses)})
+	s.commit(Command{Dismissed: s.dismissal(addresses)})
 }
 
 func (s *fixture) wait(d stamp.Timestamp) {

@@ -92,7 +92,7 @@ func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 // restart opens an era. Old disks may have lost entries, so restart assumes the worst of those entries: that they took
 // every group to the horizon, and put every announced offset in use.
 //
-// Revoking every incarnation at once is safe here. A majority of members stopped granting when they entered the era,
+// Dismissing every incarnation at once is safe here. A majority of members stopped granting when they entered the era,
 // and the leader has since waited for the longest lease to run out.
 func (c *Catalog) restart(r *Restart) {
 	c.Era, c.change.forceDelta = ids.EraOf(c.Applied.Term), true
@@ -102,9 +102,9 @@ func (c *Catalog) restart(r *Restart) {
 		c.Version, c.MilestoneKey = r.Version, r.MilestoneKey
 		return
 	}
-	c.record(Event{Kind: FailoverEvent, What: "the store restarted, and revoked every server", Reason: "a majority of its members had stopped"})
-	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Revoked }) {
-		c.revoke(s)
+	c.record(Event{Kind: FailoverEvent, What: "the store restarted, and dismissed every server", Reason: "a majority of its members had stopped"})
+	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Dismissed }) {
+		c.dismiss(s)
 	}
 	// The horizon itself stays where it is, or restarts would add up to a jump that no clock bounds.
 	floor := c.Horizon.Limit + ClockSkew

@@ -97,12 +97,12 @@ func (a *adversary) next() Command {
 }
 
 func (a *adversary) command() Command {
-	victims := &Revocation{Incarnations: some(a, func() ids.Incarnation { return a.incarnation(a.address()) })}
+	victims := &Dismissal{Incarnations: some(a, func() ids.Incarnation { return a.incarnation(a.address()) })}
 	switch n := a.IntN(100); {
 	case n < 2:
-		return Command{Revoking: victims}
+		return Command{Dismissing: victims}
 	case n < 12:
-		return Command{Revoked: victims}
+		return Command{Dismissed: victims}
 	case n < 15:
 		return Command{Adopt: &struct{}{}}
 	case n < 18:
@@ -176,7 +176,7 @@ type checker struct {
 	issuers   map[ids.TenantID]issuer          // The last that any view allowed to serve.
 	past      map[ids.TenantID]stamp.Timestamp // The most that a tenant may have been given.
 	confirmed map[ids.Incarnation]ids.Revision
-	revoked   map[ids.Incarnation]bool
+	dismissed map[ids.Incarnation]bool
 	submitted []RequestID
 }
 
@@ -190,7 +190,7 @@ type issuer struct {
 
 func newChecker(s *fixture) *checker {
 	w := &checker{fixture: s, follower: NewView(), issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
-		confirmed: map[ids.Incarnation]ids.Revision{}, revoked: map[ids.Incarnation]bool{}}
+		confirmed: map[ids.Incarnation]ids.Revision{}, dismissed: map[ids.Incarnation]bool{}}
 	w.follower.Follow(s.Whole())
 	w.fenceThenCarry()
 	return w
@@ -252,16 +252,16 @@ func (w *checker) nothingGoesBack(before *Delta) {
 	}
 	w.demand(w.Version >= before.Version, "the cluster's version went back")
 	for _, s := range w.Servers {
-		w.demand(s.State == Revoked || s.Build.Newest >= w.Version, "%s is too old for the cluster, and is not revoked", s.Address)
-		w.demand(s.State == Revoked || !w.revoked[s.Incarnation], "%s came back from being revoked", s.Address)
-		w.revoked[s.Incarnation] = s.State == Revoked
+		w.demand(s.State == Dismissed || s.Build.Newest >= w.Version, "%s is too old for the cluster, and is not dismissed", s.Address)
+		w.demand(s.State == Dismissed || !w.dismissed[s.Incarnation], "%s came back from being dismissed", s.Address)
+		w.dismissed[s.Incarnation] = s.State == Dismissed
 	}
 }
 
 func (w *checker) fenceThenCarry() {
 	for tenant, old := range w.issuers {
 		if g := w.GroupOf(tenant); g == nil || g.ID != old.group || g.Epoch != old.epoch {
-			w.demand(w.revoked[old.incarnation] || w.confirmed[old.incarnation] > old.shown,
+			w.demand(w.dismissed[old.incarnation] || w.confirmed[old.incarnation] > old.shown,
 				"tenant %d left group %d, whose primary may still serve it", tenant, old.group)
 			delete(w.issuers, tenant)
 		}

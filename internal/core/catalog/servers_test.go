@@ -8,9 +8,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-func TestSuccessorStartsAboveTheCeilingAndOnlyAfterRevoking(t *testing.T) {
+func TestSuccessorStartsAboveTheCeilingAndOnlyAfterDismissing(t *testing.T) {
 	s := small(t)
-	s.unchangedBy("Revoked without Revoking", func() { s.commit(Command{Revoked: s.revocation([]ids.Address{"s1"})}) })
+	s.unchangedBy("Dismissed without Dismissing", func() { s.commit(Command{Dismissed: s.dismissal([]ids.Address{"s1"})}) })
 	s.suspect("s1")
 	g := *s.Groups[1]
 	if g.Primary != "s1" {
@@ -47,17 +47,17 @@ func TestRaiseIsBoundedAndTellsOnlyItsWriter(t *testing.T) {
 	}
 }
 
-func TestLateRegistrationCannotReviveTheRevoked(t *testing.T) {
+func TestLateRegistrationCannotReviveTheDismissed(t *testing.T) {
 	s := small(t)
 	late := Command{Proposal: &Proposal{Server: "s5", Incarnation: 555, Register: &Register{Seen: s.Changed, Build: s.build}}}
 	again := func() { s.commit(late) }
 	again()
 	s.unchangedBy("a repeat while it is live", again)
 	s.kill("s5")
-	s.unchangedBy("a repeat once it is revoked", again)
+	s.unchangedBy("a repeat once it is dismissed", again)
 	s.register("s5", "")
 	s.kill("s5")
-	s.unchangedBy("a repeat once its successor is revoked", again)
+	s.unchangedBy("a repeat once its successor is dismissed", again)
 	s.wait(2 * forgetAfter)
 	s.kill("s4")
 	if s.Servers["s5"] != nil {
@@ -106,7 +106,7 @@ func TestRestartFromOldDisksClearsAllThatTheyMayHaveLost(t *testing.T) {
 	s.Catalog, _ = Load(oldDisk)
 	s.newEra()
 	for _, server := range s.ServersWhere(nil) {
-		if server.State != Revoked {
+		if server.State != Dismissed {
 			t.Fatalf("%s outlived the restart", server.Address)
 		}
 		s.register(server.Address, "")

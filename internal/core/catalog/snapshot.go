@@ -90,8 +90,8 @@ func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
 		return errors.New("its floor has reached its ceiling")
 	case len(g.Members) == 0 || len(g.Members) > ids.GroupSize:
 		return fmt.Errorf("it has %d members", len(g.Members))
-	case g.Primary != "" && (primary == nil || primary.State == Revoked || g.Members[0] != g.Primary):
-		return errors.New("its primary is revoked, or is not its first member")
+	case g.Primary != "" && (primary == nil || primary.State == Dismissed || g.Members[0] != g.Primary):
+		return errors.New("its primary is dismissed, or is not its first member")
 	case !c.led[g.Members[0]][g.ID]:
 		return errors.New("its first member does not list it")
 	case len(tenants) > MaxGroupTenants:

@@ -22,7 +22,7 @@ func afterStorm(t *testing.T) (s *fixture, servers []ids.Address) {
 
 func (s *fixture) failOverWith(cmd Command, dead ...ids.Address) {
 	s.suspect(dead...)
-	cmd.Revoked = s.revocation(dead)
+	cmd.Dismissed = s.dismissal(dead)
 	s.commit(cmd)
 }
 
@@ -32,7 +32,7 @@ func TestHealthiestServerDoesNotInheritEveryGroup(t *testing.T) {
 			s, servers := afterStorm(t)
 			var cmd Command
 			if busy {
-				cmd.Degraded = s.revocation(servers[1:]).Incarnations
+				cmd.Degraded = s.dismissal(servers[1:]).Incarnations
 				cmd.Busy = slices.Clone(cmd.Degraded)
 			}
 			s.failOverWith(cmd, servers[9:]...)
@@ -48,7 +48,7 @@ func TestHealthiestServerDoesNotInheritEveryGroup(t *testing.T) {
 // The others may be dead, or on bad links. A group that went to one would wait out another failover, and perhaps many.
 func TestFullServerIsABetterSuccessorThanOneThatServesNothing(t *testing.T) {
 	s, servers := afterStorm(t)
-	s.failOverWith(Command{Degraded: s.revocation(servers[1:]).Incarnations}, servers[9:]...)
+	s.failOverWith(Command{Degraded: s.dismissal(servers[1:]).Incarnations}, servers[9:]...)
 	if led := s.Leads(servers[0]); led != 80 {
 		t.Errorf("the only healthy server leads %d groups; want its own 20 and all 60 others", led)
 	}

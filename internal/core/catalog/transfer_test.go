@@ -40,7 +40,7 @@ func TestCarryTakesTheCeilingAsItStandsNotAsItWasSealed(t *testing.T) {
 	})
 }
 
-func TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked(t *testing.T) {
+func TestNothingIsCarriedUntilThePrimaryStopsOrIsDismissed(t *testing.T) {
 	eachLeaving(t, func(s *fixture, request RequestID, to ids.GroupID) {
 		past := s.Groups[1].Ceiling
 		s.from("s1", Proposal{Fenced: s.Groups[1].Seal.Revision - 1})

@@ -9,7 +9,7 @@ import (
 // never on the build that applies it. Finalize is the one entry that changes the version, and every build applies it
 // alike, even a build that must then stop because it does not know the new rules.
 //
-// Finalize and CanRegister together keep this invariant: every incarnation that is not Revoked can run View.Version.
+// Finalize and CanRegister together keep this invariant: every incarnation that is not Dismissed can run View.Version.
 //
 // A restart of the store from old disks can lose a Finalize, as it can any entry. The version then goes back, which
 // every build can follow.
@@ -25,14 +25,14 @@ func (c *Catalog) upgradeTarget(members MemberBuilds) version.Cluster {
 		target = max(target, build.Newest)
 	}
 	for _, s := range c.Servers {
-		if s.State != Revoked {
+		if s.State != Dismissed {
 			target = max(target, s.Build.Newest)
 		}
 	}
 	return target
 }
 
-// checkFinalize returns an error unless every store member and every unrevoked incarnation can run the target version.
+// checkFinalize returns an error unless every store member and every undismissed incarnation can run the target version.
 func (c *Catalog) checkFinalize(members MemberBuilds) *Error {
 	const next, problem = "restart it from the newer build", "%s %s runs %s, which cannot run cluster version %d"
 	target := c.upgradeTarget(members)
@@ -49,7 +49,7 @@ func (c *Catalog) checkFinalize(members MemberBuilds) *Error {
 		}
 	}
 	for _, s := range c.ServersWhere(nil) {
-		if s.State != Revoked && s.Build.Newest < target {
+		if s.State != Dismissed && s.Build.Newest < target {
 			return refuse(next, problem, "server", s.Address, s.Build.Name, target)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/rate"
 )
 
 // A copy is a request to a server that stands in for a late tenant's primary. That server can only pass the copy on to the
@@ -16,17 +17,17 @@ import (
 // must reach every server in a few seconds, which for a quiet client is far too many copies. So trials are also rationed,
 // except as probes of servers that are not serving.
 
-// ration allows maxTokens events at once, and then one in each gap (the generic cell rate algorithm).
+// ration allows maxTokens events at once, and then one in each gap.
 type ration struct {
-	gap  time.Duration
-	full clock.Instant // When all that has been taken will have come back.
+	gap   time.Duration
+	taken rate.Bucket
 }
 
-func (r *ration) allows(now clock.Instant) bool { return r.full.Sub(now) <= (maxTokens-1)*r.gap }
+func (r *ration) allows(now clock.Instant) bool { return r.taken.Debt(now) <= (maxTokens-1)*r.gap }
 
-func (r *ration) take(now clock.Instant) { r.full = max(r.full, now).Add(r.gap) }
+func (r *ration) take(now clock.Instant) { r.taken.Spend(now, r.gap) }
 
-func (r *ration) giveBack() { r.full = r.full.Add(-r.gap) }
+func (r *ration) giveBack() { r.taken.Refund(r.gap) }
 
 // bypass lets the tenants of a primary send copies freely.
 func (c *Core) bypass(primary *destination) {

@@ -29,7 +29,7 @@ func TestStalledPrimaryWakesWithoutItsLease(t *testing.T) {
 	}
 	grant(h, h.Begin(at(4*time.Second), nonce, length), 0, 1, 3)
 	if !h.Holds(at(4 * time.Second)) {
-		t.Fatal("a lease that lapsed and was not revoked did not resume")
+		t.Fatal("a lease that lapsed and was not dismissed did not resume")
 	}
 }
 
@@ -91,7 +91,7 @@ func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 	if g.ReleaseTime(s) != clock.Never {
 		t.Fatal("would release a live incarnation")
 	}
-	s.State = catalog.Revoking
+	s.State = catalog.Dismissing
 	if g.Grant(at(2*time.Minute), s, Max) || g.Grant(at(2*time.Minute), nil, Max) {
 		t.Fatal("granted an incarnation that is not live")
 	}
@@ -107,7 +107,7 @@ func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 }
 
 func TestRestartedMemberAssumesThatItHadJustGranted(t *testing.T) {
-	s := &catalog.Server{Incarnation: 1, Lease: length, State: catalog.Revoking}
+	s := &catalog.Server{Incarnation: 1, Lease: length, State: catalog.Dismissing}
 	if got, want := NewGrantor(at(0)).ReleaseTime(s), at(GrantLength(length)); got != want {
 		t.Fatalf("Release = %d; want %d", got, want)
 	}
@@ -129,7 +129,7 @@ func TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry(t *testing.T) {
 	}
 	g.Grant(at(time.Minute), s, 200*ms)
 	g.Grant(at(time.Minute+10*ms), s, Min)
-	s.State = catalog.Revoking
+	s.State = catalog.Dismissing
 	if got, want := g.ReleaseTime(s), at(time.Minute+GrantLength(200*ms)); got != want {
 		t.Fatalf("ReleaseTime = %d; want %d", got, want)
 	}

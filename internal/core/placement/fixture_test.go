@@ -68,9 +68,9 @@ func (s *fixture) start(address ids.Address, zone string) {
 }
 
 func (s *fixture) kill(address ids.Address) {
-	dead := &catalog.Revocation{Incarnations: []ids.Incarnation{s.Servers[address].Incarnation}}
-	s.commit(catalog.Command{Revoking: dead})
-	s.commit(catalog.Command{Revoked: dead})
+	dead := &catalog.Dismissal{Incarnations: []ids.Incarnation{s.Servers[address].Incarnation}}
+	s.commit(catalog.Command{Dismissing: dead})
+	s.commit(catalog.Command{Dismissed: dead})
 }
 
 // do sees operations through.

@@ -90,7 +90,7 @@ type Member struct {
 type Server struct {
 	Address   ids.Address `json:"address"`
 	Zone      string      `json:"zone"`
-	Alive     bool        `json:"alive"`     // Not revoked, and heard from lately.
+	Alive     bool        `json:"alive"`     // Not dismissed, and heard from lately.
 	Primaries int         `json:"primaries"` // Derived: how many groups the server is primary of.
 	Draining  bool        `json:"draining"`
 	Rate      uint64      `json:"rate"`       // Derived: requests a second, over those groups.

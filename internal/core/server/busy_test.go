@@ -84,10 +84,10 @@ func TestTenantKeepsItsForwardersWhileTheyCarryItsLoadAndThenLosesThem(t *testin
 	}
 }
 
-func TestRevokedServerIsNamedAsAForwarderNoLonger(t *testing.T) {
+func TestDismissedServerIsNamedAsAForwarderNoLonger(t *testing.T) {
 	s := beginBusy(t)
 	s.load(4*time.Second, 1, 2000, 200, "")
-	s.revoke("east1")
+	s.dismiss("east1")
 	named := s.load(1200*time.Millisecond, 1, 2000, 200, "east")
 	if got := slices.Collect(maps.Keys(named)); !slices.Equal(got, []ids.Address{"east2"}) {
 		t.Errorf("clients were sent to %v", got)

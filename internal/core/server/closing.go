@@ -10,7 +10,7 @@ import (
 
 // A primary that confirms a seal, or leaves, reports how far its groups have counted. Their tenants then continue from there, and
 // not from the ceilings: see closing.go in package catalog. A report is sent only after an exclusive round that began once the
-// server had stopped serving those tenants, so no other copy of its memory can have sent, or can yet send, a value that it lacks.
+// server had stopped serving those tenants, so no other clone of its memory can have sent, or can yet send, a value that it lacks.
 
 // closing is the state of an incarnation's reports.
 type closing struct {

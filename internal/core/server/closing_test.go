@@ -46,7 +46,7 @@ func TestReportWaitsForAnExclusiveRoundAndCoversParkedValues(t *testing.T) {
 func TestServerThatStopsTwiceStillReportsWhatItTook(t *testing.T) {
 	s, parked := beginWithAParkedValue(t)
 	s.Leave(s.at)
-	s.Step(s.at, members[0], &msg.Message{Grant: &msg.Grant{Incarnation: s.current.incarnation, Revoking: true, CanCommit: true}})
+	s.Step(s.at, members[0], &msg.Message{Grant: &msg.Grant{Incarnation: s.current.incarnation, Dismissing: true, CanCommit: true}})
 	s.grant(members[1:]...)
 	if got := s.reported(); got != parked {
 		t.Errorf("it reports %d; want %d", got, parked)

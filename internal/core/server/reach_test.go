@@ -42,11 +42,11 @@ func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.
 	s.expect(wire.Issued)
 }
 
-func TestRevokedServerTakesNoGroupsBackUntilItCouldHoldALease(t *testing.T) {
+func TestDismissedServerTakesNoGroupsBackUntilItCouldHoldALease(t *testing.T) {
 	s := begin(t)
 	registration := func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Register != nil }
 	s.live(leaseLength, "a", "d")
-	s.revoke("me")
+	s.dismiss("me")
 	if s.live(time.Second, "a", "d"); s.sent(registration) != nil {
 		t.Error("it registers while it reaches two members of four")
 	}

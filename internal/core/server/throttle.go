@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/rate"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -35,15 +36,14 @@ type revocation struct {
 	pardons  []time.Duration // Those that are still to come.
 }
 
-// allowance enforces one tenant's limit. It keeps a leaky bucket for requests and one for values, each as the instant
-// up to which the tenant has used what the limit allows (the generic cell rate algorithm).
+// usage enforces one tenant's limit. It keeps a bucket for requests and one for values.
 //
 // A request is served whenever neither bucket is full, even if it makes one overflow. Clients and forwarders combine
 // calls, so a request may be larger than the bucket, and could otherwise never be served.
 //
 // A server that has no record of a tenant gives it the whole credit, since the server may have started after an outage.
-type allowance struct {
-	requests, values clock.Instant
+type usage struct {
+	requests, values rate.Bucket
 }
 
 // interruptions follows the times of over limitBurst in which the server has no lease. The time before it started is one.
@@ -58,57 +58,58 @@ func (s *Server) creditRequestsAfterOutage(lapsed bool) {
 	i := &s.interruptions
 	if lapsed && !i.confirmed.Within(limitBurst, s.now) {
 		i.ended = s.now
-		for tenant, a := range s.allowances {
-			s.allowances[tenant] = allowance{requests: s.now.Add(-limitCredit), values: a.values}
+		for tenant, a := range s.usage {
+			s.usage[tenant] = usage{requests: rate.EmptyAt(s.now.Add(-limitCredit)), values: a.values}
 		}
 	}
 	i.confirmed = s.now
 }
 
 // fill returns a bucket with an amount added to it. What the tenant left unused before the instant since is forfeit.
-func fill(usedUntil, since clock.Instant, amount, perSecond uint32) clock.Instant {
+func fill(b rate.Bucket, since clock.Instant, amount, perSecond uint32) rate.Bucket {
 	if perSecond == 0 {
-		return since
+		return rate.EmptyAt(since)
 	}
-	return max(usedUntil, since).Add(time.Duration(amount) * time.Second / time.Duration(perSecond))
+	b.Spend(since, rate.Cost(amount, perSecond))
+	return b
 }
 
 // overLimit reports whether a tenant has used up what its limit allows.
 func (s *Server) overLimit(tenant ids.TenantID) bool {
-	a := s.allowances[tenant]
-	return max(a.requests, a.values) >= s.now.Add(limitBurst)
+	a := s.usage[tenant]
+	return max(a.requests.Debt(s.now), a.values.Debt(s.now)) >= limitBurst
 }
 
 // chargeLimit counts a request that has been served against its tenant's limit.
 func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
-	a, known := s.allowances[p.Tenant]
-	since := allowance{requests: s.now, values: s.now.Add(-limitCredit)}
+	a, known := s.usage[p.Tenant]
+	requestsSince, valuesSince := s.now, s.now.Add(-limitCredit)
 	if s.interruptions.ended.Within(backlogLife, s.now) {
-		since.requests = since.values
+		requestsSince = valuesSince
 	}
 	if !known {
-		a = since
+		a = usage{requests: rate.EmptyAt(requestsSince), values: rate.EmptyAt(valuesSince)}
 	}
-	a.requests = fill(a.requests, since.requests, p.ClientRequests(), rates.Requests)
-	a.values = fill(a.values, since.values, p.Count, rates.Values)
-	s.allowances[p.Tenant] = a
+	a.requests = fill(a.requests, requestsSince, p.ClientRequests(), rates.Requests)
+	a.values = fill(a.values, valuesSince, p.Count, rates.Values)
+	s.usage[p.Tenant] = a
 }
 
-// resetAllowances leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
+// resetUsage leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
 // not say which those are, so the server begins afresh.
-func (s *Server) resetAllowances(d *catalog.Delta) {
+func (s *Server) resetUsage(d *catalog.Delta) {
 	if d.RevokedKeys != nil && d.RevokedKeys.Revision != s.revocation.revision {
 		s.revocation = revocation{revision: d.RevokedKeys.Revision, heard: s.now, pardons: pardons}
 		s.pardonIfDue()
 	}
 	if d.Whole {
-		clear(s.allowances)
+		clear(s.usage)
 		return
 	}
 	for tenant, rates := range d.Limits {
-		s.allowances[tenant] = allowance{requests: s.now, values: s.now}
+		s.usage[tenant] = usage{requests: rate.EmptyAt(s.now), values: rate.EmptyAt(s.now)}
 		if rates == (catalog.Rates{}) {
-			delete(s.allowances, tenant)
+			delete(s.usage, tenant)
 		}
 	}
 }
@@ -121,8 +122,10 @@ func (s *Server) pardonIfDue() {
 	}
 	r.pardons = r.pardons[1:]
 	full := s.now.Add(limitBurst)
-	for tenant, a := range s.allowances {
-		s.allowances[tenant] = allowance{requests: min(a.requests, full), values: min(a.values, full)}
+	for tenant, a := range s.usage {
+		a.requests.Forgive(full)
+		a.values.Forgive(full)
+		s.usage[tenant] = a
 	}
 }
 

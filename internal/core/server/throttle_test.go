@@ -188,7 +188,7 @@ func TestLimitHoldsAtAServerThatHasNoRecordOfTheTenant(t *testing.T) {
 	}
 	s := begin(t)
 	s.limit(1, catalog.Rates{Values: 10})
-	clear(s.allowances)
+	clear(s.usage)
 	if served := s.servedOf(100, 1, 10); served > 2 {
 		t.Errorf("the tenant took %d seconds' worth at once", served)
 	}

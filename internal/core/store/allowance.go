@@ -10,17 +10,17 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 )
 
-// An overloaded server renews late, and for the length of a short lease it looks like a dead one. To revoke it passes its load
-// to the others and leaves clients with wrong routes, so each such revocation causes the next.
+// An overloaded server renews late, and for the length of a short lease it looks like a dead one. To dismiss it passes its load
+// to the others and leaves clients with wrong routes, so each such dismissal causes the next.
 //
-// So quick revocations have an allowance. Beyond it a member is patient: it bears each server's trouble as it would under
+// So quick dismissals have an allowance. Beyond it a member is patient: it bears each server's trouble as it would under
 // a lease of lease.TroubleCap, and takes no server's trouble for its own alone. The promise of 10 s allows for such leases,
 // even if successors fail in turn.
 
-// allowance is how many primaries may be revoked quickly in sharedMemory. It is enough for all the servers of one group.
+// allowance is how many primaries may be dismissed quickly in sharedMemory. It is enough for all the servers of one group.
 const allowance = ids.GroupSize
 
-// allowanceUsed counts the primaries that were lately revoked though they ran. One that has not been heard since counts
+// allowanceUsed counts the primaries that were lately dismissed though they ran. One that has not been heard since counts
 // only until a patient member would have given up on it too.
 func (m *Member) allowanceUsed() (used int) {
 	for _, c := range m.contacts.all {
@@ -31,7 +31,7 @@ func (m *Member) allowanceUsed() (used int) {
 	return used
 }
 
-// noteRunning finds out from a renewal whether a revoked server was running. Such a server may take a new incarnation before it
+// noteRunning finds out from a renewal whether a dismissed server was running. Such a server may take a new incarnation before it
 // says any more. Unlike a new process, it then has a view from the start.
 func (m *Member) noteRunning(c *contact, renew *renewal) {
 	c.ran = c.deposed != 0
@@ -47,7 +47,7 @@ func (m *Member) noteRunning(c *contact, renew *renewal) {
 // If it does not cover them all, none is listed quickly: so many at once may have a common cause, which will pass.
 func (m *Member) chooseSuspects(doubted []*contact, fleet fleetHealth) (suspects []ids.Incarnation) {
 	cs, used := &m.contacts, m.allowanceUsed()
-	// An overload may outlast the memory of the revocations that it began with.
+	// An overload may outlast the memory of the dismissals that it began with.
 	if used >= allowance || cs.allowanceSpent.Within(sharedMemory, m.now) && cs.sharedTrouble == m.now {
 		cs.allowanceSpent = m.now
 	}

@@ -74,10 +74,10 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 		saysStopped func(*granting) bool
 	}
 	for name, story := range map[string]story{
-		"the server is being revoked": {
+		"the server is being dismissed": {
 			func(*granting) {},
 			func(g *granting) {
-				g.commit(catalog.Command{Revoking: &catalog.Revocation{Incarnations: []ids.Incarnation{renewerIncarnation}}})
+				g.commit(catalog.Command{Dismissing: &catalog.Dismissal{Incarnations: []ids.Incarnation{renewerIncarnation}}})
 				g.Tick(g.at, stamp.Second)
 			},
 			func(g *granting) bool { return slices.Contains(g.self.heartbeat.Released, renewerIncarnation) },

@@ -3,8 +3,8 @@ package store
 import (
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/rate"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -32,13 +32,14 @@ func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
 	if r := p.Register; r != nil {
 		length += (len(r.Zone) + len(r.Build.Name)) / 16 // About the bytes of one raise.
 	}
-	paid := max(m.contacts.proposalsPaid[p.Server], m.now)
-	if length > m.longestList() || paid.Sub(m.now) > proposalCredit {
+	bucket := m.contacts.proposals[p.Server]
+	if length > m.longestList() || bucket.Debt(m.now) > proposalCredit {
 		return false
 	}
-	if m.contacts.proposalsPaid == nil {
-		m.contacts.proposalsPaid = map[ids.Address]clock.Instant{}
+	if m.contacts.proposals == nil {
+		m.contacts.proposals = map[ids.Address]rate.Bucket{}
 	}
-	m.contacts.proposalsPaid[p.Server] = paid.Add(proposalCost + listCost*time.Duration(length)/time.Duration(m.longestList()))
+	bucket.Spend(m.now, proposalCost+listCost*time.Duration(length)/time.Duration(m.longestList()))
+	m.contacts.proposals[p.Server] = bucket
 	return true
 }

@@ -15,14 +15,14 @@ import (
 
 // While disks are full, a member that starts can neither join nor restart the store. If it then did nothing, the start of a
 // second member would leave too few to grant leases. So such a member catches up in memory alone, and becomes
-// provisional: it grants leases, answers other members' reads, and gives clients routes and the revoked keys, much as a
+// provisional: it grants leases, answers other members' reads, and gives clients routes and the dismissed keys, much as a
 // proven member with a full disk does. It stays out of Raft, releases no server, and calls no tenant unknown.
 //
 // It must not grant to a server that it released before it started. Two rules see to that, since either source may have forgotten:
 //
 //   - It asks a majority of the other members what they have saved and applied, and grants only to the servers that are live
 //     after the last entry that any has applied. A provisional member answers with what it was told, since its disk may be old.
-//   - It grants to no server that its own log revokes, whether or not that entry is committed. The others may include one that
+//   - It grants to no server that its own log dismisses, whether or not that entry is committed. The others may include one that
 //     was restored from a snapshot of its memory.
 //
 // A proven member whose disk is full applies nothing, so it knows no server that registers later. It withdraws, which counts as a
@@ -91,7 +91,7 @@ func (m *Member) serversToCover() int {
 }
 
 // secondedSuspects returns the servers that another member which matches suspects, and that this one does not find ready either.
-// Its catalog is too old for a judgement of its own, but a revocation may need its word. No lease depends on a suspicion.
+// Its catalog is too old for a judgement of its own, but a dismissal may need its word. No lease depends on a suspicion.
 func (m *Member) secondedSuspects(match func(*peer) bool) (suspects []ids.Incarnation) {
 	for _, p := range m.members {
 		if p != m.self && m.heardLately(p) && match(p) {
@@ -235,18 +235,18 @@ func (m *Member) becomeProvisional(image raftlog.Image) {
 		m.config.Log.Info("this member is not proven yet; granting leases meanwhile. If that lasts, check the store's disks", "revision", c.Applied.Revision)
 	}
 	p.catalog = c
-	live, revoked := c.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }), m.revokedInOwnLog()
-	m.Grants.replaceServers(m.standing(), slices.DeleteFunc(live, func(s *catalog.Server) bool { return slices.Contains(revoked, s.Incarnation) }))
+	live, dismissed := c.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }), m.dismissedInOwnLog()
+	m.Grants.replaceServers(m.standing(), slices.DeleteFunc(live, func(s *catalog.Server) bool { return slices.Contains(dismissed, s.Incarnation) }))
 }
 
-// revokedInOwnLog returns the incarnations whose revocation begins in an entry that this member has saved, and not applied.
-func (m *Member) revokedInOwnLog() (revoked []ids.Incarnation) {
+// dismissedInOwnLog returns the incarnations whose revocation begins in an entry that this member has saved, and not applied.
+func (m *Member) dismissedInOwnLog() (dismissed []ids.Incarnation) {
 	for _, e := range m.unapplied() {
-		if command, _ := commandOf(e); command.Revoking != nil {
-			revoked = append(revoked, command.Revoking.Incarnations...)
+		if command, _ := commandOf(e); command.Dismissing != nil {
+			dismissed = append(dismissed, command.Dismissing.Incarnations...)
 		}
 	}
-	return revoked
+	return dismissed
 }
 
 // endProvisional gives the grant path this member's own catalog back.
@@ -258,7 +258,7 @@ func (m *Member) endProvisional() {
 	}
 }
 
-// hasProvisionalKeys reports whether a majority had saved no change of the revoked keys or of the members that this provisional
+// hasProvisionalKeys reports whether a majority had saved no change of the dismissed keys or of the members that this provisional
 // member lacks, after a read arrived.
 func (m *Member) hasProvisionalKeys(r *read) bool {
 	applied := m.start.provisional.catalog.Applied

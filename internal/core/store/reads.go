@@ -26,13 +26,13 @@ const (
 // reads are questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each read waits until
 // this member's catalog holds every entry that was committed when the read arrived, and that could change the answer.
 // It asks a majority of members where their saved logs end, since any committed entry is in one of those logs. Raft's
-// ReadIndex would ask only the leader, which may have forgotten: see copies.go.
+// ReadIndex would ask only the leader, which may have forgotten: see clones.go.
 //
 // While disks are slow or full, some members have always saved entries that are not committed. So a read passes over
 // those that this member has saved too, if they are of no concern to it. A member with a slow disk may not have them
 // yet, and clients stop unless it knows the revoked keys. So each member also says when its own log last changed those.
 //
-// A revocation or a change of members can be stuck too, and no member can tell whether a copy of the leader has committed it.
+// A revocation or a change of members can be stuck too, and no member can tell whether a clone of the leader has committed it.
 // So a read that passes over such an entry gives an answer that is right either way: see doubtful. spec/reads.pml models this.
 type reads struct {
 	waiting []*read       // In the order of their arrival.

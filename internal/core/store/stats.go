@@ -36,7 +36,7 @@ type stats struct {
 // handleLoad takes in a server's load report. Reports never enter the log, because a lost one is replaced in a second.
 func (m *Member) handleLoad(load *msg.Load) {
 	s := m.catalog.Servers[load.Server]
-	if s == nil || s.State == catalog.Revoked || len(load.Groups) > m.longestList() {
+	if s == nil || s.State == catalog.Dismissed || len(load.Groups) > m.longestList() {
 		return
 	}
 	m.role.duties.planner.Report(m.catalog, load)
@@ -87,18 +87,18 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 		case c == nil:
 		case s.State == catalog.Live:
 			log.Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
-		case s.State == catalog.Revoking && c.lastReady == 0:
+		case s.State == catalog.Dismissing && c.lastReady == 0:
 			c.failure, c.lastReady = m.explainFailure(c, m.leaseOf(c, &s))
 			log.Warn("failover begins: waiting out the server's lease", "server", s.Address, "why", c.failure, "for", m.now.Sub(c.lastReady), "groups", m.catalog.Leads(s.Address))
-		case s.State == catalog.Revoked && c.lastReady != 0:
+		case s.State == catalog.Dismissed && c.lastReady != 0:
 			log.Warn("failover done: standbys have taken over", "server", s.Address, "took", m.now.Sub(c.lastReady))
-		case s.State == catalog.Revoked:
+		case s.State == catalog.Dismissed:
 			log.Info("server is gone: it left, or the store restarted", "server", s.Address)
 		}
 	}
 }
 
-// explainFailure says why a server is being revoked, and when it was last known to be ready.
+// explainFailure says why a server is being dismissed, and when it was last known to be ready.
 func (m *Member) explainFailure(c *contact, lease time.Duration) (why string, lastReady clock.Instant) {
 	if c.worseSince != 0 && c.lastBad.Within(lease, m.now) {
 		return "it serves far worse than the others: check its link", min(c.heard, c.worseSince)
@@ -108,7 +108,7 @@ func (m *Member) explainFailure(c *contact, lease time.Duration) (why string, la
 	return "it is silent", max(min(c.heard, m.now.Add(-m.silenceBorne(lease))), 1)
 }
 
-// failures says, for the catalog's history, why each of some servers is being revoked and how long that has taken.
+// failures says, for the catalog's history, why each of some servers is being dismissed and how long that has taken.
 func (m *Member) failures(incarnations []ids.Incarnation) map[ids.Incarnation]catalog.Failure {
 	failures := map[ids.Incarnation]catalog.Failure{}
 	for _, incarnation := range incarnations {

@@ -175,7 +175,7 @@ func killStore(ctx context.Context, s *faultEnv) error {
 	majority := s.storeShare(len(s.cluster.Members())/2 + 1)
 	err := errors.Join(s.kill(majority...), sleep(ctx, s.lasts))
 	for _, p := range s.cluster.Servers() {
-		s.addVictim(p) // A restart of the store revokes them all.
+		s.addVictim(p) // A restart of the store dismisses them all.
 	}
 	s.noteRestored()
 	for _, p := range majority {

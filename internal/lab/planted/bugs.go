@@ -40,9 +40,9 @@ var bugs = []bug{
 	plant("a lease is counted from the reply", "core/lease/holder.go",
 		"r, round.sent, round.length", "r, now, round.length").caughtBy("internal/core/lease", "TestStalledPrimaryWakesWithoutItsLease"),
 	plant("one member's grant is a lease", "core/lease/holder.go",
-		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/copies.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))").
+		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/clones.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))").
 		caughtBy(simulator, "TestRestoredMemberSendsNothingBack"),
-	plant("a server is revoked before its grants run out", "core/store/health.go",
+	plant("a server is dismissed before its grants run out", "core/store/health.go",
 		"c.stopped || m.now >= m.releaseTime(s)", "true").caughtBy(simulator, waitedOut),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
 		"max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))", "g.expiry[s.Incarnation]").
@@ -177,7 +177,7 @@ var bugs = []bug{
 		caughtBy(simulator, "TestCallThatWaitedOutALongBlackoutIsServedInTime"),
 	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
 	plant("under a short lease, commands put off every failover", "core/store/lead.go",
-		"m.revoke()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").
+		"m.dismiss()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.dismiss() }").
 		and("core/store/lead.go", "type duties struct {", "type duties struct { busy clock.Instant").
 		and("core/store/lead.go", "m.balance()", "m.balance(); if len(m.role.duties.submissions.proposed) > 0 { m.role.duties.busy = m.now }"),
 }

@@ -105,7 +105,7 @@ var testedBugs = []bug{
 		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
 		and("core/store/peers.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
 		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
-		and("core/store/copies.go", "return m.catalog.Membership.Members", "return m.latest.Members").
+		and("core/store/clones.go", "return m.catalog.Membership.Members", "return m.latest.Members").
 		caughtBy(simulator, "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").
@@ -123,11 +123,11 @@ var testedBugs = []bug{
 		caughtBy("internal/core/store", anyInterleaving),
 	plant("an expiry is read before the grant path is stopped", "core/store/grants.go",
 		"\tg.setServer(s)\n\treturn g.grantor.ReleaseTime(s)", "at := g.grantor.ReleaseTime(s); g.lock.Unlock(); g.lock.Lock(); g.setServer(s); return at").
-		and("core/store/grants.go", "g.setServer(&changed[i])", "if changed[i].State != catalog.Revoking { g.setServer(&changed[i]) }").
+		and("core/store/grants.go", "g.setServer(&changed[i])", "if changed[i].State != catalog.Dismissing { g.setServer(&changed[i]) }").
 		caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path learns of a new era only after the heartbeat", "core/store/grants.go",
 		"\tg.standing = current\n\treturn g.grantor", "\t_ = current\n\treturn g.grantor").caughtBy("internal/core/store", anyInterleaving),
-	plant("the grant path opens an era before it revokes the old servers", "core/store/feed.go",
+	plant("the grant path opens an era before it dismisses the old servers", "core/store/feed.go",
 		"m.Grants.updateServers(", "m.updateGrantPath(); m.Grants.updateServers(").caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path keeps servers that a new catalog lacks", "core/store/grants.go",
 		"h.server = nil", "_ = h").caughtBy("internal/core/store", "TestAServerThatANewCatalogLacksGetsNoGrant"),
@@ -219,7 +219,7 @@ var testedBugs = []bug{
 	plant("a tenant created again starts below the watermark", "core/catalog/operation.go",
 		"c.lift(g, c.pastOf(share.Tenants...))\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/core/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
 	plant("an old fence confirms a new seal", "core/catalog/transfer.go",
-		" && t.Sealed <= upTo", "").caughtBy("internal/core/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked"),
+		" && t.Sealed <= upTo", "").caughtBy("internal/core/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsDismissed"),
 
 	// Revocation. journal/decisions/revocation.md gives the reason for each of these checks.
 	plant("a revoked certificate passes the handshake", "auth/trust/credentials.go",

@@ -97,8 +97,8 @@ func (c *costs) live() {
 	c.episode("status", func() { c.Members[0].member().Status(c.Members[0].do) }, c.allLive)
 
 	victim, zone := c.Servers[1:2], where(c.Servers, func(m *Machine) bool { return m.index%c.setup.Zones == c.Servers[2].index%c.setup.Zones })
-	c.episode("server dies", toAll(victim, (*Machine).Kill), c.revoked(victim))
-	c.episode("zone dies", toAll(zone, (*Machine).Kill), c.revoked(zone))
+	c.episode("server dies", toAll(victim, (*Machine).Kill), c.dismissed(victim))
+	c.episode("zone dies", toAll(zone, (*Machine).Kill), c.dismissed(zone))
 	c.episode("all return", toAll(c.Servers, (*Machine).Start), c.allLive)
 
 	leader, era := c.Leader(), c.Catalog().Era
@@ -133,8 +133,8 @@ func toAll(machines []*Machine, act func(*Machine)) func() {
 
 func (c *costs) allLive() bool { return c.all(c.Servers, catalog.Live) }
 
-func (c *costs) revoked(servers []*Machine) func() bool {
-	return func() bool { return c.all(servers, catalog.Revoked) }
+func (c *costs) dismissed(servers []*Machine) func() bool {
+	return func() bool { return c.all(servers, catalog.Dismissed) }
 }
 
 func (c *costs) all(servers []*Machine, state catalog.ServerState) bool {

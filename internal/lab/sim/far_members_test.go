@@ -35,7 +35,7 @@ func TestFailoverIsInTimeThoughTheMembersAreFarApart(t *testing.T) {
 }
 
 // The release of a server takes the members two and a half round trips. All else must be done while its lease runs out.
-func TestMembersThatAreFarApartRevokeAServerWhileItsLongLeaseRunsOut(t *testing.T) {
+func TestMembersThatAreFarApartDismissAServerWhileItsLongLeaseRunsOut(t *testing.T) {
 	const roundTrip = 550 * ms
 	s := newScenario(t, withMembers(4), withLease(lease.Max))
 	s.Disturb(s.Members, s.Members, Noise{Lag: roundTrip / 2})
@@ -56,8 +56,8 @@ func TestMembersThatAreFarApartElectALeaderInTime(t *testing.T) {
 	}
 }
 
-// An entry takes two round trips. A new leader's own first entry takes one, which the revocation need not wait for.
-func TestNewLeaderOfMembersThatAreFarApartBeginsARevocationAtOnce(t *testing.T) {
+// An entry takes two round trips. A new leader's own first entry takes one, which the dismissal need not wait for.
+func TestNewLeaderOfMembersThatAreFarApartBeginsADismissalAtOnce(t *testing.T) {
 	const roundTrip = time.Second
 	s := newScenario(t, withMembers(4), withLease(lease.Max))
 	s.Disturb(s.Members, s.Members, Noise{Lag: roundTrip / 2})
@@ -67,7 +67,7 @@ func TestNewLeaderOfMembersThatAreFarApartBeginsARevocationAtOnce(t *testing.T) 
 	old.PowerOff()
 	s.until("there is a new leader", func() bool { return s.Leader() != nil && s.Leader() != old })
 	begun := s.Await(5*roundTrip/2, func() bool { return s.Catalog().Servers[dead.Address].State != catalog.Live })
-	s.expect(begun, "the revocation is slow to begin")
+	s.expect(begun, "the dismissal is slow to begin")
 }
 
 func TestMembersThatAreFarApartRestartInTime(t *testing.T) {

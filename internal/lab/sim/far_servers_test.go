@@ -10,7 +10,7 @@ import (
 )
 
 // Nothing fails here, and no server is worse than another. Commands change the catalog, which each hears of late.
-func TestServersThatAreAllFarFromTheStoreAreNotRevokedInTurn(t *testing.T) {
+func TestServersThatAreAllFarFromTheStoreAreNotDismissedInTurn(t *testing.T) {
 	s := newScenario(t, withLease(adaptive), func(s *Setup) { s.Servers = 3 })
 	withBalancer(s)
 	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 1200 * ms})
@@ -20,13 +20,13 @@ func TestServersThatAreAllFarFromTheStoreAreNotRevokedInTurn(t *testing.T) {
 		s.begin(s.advance(1, time.Second))
 		s.Run(6100 * ms)
 	}
-	revoked := 0
+	dismissed := 0
 	for _, event := range s.Catalog().History.Events() {
 		if event.Number > before && event.Failover != nil && strings.Contains(event.Reason, "far worse than the others") {
-			revoked++
+			dismissed++
 		}
 	}
-	s.expect(revoked == 0, "equally far servers were revoked as worse than the others %d times", revoked)
+	s.expect(dismissed == 0, "equally far servers were dismissed as worse than the others %d times", dismissed)
 	s.servedThroughout(s.NewClient(), time.Minute)
 }
 

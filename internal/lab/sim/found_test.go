@@ -34,7 +34,7 @@ func TestLateMessagesDoNotKeepADeadLeaderOrServerAlive(t *testing.T) {
 	leader.PowerOff()
 	primary.PowerOff()
 	s.Run(2 * time.Second)
-	s.expect(s.Catalog().Servers[primary.Address].State == catalog.Revoked, "it has not been revoked")
+	s.expect(s.Catalog().Servers[primary.Address].State == catalog.Dismissed, "it has not been dismissed")
 	s.served()
 }
 
@@ -407,11 +407,11 @@ func TestServerIsNotBlamedForTheTimeBeforeItRegistered(t *testing.T) {
 	s.undisturbed(time.Second, 100*ms)
 }
 
-func TestServerThatLearnsOfItsRevocationDoesNotMakeItsSuccessorWaitOutItsLease(t *testing.T) {
+func TestServerThatLearnsOfItsDismissalDoesNotMakeItsSuccessorWaitOutItsLease(t *testing.T) {
 	s := newScenario(t, withLease(3*time.Second))
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 1, Only: connections})
-	s.until("it is suspected", func() bool { return s.Catalog().Servers[primary.Address].State == catalog.Revoking })
+	s.until("it is suspected", func() bool { return s.Catalog().Servers[primary.Address].State == catalog.Dismissing })
 	s.Run(time.Second)
 	s.expect(s.Primary(1) != primary, "its successor is still waiting")
 	s.served()

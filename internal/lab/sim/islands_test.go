@@ -61,7 +61,7 @@ func TestIslandThatIsFarFromTheStoreGetsItsTurn(t *testing.T) {
 	s.serveIslands()
 }
 
-// A far primary is not revoked for the time that a seal takes to reach it, and a far claimant keeps its place in the line.
+// A far primary is not dismissed for the time that a seal takes to reach it, and a far claimant keeps its place in the line.
 func TestClientsOnAFewFarIslandsAreAllServedInTime(t *testing.T) {
 	for far, roundTrip := range map[int]time.Duration{1: 800 * ms, 3: 600 * ms} {
 		for seed := range uint64(3) {

@@ -29,7 +29,7 @@ type liar struct {
 func (l liar) fill(v reflect.Value) {
 	c, r := l.Catalog(), l.random
 	own := ids.Incarnation(3)
-	if s := c.Servers[l.self.Address]; s != nil && s.State != catalog.Revoked {
+	if s := c.Servers[l.self.Address]; s != nil && s.State != catalog.Dismissed {
 		own = s.Incarnation
 	}
 	set := func(x any) { v.Set(reflect.ValueOf(x)) }

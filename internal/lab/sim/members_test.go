@@ -170,7 +170,7 @@ func TestNewcomersGrantMakesNoLease(t *testing.T) {
 	s.expect(call.Outcome != history.Issued, "two members and a newcomer have confirmed a request")
 }
 
-// The primary's view still shows the first six members. Four of those go on granting, while three of the latest four revoke it.
+// The primary's view still shows the first six members. Four of those go on granting, while three of the latest four dismiss it.
 func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
 	s := newOrderScenario(t, withMembers(6))
 	s.missChanges()
@@ -213,7 +213,7 @@ func (s scenario) missChanges() {
 	s.cutOff(old.and(primary, s.Clients[0])...)
 }
 
-// The primary's long lease comes from three members. After four quick changes, three others could revoke it.
+// The primary's long lease comes from three members. After four quick changes, three others could dismiss it.
 func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
 	s := newOrderScenario(t, withLease(lease.Max))
 	primary, leader, removed := s.Primary(1), s.Leader(), s.follower()

@@ -100,7 +100,7 @@ func (f *halfBusy) stall(sets ...[]*Machine) {
 		late, len(slices.DeleteFunc(f.calls, func(call *Call) bool { return call.Ended })))
 }
 
-// The servers that take over are revoked in turn, and their groups must not pile up on ever fewer successors.
+// The servers that take over are dismissed in turn, and their groups must not pile up on ever fewer successors.
 func TestHalfBusyFleetRecoversFromABriefStallOfOneZone(t *testing.T) {
 	f := newHalfBusy(t)
 	f.stall(f.zone(0))

@@ -105,11 +105,11 @@ func TestProvisionalMemberGrantsToServersThatRegisterLater(t *testing.T) {
 	s.served()
 }
 
-// The primary stalls for a moment, and its revocation is saved on the two good disks alone.
-func TestStuckRevocationOfAServerStopsNoProvisionalMembersGrants(t *testing.T) {
+// The primary stalls for a moment, and its dismissal is saved on the two good disks alone.
+func TestStuckDismissalOfAServerStopsNoProvisionalMembersGrants(t *testing.T) {
 	s := newStory(t)
 	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
-	s.stallUntilRevocationIsSaved(s.Primary(2), s.a)
+	s.stallUntilDismissalIsSaved(s.Primary(2), s.a)
 	if stuck := s.b.drive.saving; stuck != nil && !stuck.last.Before(s.a.drive.view().Changed) {
 		s.b.drive.write(s.rand.IntN(len(stuck.record) - stuck.padding)) // A kill may otherwise let all of it reach the disk.
 	}
@@ -117,14 +117,14 @@ func TestStuckRevocationOfAServerStopsNoProvisionalMembersGrants(t *testing.T) {
 	s.served()
 }
 
-// The first member to start finds the revocation in its own log, so it does not grant to the primary. The second then never counts.
-func TestStuckRevocationThatReachesAHungDiskStopsNoService(t *testing.T) {
+// The first member to start finds the dismissal in its own log, so it does not grant to the primary. The second then never counts.
+func TestStuckDismissalThatReachesAHungDiskStopsNoService(t *testing.T) {
 	if knownbug.Expect(t, `was not served within 10 s`) {
 		return
 	}
 	s := newStory(t)
 	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
-	s.stallUntilRevocationIsSaved(s.Primary(2), s.a)
+	s.stallUntilDismissalIsSaved(s.Primary(2), s.a)
 	d := s.b.drive
 	for {
 		s.until("a save has begun", func() bool { return d.saving != nil })
@@ -138,20 +138,20 @@ func TestStuckRevocationThatReachesAHungDiskStopsNoService(t *testing.T) {
 	s.expectServed(s.Clients[0], 2)
 }
 
-func (s scenario) stallUntilRevocationIsSaved(server, member *Machine) {
+func (s scenario) stallUntilDismissalIsSaved(server, member *Machine) {
 	server.Pause()
-	s.until("the revocation is saved", func() bool { return member.drive.view().Servers[server.Address].State == catalog.Revoking })
+	s.until("the dismissal is saved", func() bool { return member.drive.view().Servers[server.Address].State == catalog.Dismissing })
 	server.Resume()
 }
 
 // The disks of both members are from before they released the server, and a third member has never heard of that.
-func TestProvisionalMemberWithAnOldDiskGrantsToNoRevokedServer(t *testing.T) {
+func TestProvisionalMemberWithAnOldDiskGrantsToNoDismissedServer(t *testing.T) {
 	s := newStory(t)
 	behind, old := s.followers()[2], map[*Machine][]byte{s.b: s.b.Backup(), s.c: s.c.Backup()}
-	revoked, live := *s.Catalog().Servers[s.Servers[0].Address], *s.Catalog().Servers[s.Servers[1].Address]
+	dismissed, live := *s.Catalog().Servers[s.Servers[0].Address], *s.Catalog().Servers[s.Servers[1].Address]
 	behind.HangDisk()
 	s.Servers[0].PowerOff()
-	s.until("the server is revoked", func() bool { return s.Catalog().Servers[revoked.Address].State == catalog.Revoked })
+	s.until("the server is dismissed", func() bool { return s.Catalog().Servers[dismissed.Address].State == catalog.Dismissed })
 	for _, m := range []*Machine{s.b, s.c} {
 		m.SwapDisk(old[m])
 		m.HangDisk()
@@ -159,16 +159,16 @@ func TestProvisionalMemberWithAnOldDiskGrantsToNoRevokedServer(t *testing.T) {
 	}
 	for _, m := range []*Machine{s.b, s.c} {
 		s.expect(s.grantsTo(m, live), "%v is not provisional", m)
-		s.expect(!s.grantsTo(m, revoked), "%v granted to a server that is revoked", m)
+		s.expect(!s.grantsTo(m, dismissed), "%v granted to a server that is dismissed", m)
 	}
 }
 
 // For all that the member knows, it has released the server, and the leader has been restored from a snapshot since.
-func TestProvisionalMemberGrantsToNoServerThatItsOwnLogRevokes(t *testing.T) {
+func TestProvisionalMemberGrantsToNoServerThatItsOwnLogDismisses(t *testing.T) {
 	s := newStory(t)
 	started := s.followers()[2]
 	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
-	s.stallUntilRevocationIsSaved(s.Servers[0], started)
+	s.stallUntilDismissalIsSaved(s.Servers[0], started)
 	s.startInTurn(started)
 	s.expect(s.grantsTo(started, *s.Catalog().Servers[s.Servers[1].Address]), "the member is not provisional")
 	s.expect(!s.grantsTo(started, *s.Catalog().Servers[s.Servers[0].Address]), "the member granted to a server that it may have released")
@@ -265,7 +265,7 @@ func TestStartingTwoMembersInTurnStopsNoServiceThoughAFullDiskIsEmpty(t *testing
 	s.expectServed(s.Clients[0], 2)
 }
 
-// The primary's revocation is saved on the two good disks alone. Once they have started, neither member grants to it.
+// The primary's dismissal is saved on the two good disks alone. Once they have started, neither member grants to it.
 func TestStartingTheMembersWithGoodDisksInTurnStopsNoServerThatHasStalled(t *testing.T) {
 	if knownbug.Expect(t, `was not served within 10 s`) {
 		return
@@ -273,7 +273,7 @@ func TestStartingTheMembersWithGoodDisksInTurnStopsNoServerThatHasStalled(t *tes
 	s := newStory(t)
 	good := []*Machine{s.followers()[2], s.a}
 	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
-	s.stallUntilRevocationIsSaved(s.Primary(2), good[0])
+	s.stallUntilDismissalIsSaved(s.Primary(2), good[0])
 	s.Run(time.Second)
 	s.get(s.Clients[0], 2)
 	s.startInTurn(good...)
@@ -550,7 +550,7 @@ func TestMomentOfRoomOnAProvisionalMembersDiskStopsNoService(t *testing.T) {
 	s.expectServed(s.Clients[0], 2)
 }
 
-// The member that hears no server suspects none, so the revocation needs the word of the one that is provisional.
+// The member that hears no server suspects none, so the dismissal needs the word of the one that is provisional.
 func TestDeadPrimaryIsReplacedThoughOneMemberIsProvisionalAndAnotherHearsNoServer(t *testing.T) {
 	s := newStory(t)
 	s.b.HangDisk()
@@ -605,7 +605,7 @@ func TestMembersGiveRoutesWhileFullDisksLeaveNoLeader(t *testing.T) {
 }
 
 // One server needs the full member, which so stays proven, and never learns of the primary. The member that is cut off from the
-// last server hears none, and suspects none. So the revocation needs the full member's word.
+// last server hears none, and suspects none. So the dismissal needs the full member's word.
 func TestDeadPrimaryIsReplacedThoughAFullMemberDoesNotKnowItAndAnotherHearsNoServer(t *testing.T) {
 	s := newStory(t)
 	primary := s.Primary(2)

@@ -100,7 +100,7 @@ func (f *quietFleet) doubleLoad() {
 	f.recovers()
 }
 
-// The survivors lose grants, and so look far worse than the servers that return. They must be relieved, and not revoked in turn.
+// The survivors lose grants, and so look far worse than the servers that return. They must be relieved, and not dismissed in turn.
 func TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns(t *testing.T) {
 	withQuietFleets(t, (*quietFleet).loseZone)
 }

@@ -25,7 +25,7 @@ func TestServerRestoredBeforeItRegisteredCatchesUp(t *testing.T) {
 }
 
 // The original begins rounds and completes none, so the members take the copy's renewals for late ones. No other server
-// could take its place, so the store does not revoke it.
+// could take its place, so the store does not dismiss it.
 func TestServerRestoredBeforeRoundsThatNeverCompletedIsHeard(t *testing.T) {
 	s := newScenario(t, func(setup *Setup) { setup.Servers = 1 })
 	m := s.Servers[0]

@@ -328,17 +328,17 @@ func TestLeaderRestoredFromBeforeAChangeOfMembersAndARestartUndoesNothing(t *tes
 	s.recovers(100, 102)
 }
 
-// The leader forgets that it has revoked every server. It drops their new registrations, and so proposes nothing that would
+// The leader forgets that it has dismissed every server. It drops their new registrations, and so proposes nothing that would
 // show it what it lacks. See journal/bugs/restored-leader-proposes-nothing.md.
-func TestLeaderThatIsRestoredToBeforeEveryServerWasRevokedStopsNoService(t *testing.T) {
+func TestLeaderThatIsRestoredToBeforeEveryServerWasDismissedStopsNoService(t *testing.T) {
 	s := newScenario(t, withLease(30*ms))
 	each(s.Clients, (*Machine).Kill) // A client with a later route would make the leader ask the others what they have saved.
 	snapshot := s.Leader().Snapshot()
 	admit := s.Disturb(s.Servers, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Proposal != nil }})
 	each(s.Servers, (*Machine).Kill)
 	each(s.Servers, (*Machine).Start)
-	s.until("every server is revoked", func() bool {
-		return len(s.Catalog().ServersWhere(func(r *catalog.Server) bool { return r.State != catalog.Revoked })) == 0
+	s.until("every server is dismissed", func() bool {
+		return len(s.Catalog().ServersWhere(func(r *catalog.Server) bool { return r.State != catalog.Dismissed })) == 0
 	})
 	s.Run(10 * ms)
 	snapshot.Restore(false)

@@ -69,7 +69,7 @@ func TestServerRestoredWithinTheReplyWindowRepeatsNothing(t *testing.T) {
 	process.taken = old.clock()
 	s.getMany(first)
 	old.do(process.Leave)
-	s.until("it is revoked", func() bool { return s.Catalog().Servers[old.Address].State == catalog.Revoked })
+	s.until("it is dismissed", func() bool { return s.Catalog().Servers[old.Address].State == catalog.Dismissed })
 	s.After(time.Second, s.cutOff(old, second))
 	process.restore(true)
 	s.get(second, 2)
@@ -118,7 +118,7 @@ func TestServerRestoredAfterOneRoundRepeatsNothing(t *testing.T) {
 }
 
 // The original runs on for long enough, but the members then restart, one at a time. No server is
-// revoked meanwhile, because all are paused. All this takes under 3 s, so the groups are still ahead of real time.
+// dismissed meanwhile, because all are paused. All this takes under 3 s, so the groups are still ahead of real time.
 func TestFleetRestoredAfterTheMembersRestartedRepeatsNothing(t *testing.T) {
 	withAndWithoutRestore(t, func(t *testing.T, restores bool) {
 		s := newScenario(t)
@@ -226,7 +226,7 @@ func TestServerWhoseOriginalStillRunsRepeatsNothing(t *testing.T) {
 	})
 }
 
-// A member helps to revoke a primary, forgets that, and joins those that never heard of it. But for the vacant seat, two
+// A member helps to dismiss a primary, forgets that, and joins those that never heard of it. But for the vacant seat, two
 // majorities of three or five could share only that member.
 func TestRestoredMemberSendsNothingBack(t *testing.T) {
 	t.Parallel()

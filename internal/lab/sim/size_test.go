@@ -40,8 +40,8 @@ func TestAServerThatIsSlowToTakeUpTheFirstGroupsKeepsThem(t *testing.T) {
 	s.do(s.initOperation())
 	slow.Pause()
 	s.Run(500 * ms)
-	s.expect(s.Catalog().Servers[slow.Address].State == catalog.Live, "%v was revoked while it read the first view", slow)
-	s.until("it is revoked after all", func() bool { return s.Catalog().Servers[slow.Address].State == catalog.Revoked })
+	s.expect(s.Catalog().Servers[slow.Address].State == catalog.Live, "%v was dismissed while it read the first view", slow)
+	s.until("it is dismissed after all", func() bool { return s.Catalog().Servers[slow.Address].State == catalog.Dismissed })
 }
 
 func TestAServerKeepsToAnUpstreamWhoseGrantsWaitBehindALargeDelta(t *testing.T) {

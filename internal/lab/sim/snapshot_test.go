@@ -66,7 +66,7 @@ func (p *restorable) restore(clockToo bool) {
 	m.arm(m.clock())
 }
 
-// No server is ready to take another's place, so the store revokes none, and would renew their old leases.
+// No server is ready to take another's place, so the store dismisses none, and would renew their old leases.
 func TestFleetRestoredFromSnapshotsRepeatsNothingThatItIssuedSince(t *testing.T) {
 	for _, age := range []time.Duration{300 * ms, 2 * time.Second, time.Minute} {
 		for _, clockToo := range []bool{true, false} {
@@ -118,7 +118,7 @@ func TestServerRestoredLongAfterItsLeaseRepeatsNothingToAnUnreadRequest(t *testi
 	defer s.Cut(side, s.Others(second, old))()
 	old.Pause()
 	s.Run(taken + time.Second - s.now)
-	s.expect(s.Catalog().Servers[old.Address].State == catalog.Revoked, "it has not been revoked")
+	s.expect(s.Catalog().Servers[old.Address].State == catalog.Dismissed, "it has not been dismissed")
 
 	old.backlog = nil
 	old.Resume()

@@ -101,13 +101,13 @@ func TestFenceFromBeforeARestartConfirmsNoLaterSeal(t *testing.T) {
 }
 
 func TestServerThatStoppedBeforeARestartServesAfterIt(t *testing.T) {
-	for name, stops := range map[string]bool{"control: it never registered": false, "it was told of its revocation": true} {
+	for name, stops := range map[string]bool{"control: it never registered": false, "it was told of its dismissal": true} {
 		t.Run(name, func(t *testing.T) {
 			e := newEras(t)
 			server := e.Primary(2)
 			record := func() *catalog.Server { return e.Catalog().Servers[server.Address] }
 			server.Kill()
-			e.until("it is revoked", func() bool { return record().State == catalog.Revoked })
+			e.until("it is dismissed", func() bool { return record().State == catalog.Dismissed })
 			old := record().Incarnation
 
 			// The new process gets a view, and no later delta.
@@ -118,7 +118,7 @@ func TestServerThatStoppedBeforeARestartServesAfterIt(t *testing.T) {
 			if stops {
 				e.holder.SlowDisk(100 * ms) // So the server renews between the two steps of its revocation.
 				send()
-				e.until("it is revoked again", func() bool { return record().Incarnation != old && record().State == catalog.Revoked })
+				e.until("it is dismissed again", func() bool { return record().Incarnation != old && record().State == catalog.Dismissed })
 			}
 			send()
 			resume()

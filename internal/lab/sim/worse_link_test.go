@@ -56,7 +56,7 @@ func TestVeryFarServerRegistersAndClaimsAgainInTime(t *testing.T) {
 }
 
 // Under TLS a server takes forwarded replies only while its view is current, which takes an incarnation that lasts.
-func TestFarServerThatLeadsNothingIsNotRevokedAgain(t *testing.T) {
+func TestFarServerThatLeadsNothingIsNotDismissedAgain(t *testing.T) {
 	s := newScenario(t, withLease(adaptive))
 	far := s.Primary(1)
 	s.disturbBoth([]*Machine{far}, s.Members, Noise{Lag: 400 * ms})

@@ -15,14 +15,14 @@ import (
 
 // A client acts at once on what one member says, since it may reach no other. But that member may be a thief with a revoked
 // key, who can plant false routes, members, tickets and a false cluster. So the client audits each source of such words, by
-// the lists of revoked keys that other members give (see witness). A second member clears a source. If two condemn it, one
+// the lists of revoked keys that other members give (see referee). A second member clears a source. If two condemn it, one
 // of them is honest: the client refuses the keys that both list, and starts over.
 
 const (
 	// auditAfter is how long an audit waits before it asks anybody. A client that is served by datagram clears its sources sooner.
 	auditAfter = checkInterval
 	// maxSources bounds the sources that await an audit.
-	maxSources = 2 * maxWitnesses
+	maxSources = 2 * maxReferees
 )
 
 // word records that a client has acted on something from a member, or under a ticket.
@@ -79,7 +79,7 @@ func (c *Conn) NoteWord(from Source, at ids.Address) {
 }
 
 // accuses reports whether the member's list shows that a revoked key could be behind a source.
-func (w *witness) accuses(from Source) bool {
+func (w *referee) accuses(from Source) bool {
 	list := revokedList{keys: w.revoked}
 	if t := from.Ticket; t != nil {
 		return !list.passes(t) || list.lists(&t.Issuer)
@@ -90,7 +90,7 @@ func (w *witness) accuses(from Source) bool {
 // verdict is what some members say of one source.
 type verdict struct {
 	cleared  bool
-	accusers []witness
+	accusers []referee
 }
 
 // weigh returns the verdict of the members that have been asked since some time.
@@ -101,7 +101,7 @@ func (v *vouching) weigh(from Source, since clock.Instant) (result verdict) {
 	if from.Member != nil {
 		backers++ // The member itself.
 	}
-	for _, w := range v.witnesses {
+	for _, w := range v.referees {
 		switch {
 		case w.vouched == 0 || w.vouched < since || time.Now().After(w.who.Expires):
 		case w.accuses(from):
@@ -184,7 +184,7 @@ func (c *Conn) auditUntilSettled() {
 // and whether one of those has an accuser.
 func (c *Conn) settle() (open, disputed bool) {
 	a := &c.audit
-	var accusers []witness
+	var accusers []referee
 	a.mu.Lock()
 	a.words = slices.DeleteFunc(a.words, func(w word) bool {
 		verdict := c.vouching.weigh(w.from, w.last.Add(-checkInterval))
@@ -207,7 +207,7 @@ func (c *Conn) settle() (open, disputed bool) {
 }
 
 // startOver refuses the keys that two members list, and drops all that those keys could have planted.
-func (c *Conn) startOver(first, second *witness, store []ids.Address) {
+func (c *Conn) startOver(first, second *referee, store []ids.Address) {
 	var revoked []ids.RevokedKey
 	for _, key := range first.revoked {
 		if slices.Contains(second.revoked, key) {
@@ -238,10 +238,10 @@ func (c *Conn) auditors(now clock.Instant, turn int, disputed bool) (speakers, o
 	c.audit.mu.Unlock()
 
 	var fresh []ids.Address
-	var last witness
+	var last referee
 	named := slices.Clone(*c.store.Load())
 	c.vouching.mu.Lock()
-	for _, w := range c.vouching.witnesses {
+	for _, w := range c.vouching.referees {
 		named = append(named, w.members...)
 		switch {
 		case w.vouched.Within(streamCheckWait, now):

@@ -66,7 +66,7 @@ func TestClientLooksForARenewedCertificateBeforeTheOldOneExpires(t *testing.T) {
 	now, who := clock.Now(), trust.Identity{Role: trust.Store, Name: "a", Expires: time.Now().Add(time.Hour)}
 	v.noteIssuer(&ticket.Held{Issuer: who, Voucher: new(ticket.Voucher)})
 	for after, due := range map[time.Duration]bool{20 * time.Minute: false, 46 * time.Minute: true} {
-		v.witnesses[0].vouched = now.Add(after)
+		v.referees[0].vouched = now.Add(after)
 		if got := v.takeRefetch(now.Add(after)); (got != nil) != due {
 			t.Errorf("after %v of an hour, the client fetches from %v", after, got)
 		}

@@ -85,7 +85,7 @@ func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
 	expectOpen("the hoarder", hoard, clientPlaces-6)
 }
 
-func TestAStrangerMaySendOnlyItsAllowance(t *testing.T) {
+func TestAStrangerMaySendOnlyItsQuota(t *testing.T) {
 	member := certified(t, assert.Must(trust.OpenAuthority(t.TempDir())), anyPort, trust.Store, "")
 	go connect(t, "tcp", member).Write(make([]byte, 4*maxUnauthenticatedBytes))
 	conn := assert.Must(member.HTTP.Accept())
@@ -95,7 +95,7 @@ func TestAStrangerMaySendOnlyItsAllowance(t *testing.T) {
 	}
 }
 
-func TestAStrangersAllowanceCoversWhatItSendsUnderTLS(t *testing.T) {
+func TestAStrangersQuotaCoversWhatItSendsUnderTLS(t *testing.T) {
 	member := certified(t, assert.Must(trust.OpenAuthority(t.TempDir())), anyPort, trust.Store, "")
 	go tls.Client(connect(t, "tcp", member), &tls.Config{InsecureSkipVerify: true}).Write(make([]byte, 4*maxUnauthenticatedBytes))
 	conn := assert.Must(member.HTTP.Accept())

@@ -1,15 +1,15 @@
 package main
 
-// copyBugs break the rules by which a member that is restored from a snapshot does no harm: see copies.go in package store.
+// copyBugs break the rules by which a member that is restored from a snapshot does no harm: see clones.go in package store.
 var copyBugs = []bug{
-	plant("a restored leader appends without a reservation", "core/store/copies.go",
+	plant("a restored leader appends without a reservation", "core/store/clones.go",
 		"if !quorum.Of(len(voters)).ReachedBy(reservations) {", "if false && !quorum.Of(len(voters)).ReachedBy(reservations) {").
-		and("core/store/copies.go", "\tm.askToReserve(u.places[max(len(u.places)-reserveOverlap, 0):])\n", "\tm.appendReserved()\n").
+		and("core/store/clones.go", "\tm.askToReserve(u.places[max(len(u.places)-reserveOverlap, 0):])\n", "\tm.appendReserved()\n").
 		caughtBy(simulator, "TestRestoredLeaderUndoesNothing").caughtBy(simulator, "TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand"),
-	plant("a restored leader gets a place that its original has", "core/store/copies.go",
+	plant("a restored leader gets a place that its original has", "core/store/clones.go",
 		"if !appended.Before(held.Entry) ||", "if true || !appended.Before(held.Entry) ||").
 		caughtBy(simulator, "TestLeaderWhoseOriginalStillRunsUndoesNothing"),
-	plant("a restored leader counts its original's reservations", "core/store/copies.go",
+	plant("a restored leader counts its original's reservations", "core/store/clones.go",
 		"\thash.Write(data)\n", "").
 		caughtBy(simulator, "TestRestoredLeaderCountsNoAnswerToItsOriginal"),
 	plant("a restored leader is believed about what is committed", "core/store/reads.go",
@@ -23,10 +23,10 @@ var copyBugs = []bug{
 		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
 	plant("a provisional member grants from its own catalog", "core/store/provisional.go",
 		"if furthest.Applied.Before(r.Applied) {", "if false {").
-		caughtBy(simulator, "TestProvisionalMemberWithAnOldDiskGrantsToNoRevokedServer"),
+		caughtBy(simulator, "TestProvisionalMemberWithAnOldDiskGrantsToNoDismissedServer"),
 	plant("a provisional member believes the others against its own log", "core/store/provisional.go",
-		"slices.Contains(revoked, s.Incarnation)", "len(revoked) < 0").
-		caughtBy(simulator, "TestProvisionalMemberGrantsToNoServerThatItsOwnLogRevokes"),
+		"slices.Contains(dismissed, s.Incarnation)", "len(dismissed) < 0").
+		caughtBy(simulator, "TestProvisionalMemberGrantsToNoServerThatItsOwnLogDismisses"),
 	plant("a provisional member confirms its revoked keys by itself", "core/store/reads.go",
 		"!m.hasProvisionalKeys(r)", "false").
 		caughtBy(simulator, "TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys"),
@@ -36,15 +36,15 @@ var copyBugs = []bug{
 	plant("a read waits for every entry to be committed", "core/store/reads.go",
 		"pending, current := m.passOver(r)", "pending, current := []ids.RevokedKey(nil), false").
 		caughtBy(simulator, "TestReadsEndThoughEntriesAreNotCommitted"),
-	plant("a restored candidate gets a second vote", "core/store/copies.go",
+	plant("a restored candidate gets a second vote", "core/store/clones.go",
 		"case kind == pb.MsgVote && term", "case false && term").
 		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),
-	plant("a restored candidate counts its original's votes", "core/store/copies.go",
+	plant("a restored candidate counts its original's votes", "core/store/clones.go",
 		"&& subject != m.log.last:", "&& false:").
 		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),
-	plant("a restored follower commits whatever it holds", "core/store/copies.go",
+	plant("a restored follower commits whatever it holds", "core/store/clones.go",
 		"&& !m.log.holds(entry)", "&& entry.Revision > m.log.last.Revision").
-		and("core/store/copies.go", "m.log.last.Term != term || ", "").
+		and("core/store/clones.go", "m.log.last.Term != term || ", "").
 		caughtBy(simulator, "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
 	plant("a restored member is ignored until its clock has caught up", "core/store/health.go",
 		"overtaken := m.reachable(p) && ", "overtaken := ").

@@ -1,11 +1,11 @@
-/* A server's memory is copied at any moment, as by a snapshot, and the original and the copy both run on. Either may
+/* A server's memory is copied at any moment, as by a snapshot, and the original and the clone both run on. Either may
  * be slow or dead, so this covers a restore too. No clock is read. Members restart, and forget what they have accepted. */
 
 #include "judge.pml"
 
 mtype = {
 	take_first,    /* A request's value is taken before the round that confirms it begins. */
-	fresh_link,    /* Each round draws a new link, which no other copy can draw. */
+	fresh_link,    /* Each round draws a new link, which no other clone can draw. */
 	follow,        /* A member grants only a renewal that holds the last link that it accepted. */
 	majority,      /* One member's grant makes no round exclusive. */
 	after_restart, /* A member that has restarted counts only once a later round is exclusive without it. */
@@ -14,7 +14,7 @@ mtype = {
 
 /* A link stands here for the history that drew it. That is exact if a renewal holds every link of its history that the
  * member may have, and none of another's. */
-#define SHARED 0 /* No link, or one from before the copy. Those drawn afterwards are 1 + the number of the copy. */
+#define SHARED 0 /* No link, or one from before the clone. Those drawn afterwards are 1 + the number of the clone. */
 #define CEILING 2
 
 byte link[3]; /* The last that each member has accepted. */
@@ -31,7 +31,7 @@ typedef Server {
 	bool covers;   /* It began after the value was taken. */
 	bool fences;   /* It began after the seal was seen. */
 	byte granted;  /* The members that have granted it, and count. */
-	byte restarted; /* The members whose restarts this copy has not vouched for. A grant always tells of the restart. */
+	byte restarted; /* The members whose restarts this clone has not vouched for. A grant always tells of the restart. */
 	byte vouches;  /* Those of them that had restarted when the round began. */
 	bool sealed
 };

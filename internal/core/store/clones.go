@@ -15,12 +15,12 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// A member's machine may be restored from a snapshot of its memory, and the original may still run. Such a copy cannot tell
-// that it is one. Any two majorities share a second member, which outvotes whatever the copy has forgotten as
-// a voter. But Raft also takes a term and an index to name one entry, and two copies of a leader would write two. So:
+// A member's machine may be restored from a snapshot of its memory, and the original may still run. Such a clone cannot tell
+// that it is one. Any two majorities share a second member, which outvotes whatever the clone has forgotten as
+// a voter. But Raft also takes a term and an index to name one entry, and two clones of a leader would write two. So:
 //
 //   - A leader appends an entry only once a majority has reserved its place for it. A member reserves no place for two
-//     entries, so of two copies that differ, only one can go on. The other's entry never reaches any log.
+//     entries, so of two clones that differ, only one can go on. The other's entry never reaches any log.
 //   - A new leader's first entry is empty, and its place follows from the leader's log. So a member votes only once in a
 //     term, even for the same candidate, and the vote counts only for a candidate with the log that it was given for.
 //   - Nobody takes a leader's word for what is committed: see reads.go.
@@ -103,7 +103,7 @@ func (m *Member) tickReservations() {
 	}
 }
 
-// handleReserve reserves places for a leader, unless another copy of that leader may still use one of them.
+// handleReserve reserves places for a leader, unless another clone of that leader may still use one of them.
 func (m *Member) handleReserve(leader *peer, request *msg.Reserve) {
 	if m.node == nil || len(request.Places) == 0 {
 		return
@@ -136,7 +136,7 @@ func (m *Member) handleReserved(p *peer, held msg.Reservation) {
 }
 
 // appendReserved hands Raft the entries whose places a majority has reserved. The members that count are the same
-// for every copy of the leader, since nothing is proposed while a change of members is pending.
+// for every clone of the leader, since nothing is proposed while a change of members is pending.
 func (m *Member) appendReserved() {
 	u, voters := &m.role.duties.unreserved, m.voters()
 	for len(u.places) > 0 {
@@ -183,7 +183,7 @@ func (m *Member) subjectOf(message *pb.Message) (subject ids.Position) {
 	return subject
 }
 
-// stepUnlessCopied hands a message to Raft, unless it rests on something that another copy of this member, or of its sender, did.
+// stepUnlessCopied hands a message to Raft, unless it rests on something that another clone of this member, or of its sender, did.
 func (m *Member) stepUnlessCopied(message *pb.Message, subject ids.Position) {
 	term := message.GetTerm()
 	named := ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}
@@ -223,7 +223,7 @@ func (m *Member) leadsWithout(entry ids.Position) bool {
 	return m.Leading() && entry.Term == m.log.hard.GetTerm() && m.log.last.Before(entry)
 }
 
-// startAfresh makes a member that has been copied count as one that has just started, with a disk that may be old.
+// startAfresh makes a member that has been cloned count as one that has just started, with a disk that may be old.
 func (m *Member) startAfresh(why string) {
 	m.config.Log.Warn("this member was restored from a snapshot of its memory, or a copy of it runs too; joining again", "why", why)
 	m.withdraw()

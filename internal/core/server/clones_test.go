@@ -23,7 +23,7 @@ func (s *fixture) grantWith(change func(*msg.Grant), from ...ids.Address) {
 	}
 }
 
-// While a chain is full, a renewal repeats links that another copy of the server may have too.
+// While a chain is full, a renewal repeats links that another clone of the server may have too.
 func TestGrantOfAnEarlierLinkConfirmsNothing(t *testing.T) {
 	s := beginAtRest(t)
 	earlier := s.store.member("a").history.chain.Links.Last()
@@ -58,8 +58,8 @@ func TestNewIncarnationDropsTheValuesThatTheOldOneTook(t *testing.T) {
 	s.ask(wire.Request{Tenant: 1, Mode: wire.Direct})
 	ceiling := s.catalog.Groups[1].Ceiling
 	s.grantWith(func(g *msg.Grant) { g.Forked = true }, "a")
-	s.revoke("other")
-	s.revoke("me")
+	s.dismiss("other")
+	s.dismiss("me")
 	register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength}
 	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: "me", Incarnation: s.current.incarnation, Register: register}})
 	s.run(20*time.Millisecond, nil)
@@ -95,7 +95,7 @@ func TestServerThatMissedAMembershipRegistersAnew(t *testing.T) {
 	}
 }
 
-// Another copy of the server's memory may not have seen the seal.
+// Another clone of the server's memory may not have seen the seal.
 func TestSealIsConfirmedOnlyOnceALaterRoundIsExclusive(t *testing.T) {
 	s := beginAtRest(t)
 	s.submit(catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{1}, Target: 2})

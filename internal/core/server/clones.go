@@ -11,18 +11,18 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// A machine can be restored from a snapshot of its memory, even while its original runs, so two copies of an allocator
+// A machine can be restored from a snapshot of its memory, even while its original runs, so two clones of an allocator
 // may exist. Two rules keep them from giving one value to two requests:
 //
 //  1. A request's values are taken before the round that confirms them begins (see issue). So a snapshot that holds the
 //     round also says whose the values are.
 //  2. The values leave only once that round is exclusive: a majority has accepted a link that was drawn for it, or later
-//     (see lease.Chain). Only one copy can have a round that began after the snapshot become exclusive.
+//     (see lease.Chain). Only one clone can have a round that began after the snapshot become exclusive.
 //
 // The second rule needs majorities that share a member who remembers. So a member that has restarted counts only once
-// the others have vouched for this copy, and the members may change only one at a time.
+// the others have vouched for this clone, and the members may change only one at a time.
 //
-// The store gives a tenant a new issuer when the old one says that it has seen a seal, or leaves. Another copy may have
+// The store gives a tenant a new issuer when the old one says that it has seen a seal, or leaves. Another clone may have
 // done neither, so a server says so only once a round that it began afterwards is exclusive.
 
 // maxViews bounds the record of views while no round becomes exclusive.
@@ -72,7 +72,7 @@ type history struct {
 	chain    lease.Chain
 	accepted lease.Round // The round of the last link that it accepted while it counted.
 
-	// A member that has started since the incarnation registered may have forgotten another copy's link. It counts once
+	// A member that has started since the incarnation registered may have forgotten another clone's link. It counts once
 	// a round that began after its start is exclusive without it.
 	start      ids.Nonce
 	countsFrom lease.Round
@@ -109,8 +109,8 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 // then the member grants the server nothing, and cannot judge it.
 const forkInterval = 20 * lease.Max
 
-// handleFork starts afresh, because a member has accepted a link that this server lacks. Either may be the copy, and a new
-// incarnation mends both cases. But two copies of the member that both run would say so again at once, to every server.
+// handleFork starts afresh, because a member has accepted a link that this server lacks. Either may be the clone, and a new
+// incarnation mends both cases. But two clones of the member that both run would say so again at once, to every server.
 func (s *Server) handleFork(m *member) {
 	voters, working := s.store.voters(), 0
 	for _, other := range voters {
@@ -150,7 +150,7 @@ func (s *Server) reincarnateIfForgotten() {
 }
 
 // outrunByMembers reports whether the view's members are too far from the last that accepted an exclusive round. Their
-// majority might then share no member with another copy's.
+// majority might then share no member with another clone's.
 func (s *Server) outrunByMembers() bool {
 	c, changes := &s.current, s.view.Membership.Changes
 	return changes > c.changes+1 || changes > c.changes && c.exclusive < c.changedAt
