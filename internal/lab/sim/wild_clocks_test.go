@@ -24,7 +24,7 @@ func (m *Machine) changeClock(rate float64, jump time.Duration) {
 
 // disturbClocks makes monotonic clocks run at a twentieth to twenty times their true rate, and jump ahead by up to 10 s,
 // for as long as the run's faults last.
-func (r *run) disturbClocks() {
+func disturbClocks(r *run) {
 	if r.phase > 0 {
 		each(r.machines, func(m *Machine) { m.changeClock(1, 0) })
 		return
@@ -36,13 +36,13 @@ func (r *run) disturbClocks() {
 			m.changeClock(rate, jump)
 		}
 	}
-	r.After(r.between(50*ms, 2*time.Second), r.disturbClocks)
+	r.After(r.between(50*ms, 2*time.Second), func() { disturbClocks(r) })
 }
 
 // With such clocks nobody can be timed, so only wrong answers, lost commands and panics count. No disk is old, since a
 // store that has lost entries has only clocks to bound them by.
 func TestNoMonotonicClockFoolsAConfirmedRequest(t *testing.T) {
-	expectNoWrongAnswer(t, *wildFirst, *wildRuns, (*run).disturbClocks)
+	expectNoWrongAnswer(t, *wildFirst, *wildRuns, disturbClocks)
 }
 
 // expectNoWrongAnswer makes seeded runs with one more kind of fault, and times nobody.

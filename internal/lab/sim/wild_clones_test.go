@@ -13,13 +13,13 @@ var (
 	copiesRuns  = flag.Uint64("copies.runs", 60, "how many such runs to make")
 )
 
-// copyServers takes snapshots of servers for as long as the run's faults last. The copy and the original then take turns
+// cloneServers takes snapshots of servers for as long as the run's faults last. The copy and the original then take turns
 // on the machine, so that each gets some of the messages that were meant for the other.
-func (r *run) copyServers() {
+func cloneServers(r *run) {
 	if r.phase > 0 {
 		return
 	}
-	r.After(r.between(10*ms, time.Second), r.copyServers)
+	r.After(r.between(10*ms, time.Second), func() { cloneServers(r) })
 	if r.end == 0 {
 		return
 	}
@@ -62,6 +62,6 @@ func (r *run) takeTurns(m *Machine, p *timestampServer, restore func(), taken cl
 func TestNoCopyOfAServerGivesAWrongAnswerInASeededRun(t *testing.T) {
 	expectNoWrongAnswer(t, *copiesFirst, *copiesRuns, func(r *run) {
 		r.mix.biased = true
-		r.copyServers()
+		cloneServers(r)
 	})
 }
