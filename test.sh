@@ -37,4 +37,4 @@ fi
 # Without the race detector, the tests reuse what vet has just compiled.
 # ./test takes longest and mostly waits, so it starts first and the other packages run beside it.
 echo "== tests, without the long ones"
-exec go test -short -vet=off -count=1 -timeout=30m ./test ./... "$@"
+exec go test -short -vet=off -count=1 -timeout=30m ./test/... ./... "$@"

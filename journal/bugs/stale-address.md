@@ -20,7 +20,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   members. A list with a silent address that was never a member's costs 1 s, and a list of aliases up to 2 s. A list of
   which half or more were never members' is refused without an ID. The catalog's snapshot has a new field.
 - **Tests.** `TestAddressThatAnotherClusterHasTakenLeadsNobodyToThatCluster`,
-  `TestNewClientJoinsNoOtherClusterAtOneOfItsAddresses`, and those in `test/stale_addresses_test.go`.
+  `TestNewClientJoinsNoOtherClusterAtOneOfItsAddresses`, and those in `test/identity/stale_addresses_test.go`.
 - **Attacked.** An independent check started every kind of caller from one address, one alias, a TCP balancer, and lists
   of aliases with a bare majority up; the slowest that was served took 2.3 s. It found three holes, all mended: [a
   refusal taken for a yes](refusal-chose-a-cluster.md), [an old list after a

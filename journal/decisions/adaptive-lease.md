@@ -91,7 +91,7 @@ HTTP at 50,000 requests a second overwhelmed the machine, when the generator sti
 
 ## What the long lease had hidden
 
-Each of these cost more than the short lease itself, and each has a scenario in `internal/lab/sim/lease_test.go`.
+Each of these cost more than the short lease itself, and each has a scenario in `internal/lab/sim/failover/lease_test.go`.
 
 - **The client's congestion wait.** A busy client reads some replies late, took that for congestion, and held back its copies to standbys. A kill cost 256 / 416 ms,
   against 55 / 58 with the wait switched off. (That is one run each, and another run was as slow after the fix. The simulator shows the effect alone: 109 ms, against under 60.) Now a congested server asks for the cap, and a client takes no server with a short lease for congested.

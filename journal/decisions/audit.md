@@ -328,10 +328,10 @@ and it started a member with two addresses in `--peers`, which is refused even w
 |---|---|
 | `TestALimitedClientReachesNoOtherTenantByAnyProtocol` | As strict, by reading. A member may now answer a lookup, but only with the store's addresses, and the stream must be refused |
 | The forwarder's bounds | As strict: two tests fail without the bound on the whole list. The longest line is halved, as is what one tenant may park |
-| `test/memory_test.go`, for the test of hoarded calls | Stricter, and fails if calls are not charged. But the modest client no longer began a call after the hoard; it does again |
+| `test/limits/memory_test.go`, for the test of hoarded calls | Stricter, and fails if calls are not charged. But the modest client no longer began a call after the hoard; it does again |
 | The simulator's judge | **Looser** twice. A removed member's old disk excused lost entries for ever, and a client that lost an address of the store was excused though no member changed. Both are tightened, and 1,964 fresh seeds pass |
 | The bank | Stricter on timestamps, but it runs only under `./test.sh --long`. Nothing ran the program itself any more; a test does again |
-| `test/upgrade_test.go` | As strict under version 2's new rule: it fails if a newer member follows that rule too early |
+| `test/upgrades/upgrade_test.go` | As strict under version 2's new rule: it fails if a newer member follows that rule too early |
 
 ## The tests that changed with witnesses, plots and shared clocks
 

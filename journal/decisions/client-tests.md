@@ -105,7 +105,7 @@ allocated, and by a million calls ending at all.
 The simulator's seeds catch a caller that joins late (seed 9 in a client, 1,047 in a forwarder) and leftover values (seeds 8 and 9).
 In 4,000 seeds they caught neither a forwarder that sends leased requests nor a forwarded reply that sets an anchor. The first needs
 two servers to freeze together, and the second needs a deposed primary to forward just as it wakes.
-`internal/lab/sim/forward_test.go` stages both, and the late request at a forwarder too.
+`internal/lab/sim/routing/forward_test.go` stages both, and the late request at a forwarder too.
 
 ## Ordinary calls during a flood
 

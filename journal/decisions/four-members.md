@@ -17,5 +17,5 @@ Date: 2027-01-05
   bare majority" is three of four. In chaos a minority, and the most bad disks, is one of four and two of six. A dead
   member, or one of six, is removed before its successor is added. `withStores` runs a test on other sizes and under
   each flag.
-- **New tests.** `test/store_rule_test.go`, on real processes: one old disk, one flipped bit, a long advance, a
+- **New tests.** `test/disks/store_rule_test.go`, on real processes: one old disk, one flipped bit, a long advance, a
   rebalance, and what the command line says.

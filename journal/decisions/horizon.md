@@ -41,7 +41,7 @@ holds all three cases.
 **Problem.** A restart without member A serves, and falls silent. Then A and an old disk restart the store again. The
 second must end above the first, with only A's log and the clock to go by. The [simulator](simulator.md#the-third-hunt)
 found one way in which it did not. Reasoning about that gave three more, and each sent timestamps back when told as a
-story (`internal/lab/sim/two_restarts_test.go`):
+story (`internal/lab/sim/restarts/two_restarts_test.go`):
 
 | the first restart's log | A's log | back by |
 |---|---|---|

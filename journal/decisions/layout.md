@@ -20,7 +20,7 @@ A review understood why timestamps are safe, but had trouble with the rest.
 ## The decision
 
 The packages now lie in seven layers: `base`, `core`, `auth`, `net`, `api`, `node` and `lab`. Imports point one way, and
-`test/imports_test.go` checks that. IDs left `catalog` for `base/ids`, and the messages between processes left `wire` for `core/msg`, so the
+`test/project/imports_test.go` checks that. IDs left `catalog` for `base/ids`, and the messages between processes left `wire` for `core/msg`, so the
 client links no server code. The simulator and chaos became `tso-lab`. The store's rules for judging servers and members are in one
 file, `core/store/health.go`, under a table. [The index](../README.md#words-that-have-changed) lists the words that were replaced.
 

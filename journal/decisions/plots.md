@@ -34,7 +34,7 @@ Before [the rules were rewritten](witnesses.md), 157 of 3,000 seeds then failed.
 
 ## What they found in the new rules
 
-Each has a scenario in `internal/lab/sim/witnesses_test.go`.
+Each has a scenario in `internal/lab/sim/recovery/witnesses_test.go`.
 
 - With every old disk present, a restart came before the servers had been asked. A review found this too.
 - A member's old disk named former members to a new server, which joined the other cluster at those addresses.

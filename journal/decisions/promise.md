@@ -126,7 +126,7 @@ That shortened the chain. Seed 600024431 at e7674b8 still missed under a lease o
 ## Hunting below the bar
 
 2027-01-05. **Problem:** one run in 7,000 missed, and a million runs were too dear to learn from. **Choice:** force a hard corner (a 3 s lease, a siege, sluggish links, no UDP),
-lower the bar to 7 to 9 s, and trace what comes near. **Deciding figure:** most runs near the bar showed a wait with no bound, and not a long chain. Tests are in `internal/lab/sim/promise_test.go`.
+lower the bar to 7 to 9 s, and trace what comes near. **Deciding figure:** most runs near the bar showed a wait with no bound, and not a long chain. Tests are in `internal/lab/sim/failover/stuck_view_test.go`.
 
 | cause | rule now | evidence |
 |---|---|---|

@@ -12,7 +12,7 @@ Date: 2027-01-05
 A review found that a revoked operator could run `tso init` on a store that awaited a restore, which sent a tenant back an hour; that a restore
 brought back keys revoked since the backup; and that after a renewal `tso cert revoke FILE` revoked the new key and left the stolen one working.
 We now keep two files with the certificates, `issued.crt` and `revoked.crt`, and members read the second as they start. No figure decided this:
-the options were reasoned, and only the chosen ones were built. `test/certificates_test.go` checks them.
+the options were reasoned, and only the chosen ones were built. `test/security/certificates_test.go` checks them.
 
 ## Where a revocation is kept
 

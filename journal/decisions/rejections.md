@@ -26,7 +26,7 @@ that ends the calls must come after the majority is complete, so a client that i
 permanent: the next call connects again. `TestForgedRejectionsDoNotOutlastTheForger` takes all the store's addresses while it is down.
 
 - A process without TLS used to close a TLS connection in silence, which looks like overload. It now writes one line of plain HTTP first.
-- Rejections are recognised by their text, because gRPC flattens a handshake's error into a string. `test/rejection_test.go` fails if Go rewords one.
+- Rejections are recognised by their text, because gRPC flattens a handshake's error into a string. `test/security/rejection_test.go` fails if Go rewords one.
 - gRPC sometimes reports "broken pipe" in place of the alert. So a later, vaguer failure does not replace a rejection.
 
 ## The hook

@@ -16,7 +16,7 @@ Date: 2027-01-04
 A review showed that tickets and stolen secrets outlived the documented revocation. [The first repair](attacks.md) marked each secret with
 the authorities that it was made under. But to end one client's key, an operator still had to replace every certificate and restart every process.
 
-The choices below were reasoned, and not measured against each other. The tests in `test/revocation_test.go` and eight planted bugs check the result.
+The choices below were reasoned, and not measured against each other. The tests in `test/revocation/revocation_test.go` and eight planted bugs check the result.
 
 ## What is revoked
 

@@ -70,7 +70,7 @@ Each of these changes was made by hand, without a gate:
 | a new version of clients' datagrams; of tickets | the release's client. The test counts datagrams, since a client falls back on streams in silence |
 | the rule tests the build's version, not the catalog's | rolling through version 2: the upgraded member alone pinned the new group |
 
-Not caught: a field that has its tag but is set too early, on a path that no rolling test takes. The simulator runs one build, so mixed builds meet only the faults in `test/upgrade_test.go`.
+Not caught: a field that has its tag but is set too early, on a path that no rolling test takes. The simulator runs one build, so mixed builds meet only the faults in `test/upgrades/upgrade_test.go`.
 
 ## The release
 

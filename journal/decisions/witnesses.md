@@ -68,7 +68,7 @@ connected. If the holder has not won after 600 ms, the others copy its log from 
 
 ## What a review of these rules found
 
-Each has a scenario in `internal/lab/sim/witnesses_test.go` that failed first.
+Each has a scenario in `internal/lab/sim/recovery/witnesses_test.go` that failed first.
 
 - With every old disk present, the restart came at 0.5 s, and the servers were first asked at 1 s.
 - A leader counted an overruled member's log as seen, did not wait out the lease in it, and sent a tenant back.

@@ -41,19 +41,19 @@ var bugs = []bug{
 		"r, round.sent, round.length", "r, now, round.length").caughtBy("internal/core/lease", "TestStalledPrimaryWakesWithoutItsLease"),
 	plant("one member's grant is a lease", "core/lease/holder.go",
 		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/clones.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))").
-		caughtBy(simulator, "TestRestoredMemberSendsNothingBack"),
+		caughtBy(simulator+"clones", "TestRestoredMemberSendsNothingBack"),
 	plant("a server is dismissed before its grants run out", "core/store/health.go",
-		"c.stopped || m.now >= m.releaseTime(s)", "true").caughtBy(simulator, waitedOut),
+		"c.stopped || m.now >= m.releaseTime(s)", "true").caughtBy(simulator+"failover", waitedOut),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
 		"max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))", "g.expiry[s.Incarnation]").
 		caughtBy("internal/core/lease", "TestRestartedMemberAssumesThatItHadJustGranted"),
 	plant("a member grants the shortest lease, whatever was asked", "core/lease/grantor.go",
-		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))").caughtBy(simulator, waitedOut),
+		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))").caughtBy(simulator+"failover", waitedOut),
 	unconfirmed("a request waits for no round", "true"),
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
 		"round: holder.Next(),", "round: holder.Next() - 1,").
 		caughtBy("internal/core/server", "TestConfirmedRequestNeedsARoundThatBeganAfterIt").
-		caughtBy(simulator, "TestFreezeStormIssuesNothingThatTheGrantsDoNotCover"),
+		caughtBy(simulator+"clocks", "TestFreezeStormIssuesNothingThatTheGrantsDoNotCover"),
 	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
 		"clear(s.current.primaries)", "").caughtBy("internal/core/server", "TestServerStopsIssuingBeforeItSaysThatItLeaves"),
 
@@ -68,7 +68,7 @@ var bugs = []bug{
 		"c.keepPast(t.Tenants, closing)", ""),
 	plant("a command overtakes an unfinished one on the same tenant", "core/catalog/conflicts.go",
 		"return busy(\"an earlier %s from group %d has not ended\", t.Kind, t.Source)", "if op.Kind != Create { return busy(\"\") }").
-		caughtBy(simulator, "TestUnfinishedDeleteUndoesNoLaterCreate"),
+		caughtBy(simulator+"commands", "TestUnfinishedDeleteUndoesNoLaterCreate"),
 	plant("a command that arrives late undoes a later one", "core/catalog/accepted.go",
 		"if op.Basis == nil {", "if true {"),
 	plant("any command under a completed ID is confirmed", "core/catalog/accepted.go",
@@ -87,39 +87,39 @@ var bugs = []bug{
 	plant("a restarted client reuses request IDs", "core/client/datagram.go",
 		"id := firstID(wire.RequestID(c.config.Rand.Uint64()))", "c.lastID += wire.MaxRequests; id := c.lastID").
 		and("core/client/client.go", "type Core struct {", "type Core struct { lastID wire.RequestID").
-		caughtBy(simulator, "TestRestartedClientTakesNoReplyToItsEarlierProcess"),
+		caughtBy(simulator+"routing", "TestRestartedClientTakesNoReplyToItsEarlierProcess"),
 
 	// Disks.
 	plant("a member acknowledges what it has not synced", "core/store/log.go",
 		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.self.id { m.deliver([]*pb.Message{r}) } }\n"),
 	plant("a member votes before it has caught up", "core/store/member.go",
 		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n").
-		caughtBy(simulator, "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
+		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("an empty disk counts toward a restart", "core/store/restart.go",
 		"!m.blank() && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()").
 		and("core/store/join.go", "&& m.blank()", "&& false"). // The member would leave Raft again at once.
-		caughtBy(simulator, "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
+		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("a strict restart does not wait for every member", "core/store/member.go",
 		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{").
-		caughtBy(simulator, "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
+		caughtBy(simulator+"restarts", "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
 	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",
 		"(m.role.wantsLog || m.assumesCommitted(message))", "false").
-		caughtBy(simulator, "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
+		caughtBy(simulator+"restarts", "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/restart.go",
-		"surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator, lengthenedLease),
+		"surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator+"recovery", lengthenedLease),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)").
-		caughtBy(simulator, "TestTwoOldDisksAndSlowClocksSendNothingBack"),
+		caughtBy(simulator+"recovery", "TestTwoOldDisksAndSlowClocksSendNothingBack"),
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
 		"h.RestoredLimit+now.Past(h.RestoredAt)/2", "h.RestoredLimit").
-		caughtBy(simulator, "TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor"),
+		caughtBy(simulator+"members", "TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor"),
 
 	// Changes of the store's members; tested_bugs.go has more.
 	plant("Raft goes on counting the members that it began with", "core/store/peers.go",
 		"if old.Members != nil {", "if false {").
-		caughtBy(simulator, "TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced"),
+		caughtBy(simulator+"members", "TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced"),
 	plant("a server goes on counting the members that it began with", "core/server/renew.go",
 		"if slices.Equal(s.store.counted, membership.Members) {", "if s.store.counted != nil { s.store.setMembers(s.store.counted);"),
 
@@ -128,30 +128,30 @@ var bugs = []bug{
 		"(m.cluster == 0 || m.serving()):", "m.serving():"),
 	plant("a new cluster takes an init though servers remember another", "core/store/submit.go",
 		"m.refuseIfRemembered(op); err != nil", "m.refuseIfRemembered(op); false").
-		caughtBy(simulator, "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
+		caughtBy(simulator+"recovery", "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
 	plant("a store without groups calls tenants unknown", "core/store/requests.go",
 		" || len(m.catalog.Groups) == 0:", ":").
-		caughtBy(simulator, "TestStoreThatAwaitsARestoreCallsNoTenantUnknown"),
+		caughtBy(simulator+"recovery", "TestStoreThatAwaitsARestoreCallsNoTenantUnknown"),
 	plant("an empty member believes a cluster that does not list it", "core/store/peers.go",
 		"m.cluster == 0 && heard.Follows(m.self.address) &&", "m.cluster == 0 &&").
-		caughtBy(simulator, "TestEmptyMemberJoinsItsOwnClusterThoughAnotherAnswersFirst"),
+		caughtBy(simulator+"recovery", "TestEmptyMemberJoinsItsOwnClusterThoughAnotherAnswersFirst"),
 	plant("a later era undoes a settled change of members", "core/catalog/members.go",
 		"change := other.Settled()", "change := ids.Position{}").
-		caughtBy(simulator, "TestMemberLeavesASecondStoreThatHasYetToOpenItsEra"),
+		caughtBy(simulator+"members", "TestMemberLeavesASecondStoreThatHasYetToOpenItsEra"),
 	plant("a server follows a second store", "core/server/groups.go",
 		"d.Whole && d.Membership != nil && !d.", "false && !d.").
-		caughtBy(simulator, "TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne"),
+		caughtBy(simulator+"recovery", "TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne"),
 	plant("a restart does not ask the servers that its disk names", "core/store/witnesses.go",
 		"m.tellSilentServers()", "").
-		caughtBy(simulator, "TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers"),
+		caughtBy(simulator+"recovery", "TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers"),
 	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
 		"m.credible(p) && m.connected(p) &&", "m.credible(p) && m.connected(p) && p.heartbeat.InRaft && m.healthy(p) &&").
-		caughtBy(simulator, "TestRestartLosesNothingThatAReachableMemberHolds"),
+		caughtBy(simulator+"recovery", "TestRestartLosesNothingThatAReachableMemberHolds"),
 	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
-		"if !d.sawEveryLog {", "if false {").caughtBy(simulator, lengthenedLease),
+		"if !d.sawEveryLog {", "if false {").caughtBy(simulator+"recovery", lengthenedLease),
 	plant("a restart counts votes by members that it knows to be replaced", "core/store/restart.go",
 		"m.log.idle() && m.log.holds(m.latest.Since) &&", "false &&").
-		caughtBy(simulator, "TestRestartThatARemovedMemberLeadsEnds"),
+		caughtBy(simulator+"recovery", "TestRestartThatARemovedMemberLeadsEnds"),
 
 	// Offsets.
 	plant("a primary adds no offset", "core/server/ask.go",
@@ -161,7 +161,7 @@ var bugs = []bug{
 		caughtBy("internal/core/catalog", "TestRestartPutsAnAnnouncedOffsetInUseAndSuspendsNobody"),
 	plant("a restart cancels an announced offset", "core/catalog/horizon.go",
 		"c.settleAnnounced()", "for tenant := range c.announced { c.setOffset(tenant, Offset{InUse: c.Offsets[tenant].InUse}) }").
-		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
+		caughtBy(simulator+"restarts", "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
 		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(t.Tenants[0], Offset{})"),
 	plant("an advance lifts no floor", "core/catalog/transfer.go",
@@ -174,7 +174,7 @@ var bugs = []bug{
 	plant("a client's retries grow ever rarer during an outage", "core/client/destination.go",
 		"\treturn c.backoff(d, d.failures)\n", "if quiet := c.streams.silent[d.address].since; quiet != 0 && c.now.Sub(quiet) > 40*time.Second { return c.now.Sub(quiet) / 2 }\nreturn c.backoff(d, d.failures)\n").
 		and("core/client/search.go", "c.now.Sub(s.began)/spread, slowestStep)", "c.now.Sub(s.began)/spread, 3600e9)").
-		caughtBy(simulator, "TestCallThatWaitedOutALongBlackoutIsServedInTime"),
+		caughtBy(simulator+"routing", "TestCallThatWaitedOutALongBlackoutIsServedInTime"),
 	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
 	plant("under a short lease, commands put off every failover", "core/store/lead.go",
 		"m.dismiss()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.dismiss() }").

@@ -5,48 +5,48 @@ var copyBugs = []bug{
 	plant("a restored leader appends without a reservation", "core/store/clones.go",
 		"if !quorum.Of(len(voters)).ReachedBy(reservations) {", "if false && !quorum.Of(len(voters)).ReachedBy(reservations) {").
 		and("core/store/clones.go", "\tm.askToReserve(u.places[max(len(u.places)-reserveOverlap, 0):])\n", "\tm.appendReserved()\n").
-		caughtBy(simulator, "TestRestoredLeaderUndoesNothing").caughtBy(simulator, "TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand"),
+		caughtBy(simulator+"clones", "TestRestoredLeaderUndoesNothing").caughtBy(simulator+"clones", "TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand"),
 	plant("a restored leader gets a place that its original has", "core/store/clones.go",
 		"if !appended.Before(held.Entry) ||", "if true || !appended.Before(held.Entry) ||").
-		caughtBy(simulator, "TestLeaderWhoseOriginalStillRunsUndoesNothing"),
+		caughtBy(simulator+"clones", "TestLeaderWhoseOriginalStillRunsUndoesNothing"),
 	plant("a restored leader counts its original's reservations", "core/store/clones.go",
 		"\thash.Write(data)\n", "").
-		caughtBy(simulator, "TestRestoredLeaderCountsNoAnswerToItsOriginal"),
+		caughtBy(simulator+"clones", "TestRestoredLeaderCountsNoAnswerToItsOriginal"),
 	plant("a restored leader is believed about what is committed", "core/store/reads.go",
 		"known && (!m.catalog.Applied.Before(saved) ||", "known && (true ||").
-		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleCatalog"),
+		caughtBy(simulator+"clones", "TestRestoredLeaderConfirmsNoStaleCatalog"),
 	plant("a read passes over a command", "core/store/reads.go",
 		"c == wholeCatalog && !cmd.Routine()", "false").
-		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleCatalog"),
+		caughtBy(simulator+"clones", "TestRestoredLeaderConfirmsNoStaleCatalog"),
 	plant("a read passes over a revocation", "core/store/reads.go",
 		"pending = append(pending, d.keys...)", "").
-		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
+		caughtBy(simulator+"leaders", "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
 	plant("a provisional member grants from its own catalog", "core/store/provisional.go",
 		"if furthest.Applied.Before(r.Applied) {", "if false {").
-		caughtBy(simulator, "TestProvisionalMemberWithAnOldDiskGrantsToNoDismissedServer"),
+		caughtBy(simulator+"restarts", "TestProvisionalMemberWithAnOldDiskGrantsToNoDismissedServer"),
 	plant("a provisional member believes the others against its own log", "core/store/provisional.go",
 		"slices.Contains(dismissed, s.Incarnation)", "len(dismissed) < 0").
-		caughtBy(simulator, "TestProvisionalMemberGrantsToNoServerThatItsOwnLogDismisses"),
+		caughtBy(simulator+"restarts", "TestProvisionalMemberGrantsToNoServerThatItsOwnLogDismisses"),
 	plant("a provisional member confirms its revoked keys by itself", "core/store/reads.go",
 		"!m.hasProvisionalKeys(r)", "false").
-		caughtBy(simulator, "TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys"),
+		caughtBy(simulator+"restarts", "TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys"),
 	plant("a member's shell ignores a revocation that its read passed over", "node/keys.go",
 		"len(pending) > 0", "false").
-		caughtBy("test", "TestStuckRevocationStopsOnlyTheThief"),
+		caughtBy("test/disks", "TestStuckRevocationStopsOnlyTheThief"),
 	plant("a read waits for every entry to be committed", "core/store/reads.go",
 		"pending, current := m.passOver(r)", "pending, current := []ids.RevokedKey(nil), false").
-		caughtBy(simulator, "TestReadsEndThoughEntriesAreNotCommitted"),
+		caughtBy(simulator+"leaders", "TestReadsEndThoughEntriesAreNotCommitted"),
 	plant("a restored candidate gets a second vote", "core/store/clones.go",
 		"case kind == pb.MsgVote && term", "case false && term").
-		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),
+		caughtBy(simulator+"clones", "TestRestoredCandidateWinsNoTermWithAnotherLog"),
 	plant("a restored candidate counts its original's votes", "core/store/clones.go",
 		"&& subject != m.log.last:", "&& false:").
-		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),
+		caughtBy(simulator+"clones", "TestRestoredCandidateWinsNoTermWithAnotherLog"),
 	plant("a restored follower commits whatever it holds", "core/store/clones.go",
 		"&& !m.log.holds(entry)", "&& entry.Revision > m.log.last.Revision").
 		and("core/store/clones.go", "m.log.last.Term != term || ", "").
-		caughtBy(simulator, "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
+		caughtBy(simulator+"clones", "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
 	plant("a restored member is ignored until its clock has caught up", "core/store/health.go",
 		"overtaken := m.reachable(p) && ", "overtaken := ").
-		caughtBy(simulator, "TestRestoredMemberIsHeardThoughItsClockHasGoneBack"),
+		caughtBy(simulator+"clones", "TestRestoredMemberIsHeardThoughItsClockHasGoneBack"),
 }

@@ -112,7 +112,7 @@ func (b bug) catcher() string {
 	switch {
 	case len(b.tests) == 0:
 		return "seeds"
-	case slices.ContainsFunc(b.tests, func(t test) bool { return t.dir != simulator }):
+	case slices.ContainsFunc(b.tests, func(t test) bool { return !strings.HasPrefix(t.dir, simulator) }):
 		return "tests"
 	}
 	return "scenarios"

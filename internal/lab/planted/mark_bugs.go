@@ -4,23 +4,23 @@ package main
 var markBugs = []bug{
 	plant("a store that lacks a mark's entry goes on", "core/store/halt.go",
 		"if !m.Halted() {", "if true {").
-		caughtBy(simulator, "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
+		caughtBy(simulator+"recovery", "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
 	plant("a store registers a server whose mark it lacks", "core/store/raft.go",
 		"p.Register.Mark != nil &&", "false &&").
-		caughtBy(simulator, "TestServerServesUnderNoRestoredStoreThoughItsMarksAreLostOnTheWay"),
+		caughtBy(simulator+"recovery", "TestServerServesUnderNoRestoredStoreThoughItsMarksAreLostOnTheWay"),
 	plant("a mark is compared by its revision alone", "core/catalog/trail.go",
 		"return digest == entry.Digest", "return digest == entry.Digest || true").
-		caughtBy(simulator, "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
+		caughtBy(simulator+"recovery", "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
 	plant("a mark needs no signature", "core/catalog/trail.go",
 		" || c.sign(mark) != mark", "").
-		caughtBy(simulator, "TestThiefWithAServersKeyHaltsNoStore"),
+		caughtBy(simulator+"recovery", "TestThiefWithAServersKeyHaltsNoStore"),
 	plant("a restart does not pass a waived mark's limit", "core/catalog/trail.go",
 		"min(w.Limit, maxTime)", "0").
-		caughtBy(simulator, "TestTwoOldDisksAndSlowClocksSendNothingBack"),
+		caughtBy(simulator+"recovery", "TestTwoOldDisksAndSlowClocksSendNothingBack"),
 	plant("a mark's lost command needs no operator", "core/store/proofs.go",
 		"return !p.waived && ", "return false && ").
-		caughtBy(simulator, "TestRestartedServersKeepTwoOldDisksFromUndoingAnAdvance"),
+		caughtBy(simulator+"recovery", "TestRestartedServersKeepTwoOldDisksFromUndoingAnAdvance"),
 	plant("a server that starts ignores the mark in its file", "node/server.go",
 		"config.Memories = files.load()", "_ = files.load()").
-		caughtBy("test", "TestStoreThatHasLostAnAdvanceIsRestoredAboveIt"),
+		caughtBy("test/recovery", "TestStoreThatHasLostAnAdvanceIsRestoredAboveIt"),
 }

@@ -5,74 +5,74 @@ var storeBugs = []bug{
 	plant("an odd store has no vacant seat", "base/quorum/quorum.go",
 		"(r.members + 1) / 2", "r.members / 2").
 		and("core/store/seats.go", "pb.ConfChangeAddNode", "pb.ConfChangeAddLearnerNode").
-		caughtBy(simulator, "TestReplacingAMemberOfFourSendsNoTimestampBack").
-		caughtBy(simulator, "TestOldDiskAndEmptyDiskSendNothingBackAfterARemoval").
-		caughtBy(simulator, "TestRestoredMemberSendsNothingBack").
-		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers"),
+		caughtBy(simulator+"restarts", "TestReplacingAMemberOfFourSendsNoTimestampBack").
+		caughtBy(simulator+"members", "TestOldDiskAndEmptyDiskSendNothingBackAfterARemoval").
+		caughtBy(simulator+"clones", "TestRestoredMemberSendsNothingBack").
+		caughtBy(simulator+"leaders", "TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers"),
 	plant("an odd store's Raft loses the vacant seat with a snapshot", "core/store/seats.go",
 		"message.GetType() == pb.MsgSnap", "false").
-		caughtBy(simulator, "TestMemberThatCaughtUpByASnapshotCountsTheVacantSeat"),
+		caughtBy(simulator+"members", "TestMemberThatCaughtUpByASnapshotCountsTheVacantSeat"),
 	plant("an odd store forms", "core/store/seats.go",
 		"!quorum.Of(len(m.config.Peers)).HasVacantSeat()", "!quorum.Of(4).HasVacantSeat()").
-		caughtBy(simulator, "TestOddNumberOfMembersFormsNoStoreAndSaysWhy"),
+		caughtBy(simulator+"members", "TestOddNumberOfMembersFormsNoStoreAndSaysWhy"),
 	plant("an even store counts its eras once they are ahead of the clock", "core/store/eras.go",
 		"lead > uint64(2*catalog.ClockSkew/eraGrain) {", "false {").
-		caughtBy(simulator, "TestTwoRestartsFromTwoOldDisksTakeDifferentErasThoughClocksWereAhead"),
+		caughtBy(simulator+"restarts", "TestTwoRestartsFromTwoOldDisksTakeDifferentErasThoughClocksWereAhead"),
 	plant("a server stays in a lost era", "core/server/renew.go",
 		"&& s.eraIsLost() {", "&& false {").
-		caughtBy(simulator, "TestServerThatRanInALostEraServesInTheNext"),
+		caughtBy(simulator+"restarts", "TestServerThatRanInALostEraServesInTheNext"),
 	plant("a store believes a lost era with a higher number", "core/store/peers.go",
 		"return m.beginsEra(membership.Updated.Term) &&", "return false &&").
-		caughtBy(simulator, "TestLostEraWithAHigherNumberStopsNoFailover"),
+		caughtBy(simulator+"restarts", "TestLostEraWithAHigherNumberStopsNoFailover"),
 	plant("a store believes a lost era that changed its members", "core/store/peers.go",
 		"m.catalog.Membership.Includes(membership)", "m.catalog.Membership.Since == membership.Since").
-		caughtBy(simulator, "TestRemovalInALostEraStopsNoFailover"),
+		caughtBy(simulator+"restarts", "TestRemovalInALostEraStopsNoFailover"),
 	plant("a store keeps a lost era that it heard of while it did not work", "core/store/restart.go",
 		"\tm.forgetLostEra()\n", "").
-		caughtBy(simulator, "TestLostEraThatReturnsAtABadMomentStopsNoFailover"),
+		caughtBy(simulator+"restarts", "TestLostEraThatReturnsAtABadMomentStopsNoFailover"),
 	plant("a store's lost entries leave an incarnation alive", "core/server/groups.go",
 		"era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
-		caughtBy(simulator, "TestServerThatStoppedBeforeARestartServesAfterIt").
+		caughtBy(simulator+"restarts", "TestServerThatStoppedBeforeARestartServesAfterIt").
 		caughtBy("internal/core/server", "TestUnregisteredServerTakesANewIncarnationInEachEra"),
 	fencesUnregistered("a server confirms seals before it is registered").
 		caughtBy("internal/core/server", "TestUnregisteredServerConfirmsNoSeal"),
 	fencesUnregistered("a store takes a fence from before its restart").
 		and("core/server/groups.go", "era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
-		caughtBy(simulator, "TestFenceFromBeforeARestartConfirmsNoLaterSeal"),
+		caughtBy(simulator+"restarts", "TestFenceFromBeforeARestartConfirmsNoLaterSeal"),
 	plant("a strict store ignores the members that its log adds", "core/store/restart.go",
 		" || m.lacksLoggedMember()", "").
-		caughtBy(simulator, "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
+		caughtBy(simulator+"restarts", "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
 	plant("a strict store counts a member whose log it ignores", "core/store/restart.go",
 		" || !m.all(m.agrees)", "").
-		caughtBy(simulator, "TestStrictRestartComparesTheLogOfAMemberThatDisagrees"),
+		caughtBy(simulator+"restarts", "TestStrictRestartComparesTheLogOfAMemberThatDisagrees"),
 	unconfirmed("a server answers from a lease that old disks or its own past have outlived", "true").
-		caughtBy(simulator, "TestOldDisksWaitOutALeaseThatTheyNeverKnew").
-		caughtBy(simulator, "TestServerRestoredWithinTheReplyWindowRepeatsNothing"),
+		caughtBy(simulator+"restarts", "TestOldDisksWaitOutALeaseThatTheyNeverKnew").
+		caughtBy(simulator+"clones", "TestServerRestoredWithinTheReplyWindowRepeatsNothing"),
 	plant("an even store confirms a command only when every member has saved it", "core/store/raft.go",
 		"m.Outcomes = append(m.Outcomes, result.Outcomes...)", "if m.all(m.voter) { m.Outcomes = append(m.Outcomes, result.Outcomes...) }").
-		caughtBy(simulator, "TestPromisesHoldUnderSeededFaults"),
+		caughtBy(simulator+"simulator", "TestPromisesHoldUnderSeededFaults"),
 	plant("an even store waits for its clocks", "core/store/time.go",
 		"doubt == m.wallLag()", "true").
-		caughtBy(simulator, "TestEvenStoreRestartsUnderAnyClocks"),
+		caughtBy(simulator+"restarts", "TestEvenStoreRestartsUnderAnyClocks"),
 	plant("an even store restarts by its slowest clock", "core/store/time.go",
 		"len(walls) > 2 {", "false {").
-		caughtBy(simulator, "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
+		caughtBy(simulator+"restarts", "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
 	plant("an even store waits for a majority of disks that are not empty", "core/store/join.go",
 		"m.count(m.hasDisk) >= m.quorum().Half()", "false").
-		caughtBy(simulator, "TestEvenStoreServesWithAMajorityOfWhichOneDiskIsEmpty").
-		caughtBy(simulator, "TestStoreOfThreeSurvivesOneEmptyDisk"),
+		caughtBy(simulator+"restarts", "TestEvenStoreServesWithAMajorityOfWhichOneDiskIsEmpty").
+		caughtBy(simulator+"restarts", "TestStoreOfThreeSurvivesOneEmptyDisk"),
 	plant("an even store restarts from half of its disks", "core/store/join.go",
 		"!m.disksHoldEveryEntry() && !m.overruled(m.self.address)", "false").
-		caughtBy(simulator, "TestOldDiskAndTwoFormerMembersStartNoSecondStore"),
+		caughtBy(simulator+"members", "TestOldDiskAndTwoFormerMembersStartNoSecondStore"),
 	plant("an even store's member answers a call for votes from before it started", "core/store/health.go",
 		" && sent.Sent >= p.firstSent", "").
-		caughtBy(simulator, "TestVotesFromBeforeTwoOldDisksElectNobody"),
+		caughtBy(simulator+"restarts", "TestVotesFromBeforeTwoOldDisksElectNobody"),
 	plant("a member stops for late heartbeats of an earlier cluster", "core/store/member.go",
 		"!m.reachable(p) && (m.Outsider()", "(m.Outsider()").
-		caughtBy(simulator, "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
+		caughtBy(simulator+"restarts", "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
 	plant("a removed member stops for one process of another cluster", "core/store/heartbeat.go",
 		"!m.Outsider() && m.mostlyForeign", "m.Outsider() || m.mostlyForeign").
-		caughtBy(simulator, "TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses"),
+		caughtBy(simulator+"members", "TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses"),
 }
 
 // fencesUnregistered makes a server confirm the seals in its view before it has a lease to begin a round under. It does so

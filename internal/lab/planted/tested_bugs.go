@@ -12,14 +12,14 @@ const (
 	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )
 
-const simulator = "internal/lab/sim"
+const simulator = "internal/lab/sim/"
 
 // testedBugs are those that the simulator's seeds cannot catch: most are in shells, which it replaces.
 var testedBugs = []bug{
 	// Disks.
 	plant("no write to the log is synced", "node/disk/disk.go",
 		"\treturn file.Sync()\n", "\treturn nil\n").
-		caughtBy("internal/node/disk", everySync).caughtBy("test", "TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere"),
+		caughtBy("internal/node/disk", everySync).caughtBy("test/disks", "TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere"),
 	plant("a new log's name is not synced", "node/disk/disk.go",
 		"\treturn durable.SyncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
 	plant("a new data directory's name is not synced", "base/durable/durable.go",
@@ -37,82 +37,82 @@ var testedBugs = []bug{
 	plant("a member's shell reports a save before it makes it", "node/member.go",
 		"\t\t}\n\t\tn.do(n.member.Saved)\n\t}\n", "\t\t}\n\t}\n").
 		and("node/member.go", "\t\tfor err := d.Save(", "\t\tn.do(n.member.Saved)\n\t\tfor err := d.Save(").
-		caughtBy("test", "TestNothingIsAcknowledgedWhileMostDisksHang"),
+		caughtBy("test/disks", "TestNothingIsAcknowledgedWhileMostDisksHang"),
 
 	// Leases and clocks.
 	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
 		"return latest, most.Time().Sub(latest.Time())", "return min(least, latest), 0").
 		and("core/store/time.go", "return m.middleClock(least, most)", "return least").
-		caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
+		caughtBy(simulator+"clocks", "TestServersThatShareARevertedMembersClockSendNothingBack"),
 	plant("a restore does not wait until the time is certain", "core/store/time.go",
 		"if command.BoundsThePast() {", "if false {").
-		and("core/store/submit.go", "|| !m.timeIsInDoubt()", "|| true").caughtBy(simulator, "TestRestoreWaitsUntilTheTimeIsCertain"),
+		and("core/store/submit.go", "|| !m.timeIsInDoubt()", "|| true").caughtBy(simulator+"clocks", "TestRestoreWaitsUntilTheTimeIsCertain"),
 	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
-		"&& m.blank()", "&& false").caughtBy(simulator, "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
+		"&& m.blank()", "&& false").caughtBy(simulator+"recovery", "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/restart.go",
-		"m.catalog.Cluster != m.cluster && !m.precedesForming(last)", "false && !m.precedesForming(last)").caughtBy(simulator, "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
+		"m.catalog.Cluster != m.cluster && !m.precedesForming(last)", "false && !m.precedesForming(last)").caughtBy(simulator+"recovery", "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk once the cluster has restarted", "core/store/restart.go",
 		"m.latest.Changes == 0 && last.Before(m.latest.Since)", "last.Before(m.latest.Updated)").
-		caughtBy(simulator, "TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk"),
+		caughtBy(simulator+"recovery", "TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk"),
 	plant("a member that forms too late leaves Raft only at its next tick", "core/store/raft.go",
 		"&& m.formsTooLate()", "&& m.formsTooLate() && m.ticked == m.now").
-		caughtBy(simulator, "TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick"),
+		caughtBy(simulator+"recovery", "TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick"),
 	plant("a member's shell says that it started long ago", "node/member.go",
 		"store.New(config, clock.Now(), image)", "store.New(config, 1, image)").
-		caughtBy("test", "TestRestartedStoreHonoursTheLeaseThatItForgot"),
+		caughtBy("test/clocks", "TestRestartedStoreHonoursTheLeaseThatItForgot"),
 	plant("a restart waits out only the lease that is configured now", "core/store/lead.go",
 		"longest = max(longest, s.Lease)", "longest = max(longest, 0)").
-		caughtBy("test", "TestStoreRestartedWithAShorterLeaseHonoursTheLongerOne"),
+		caughtBy("test/clocks", "TestStoreRestartedWithAShorterLeaseHonoursTheLongerOne"),
 	plant("leases are timed by a clock that stops in sleep", "base/clock/now_linux.go",
-		"unix.CLOCK_BOOTTIME", "unix.CLOCK_MONOTONIC").caughtBy("test", sleepingPrimary),
+		"unix.CLOCK_BOOTTIME", "unix.CLOCK_MONOTONIC").caughtBy("test/clocks", sleepingPrimary),
 	plant("leases are timed by the wall clock", "base/clock/now_linux.go",
-		"unix.CLOCK_BOOTTIME", "unix.CLOCK_REALTIME").caughtBy("test", "TestLeaseEndsOnTimeThoughWallClocksAreStepped"),
+		"unix.CLOCK_BOOTTIME", "unix.CLOCK_REALTIME").caughtBy("test/clocks", "TestLeaseEndsOnTimeThoughWallClocksAreStepped"),
 
 	// Commands, and what servers have seen of them.
 	plant("a server tells a forwarder that a tenant is unknown", "core/server/ask.go",
 		"\tcase g == nil:\n", "\tcase g == nil && p.fromPeer: return s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})\n\tcase g == nil:\n").
-		caughtBy(simulator, "TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder"),
+		caughtBy(simulator+"commands", "TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder"),
 	plant("a late change of members overtakes a command in the log", "core/store/submit.go",
-		" && !m.role.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator, "TestLateChangeOfMembersTakesNoStep"),
+		" && !m.role.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator+"commands", "TestLateChangeOfMembersTakesNoStep"),
 	plant("a command under a completed ID reaches code that trusts it", "core/catalog/accepted.go",
 		"earlier.Digest != op.digest()", "false").
 		and("core/catalog/operation.go", "outcome.Group, outcome.Repeat = c.acceptedAs(op.ID).Made, true", "if op.Kind == Split { c.splitResult(op) }").
-		caughtBy("test", "TestIDThatReturnsWithAnotherCommandIsRefusedAndStopsNoMember"),
+		caughtBy("test/commands", "TestIDThatReturnsWithAnotherCommandIsRefusedAndStopsNoMember"),
 	plant("the operator's client names no basis", "api/admin/client.go",
 		"attempt.Id, attempt.BasedOn = id, reached.Position", "attempt.Id, _ = id, reached").
-		caughtBy("test", "TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne"),
+		caughtBy("test/commands", "TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne"),
 
 	// Changes of the store's members. A seed rarely lines up two changes with the right cut.
 	plant("a member grants a round from an earlier membership", "core/store/grants.go",
 		" || staleMembers {", " || staleMembers && false {").
-		caughtBy(simulator, "TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo"),
+		caughtBy(simulator+"members", "TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo"),
 	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
 		"slices.Index(s.store.counted, m.address)", "slices.Index(s.store.members, m)").
 		and("core/server/ask.go", " || s.current.exclusive < p.taken.round", "").
 		and("core/server/renew.go", "return s.store.quorum().ReachedBy(s.membersHeard())", "return s.membersHeard() >= 1").
-		caughtBy(simulator, "TestNewcomersGrantMakesNoLease"),
+		caughtBy(simulator+"members", "TestNewcomersGrantMakesNoLease"),
 	plant("a change of members does not wait for the leases from before the last", "core/store/members.go",
 		"lease.GrantLength(m.longestLease())", "0*lease.Max").
-		caughtBy(simulator, "TestSecondChangeWaitsForLeasesFromBeforeTheFirst"),
+		caughtBy(simulator+"members", "TestSecondChangeWaitsForLeasesFromBeforeTheFirst"),
 	plant("a change of members waits only for a majority to save the last", "core/store/members.go",
 		"case len(current.Unsaved) > 0:", "case len(current.Unsaved) > 1:").
-		caughtBy(simulator, "TestTwoOldDisksAndAMemberThatMissedAChangeStartNoSecondStore"),
+		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedAChangeStartNoSecondStore"),
 	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
 		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
-		caughtBy(simulator, "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
+		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
 	plant("a restart goes by the members on the command line", "core/store/peers.go",
 		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
 		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
 		and("core/store/peers.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
 		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
 		and("core/store/clones.go", "return m.catalog.Membership.Members", "return m.latest.Members").
-		caughtBy(simulator, "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),
+		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").
-		caughtBy(simulator, "TestThoseWhoMissedEveryChangeFindTheNewMembers"),
+		caughtBy(simulator+"members", "TestThoseWhoMissedEveryChangeFindTheNewMembers"),
 	plant("a member calls any milestone false that it lacks", "core/store/requests.go",
 		"m.catalog.MilestoneKey.Sign(milestone) != milestone", "milestone.Number() > 0").
-		caughtBy(simulator, "TestOneForwardedValueKeepsAClientOutOfASecondStore"),
+		caughtBy(simulator+"members", "TestOneForwardedValueKeepsAClientOutOfASecondStore"),
 	plant("a client returns values without keeping their milestone", "../client.go",
 		"(w.known || c.accept(w))", "true").
 		caughtBy(".", "TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver"),
@@ -142,12 +142,12 @@ var testedBugs = []bug{
 		caughtBy("internal/node", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
 	plant("the grant path dates its grants by its core's last step", "core/store/grants.go",
 		"g.grantor.Grant(now, s,", "g.grantor.Grant(standing.at, s,").
-		caughtBy(simulator, waitedOut),
+		caughtBy(simulator+"failover", waitedOut),
 	// Leases that change their length.
 	plant("a short grant replaces a long lease's", "core/lease/grantor.go",
 		"max(g.expiry[s.Incarnation], now.Add(GrantLength(length)))", "now.Add(GrantLength(length))").
 		caughtBy("internal/core/lease", "TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry").
-		caughtBy("internal/lab/sim", "TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull"),
+		caughtBy(simulator+"failover", "TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull"),
 	plant("a restarted member waits out only the shortest lease", "core/lease/grantor.go",
 		"g.started.Add(GrantLength(s.Lease))", "g.started.Add(GrantLength(Min))").
 		caughtBy("internal/core/lease", "TestRestartedMemberAssumesThatItHadJustGranted"),
@@ -164,36 +164,36 @@ var testedBugs = []bug{
 		"d.named, d.namedFor = byServers, t", "d.named = byStore").
 		caughtBy("internal/core/client", "TestRoutesThatAThiefPlantedAreGoneWithinTenSeconds"),
 	plant("a member contradicts a client's route without the leader", "core/store/requests.go",
-		" || c.Changed.Before(request.Seen)", "").caughtBy(simulator, "TestStaleMemberGivesNoRouteToAClientThatHasSeenMore"),
+		" || c.Changed.Before(request.Seen)", "").caughtBy(simulator+"routing", "TestStaleMemberGivesNoRouteToAClientThatHasSeenMore"),
 
 	// Confirmation.
 	unconfirmed("a request in direct mode is not confirmed", "p.Mode == wire.Direct").
-		caughtBy(simulator, "TestPausedHostOfAClientAndItsPrimarySendsNothingBack").
-		caughtBy("test", "TestPausedHostOfAGoClientAndItsPrimarySendsNothingBack").
-		caughtBy("test", "TestAgentAnswersNothingWhileTheStoreIsPaused"),
+		caughtBy(simulator+"clocks", "TestPausedHostOfAClientAndItsPrimarySendsNothingBack").
+		caughtBy("test/clocks", "TestPausedHostOfAGoClientAndItsPrimarySendsNothingBack").
+		caughtBy("test/agents", "TestAgentAnswersNothingWhileTheStoreIsPaused"),
 	unconfirmed("a request by HTTP, unary gRPC or PD is not confirmed", "p.Mode == wire.Forward && !p.Acknowledge").
-		caughtBy("test", "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"),
+		caughtBy("test/clocks", "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"),
 	unconfirmed("a forwarded request is not confirmed", "p.fromPeer").
-		caughtBy(simulator, "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing").
-		caughtBy(simulator, "TestFrozenPrimaryFoolsNoClientThroughAForwarder").
-		caughtBy(simulator, "TestStandbyThatFrozeWithItsPrimaryForwardsNothingFromIt"),
+		caughtBy(simulator+"routing", "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing").
+		caughtBy(simulator+"routing", "TestFrozenPrimaryFoolsNoClientThroughAForwarder").
+		caughtBy(simulator+"routing", "TestStandbyThatFrozeWithItsPrimaryForwardsNothingFromIt"),
 	plant("a new incarnation confirms values that the old one took", "core/server/server.go",
 		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
 	plant("values that were taken by a frozen clock are not taken again", "core/server/ask.go",
 		" && !s.outdated(&p.taken)", "").caughtBy("internal/core/server", "TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind"),
 	plant("busy servers renew as fast as the store answers", "core/server/renew.go",
-		"return s.store.pacer.Due()", "return 0").caughtBy(simulator, "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
+		"return s.store.pacer.Due()", "return 0").caughtBy(simulator+"overload", "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
 
 	// Copies of a server's memory.
 	plant("values are taken only after their round", "core/server/ask.go",
 		"First: p.taken.first,", "First: func() stamp.Timestamp { v, _ := primary.Issue(s.realTime(), p.Count); return v + offset }(),").
 		and("core/server/ask.go", "primary.Take(s.now, s.realTime(), p.Tenant, p.Count)", "stamp.Timestamp(1), error(nil)").
-		caughtBy(simulator, "TestServerRestoredWithGrantsOnTheirWayRepeatsNothing"),
+		caughtBy(simulator+"clones", "TestServerRestoredWithGrantsOnTheirWayRepeatsNothing"),
 	plant("a member grants to two copies of a server", "core/store/grants.go",
 		"case !renew.Links.Follow(h.link):", "case false:").
-		caughtBy(simulator, "TestServerRestoredAfterOneRoundRepeatsNothing").caughtBy(simulator, "TestServerWhoseOriginalStillRunsRepeatsNothing"),
+		caughtBy(simulator+"clones", "TestServerRestoredAfterOneRoundRepeatsNothing").caughtBy(simulator+"clones", "TestServerWhoseOriginalStillRunsRepeatsNothing"),
 	plant("a member that has restarted counts at once", "core/store/grants.go",
-		"if !h.fromNew {", "if false {").caughtBy(simulator, "TestFleetRestoredAfterTheMembersRestartedRepeatsNothing"),
+		"if !h.fromNew {", "if false {").caughtBy(simulator+"clones", "TestFleetRestoredAfterTheMembersRestartedRepeatsNothing"),
 	plant("a round confirms values though it drew no link", "core/server/ask.go",
 		" || s.current.exclusive < p.taken.round", "").caughtBy("internal/core/server", "TestGrantOfAnEarlierLinkConfirmsNothing"),
 	plant("a seal is confirmed while another copy can issue", "core/server/renew.go",
@@ -204,16 +204,16 @@ var testedBugs = []bug{
 	plant("a server follows any number of changes of members unheard", "core/server/groups.go",
 		"case s.outrunByMembers():", "case false:").caughtBy("internal/core/server", "TestServerThatMissedAMembershipRegistersAnew"),
 	plant("a server that too few members remember waits for good", "core/server/server.go",
-		"s.reincarnateIfForgotten()", "").caughtBy(simulator, "TestTenantsAreServedThoughAMemberIsLostJustAsAnotherHasJoined"),
+		"s.reincarnateIfForgotten()", "").caughtBy(simulator+"clones", "TestTenantsAreServedThoughAMemberIsLostJustAsAnotherHasJoined"),
 
 	// Forwarding. These need the simulator's scenarios, because its seeds seldom draw the coincidence.
 	spareValue("a caller that joins late gets a spare value in a forwarder", "c.config.Forwarder").
-		caughtBy("internal/lab/sim", "TestRequestThatReachesAForwarderLateGetsNoValueIssuedBeforeIt"),
+		caughtBy(simulator+"routing", "TestRequestThatReachesAForwarderLateGetsNoValueIssuedBeforeIt"),
 
 	// Values.
 	plant("a deposed leader hands out a backup", "core/store/submit.go",
 		"\tm.read(wholeCatalog, func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
-		caughtBy(simulator, "TestDeposedLeaderCannotConfirmThatItsCatalogIsCurrent"),
+		caughtBy(simulator+"commands", "TestDeposedLeaderCannotConfirmThatItsCatalogIsCurrent"),
 	plant("a range for TiKV's client crosses a millisecond", "api/pd/timestamps.go",
 		"if last.Counter() >= reply.First.Counter() {", "if true {").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),
 	plant("a tenant created again starts below the watermark", "core/catalog/operation.go",
@@ -223,19 +223,19 @@ var testedBugs = []bug{
 
 	// Revocation. journal/decisions/revocation.md gives the reason for each of these checks.
 	plant("a revoked certificate passes the handshake", "auth/trust/credentials.go",
-		"case c.Revoked.Covers(id):", "case false:").caughtBy("test", "TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart"),
+		"case c.Revoked.Covers(id):", "case false:").caughtBy("test/revocation", "TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart"),
 	plant("a revoked certificate's connections stay open", "auth/trust/revocations.go",
-		"go r.endWatches()", "").caughtBy("test", "TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart"),
+		"go r.endWatches()", "").caughtBy("test/revocation", "TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart"),
 	plant("a cached ticket outlives its revocation", "auth/ticket/verifier.go",
 		"s.version == version", "version != 0").caughtBy("internal/auth/ticket", "TestRevokingAClientEndsItsCachedTicketAndNoOther"),
 	plant("a revoked peer's datagram keys stay good", "net/transport/keys.go",
 		" && !ks.revoked.Covers(k.peer)", "").caughtBy("internal/net/transport", "TestARevokedPeersDatagramKeysAreUnusable"),
 	plant("revoking a server retires no secret", "auth/ticket/revoked.go",
-		"holder.Role.In(trust.Process | trust.Issuer)", "false").caughtBy("test", "TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn"),
+		"holder.Role.In(trust.Process | trust.Issuer)", "false").caughtBy("test/revocation", "TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn"),
 	plant("secrets are learned from a member that missed a revocation", "auth/ticket/keyring.go",
 		"k.KnewSecrets && k.Until > now.UnixMilli() &&", "false &&").caughtBy("internal/auth/ticket", "TestNoSecretThatARevokedProcessCanKnowIsUsedAgain"),
 	plant("a revocation is confirmed before the disks show it committed", "api/revoke.go",
-		"for range 2 {", "for range 1 {").caughtBy("test", "TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns"),
+		"for range 2 {", "for range 1 {").caughtBy("test/revocation", "TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns"),
 	plant("a server that missed a revocation still forwards", "core/server/forward.go",
 		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("internal/core/server", "TestPrimaryRefusesAForwarderThatHasMissedARevocation"),
 	plant("a server that missed a revocation says that it knows them all", "core/server/forward.go",
@@ -243,7 +243,7 @@ var testedBugs = []bug{
 	plant("a primary that cannot get the revoked keys goes on issuing", "core/server/ask.go",
 		"case s.missedRevocation(s.now):", "case false:").caughtBy("internal/core/server", "TestPrimaryThatCannotGetTheRevokedKeysStopsUntilTheyCome"),
 	plant("a member ignores the revocations that are kept with its certificate", "auth/ticket/revoked.go",
-		"credentials.Revoked.Add(time.Now(), revoked)", "_, _ = time.Now, revoked").caughtBy("test", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
+		"credentials.Revoked.Add(time.Now(), revoked)", "_, _ = time.Now, revoked").caughtBy("test/security", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
 	plant("a server may renew or stop another's incarnation", "core/store/grants.go",
 		"case h == nil || h.address != from:", "case h == nil:").caughtBy("internal/core/store", "TestServerCannotRenewOrStopAnothersIncarnation"),
 	plant("datagram keys outlive the revoked authority that signed the peer", "net/transport/keys.go",
@@ -281,55 +281,55 @@ var testedBugs = []bug{
 		and("node/disk/disk.go", "\treturn durable.SyncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
 	plant("a deposed leader confirms the commands that it holds", "node/member.go",
 		"n.conclude(request, submission{err: m.NotLeader()})", "n.conclude(request, submission{err: m.Err()})").
-		caughtBy("test", "TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone"),
+		caughtBy("test/clocks", "TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone"),
 	plant("incarnations are drawn from the process ID", "base/entropy/entropy.go",
 		"rand.New(source{})", "rand.New(rand.NewPCG(0, uint64(os.Getpid())))").and("base/entropy/entropy.go", "import (", `import ("os"`).
 		caughtBy("internal/node", "TestEveryRunOfAProcessHasANewIdentity"),
 	plant("a backup of an old disk is dated now", "../cmd/internal/cli/backup.go",
 		"return backup.Encode(b), nil", "b.Time = stamp.At(time.Now()); return backup.Encode(b), nil").
 		and("../cmd/internal/cli/backup.go", "import (", `import ("`+module+`/internal/base/stamp"`).
-		caughtBy("test", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
+		caughtBy("test/recovery", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
 	plant("a backup that was cut short replaces the last", "base/durable/durable.go",
 		"_, err = next.Write(data)", "next.Write(data)").caughtBy("internal/api/backup", "TestAFullDiskFailsTheBackupAndLeavesTheOldOne"),
 	plant("--strict does not reach the core", "../cmd/internal/cli/store.go",
-		"return node.RunMember(", "config.Strict = false; return node.RunMember(").caughtBy("test", "TestStrictStoreRestartsOnlyWithEveryMember"),
+		"return node.RunMember(", "config.Strict = false; return node.RunMember(").caughtBy("test/recovery", "TestStrictStoreRestartsOnlyWithEveryMember"),
 	plant("a server's certificate is good at any port of its host", "auth/trust/credentials.go",
 		"alias := id.Role == Store && ", "alias := id.Role.In(Process) && ").caughtBy("internal/auth/trust", "TestADialerChecksTheRoleAndTheWholeAddress"),
 
 	// So were these, in the rules for old disks, late commands, clocks and stolen keys. journal/decisions/blind-bugs.md has the score.
 	plant("a witness's position is compared by its revision alone", "core/store/witnesses.go",
 		"if last.Before(committed) &&", "if last.Revision < committed.Revision &&").
-		caughtBy(simulator, "TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember"),
+		caughtBy(simulator+"recovery", "TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember"),
 	plant("a new store ignores witnesses once it has formed", "core/store/witnesses.go",
 		"len(m.catalog.Groups) == 0 && (m.cluster == 0 || m.serving()):", "m.cluster == 0:").
-		caughtBy(simulator, "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
+		caughtBy(simulator+"recovery", "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
 	plant("no change of members counts as settled during the next", "core/catalog/members.go",
 		"case len(m.Earlier) > 0:", "case false:").
-		caughtBy(simulator, "TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished"),
+		caughtBy(simulator+"recovery", "TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished"),
 	plant("a late command may name a later one's target", "core/catalog/accepted.go",
 		" || contains(op.Groups, a.Target)", "").
 		caughtBy("internal/core/catalog", "TestLateCommandUndoesNoLaterOneEvenIfThatChangedNothing"),
 	plant("of several forgotten commands, the oldest is noted", "core/catalog/accepted.go",
 		"c.LastDropped, c.Accepted = a.At,", "c.LastDropped = c.Accepted[0].At; c.Accepted =").
-		caughtBy(simulator, "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
+		caughtBy(simulator+"commands", "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
 	plant("a majority of the listed servers' clocks is enough", "core/store/time.go",
-		" + len(unlisted)", "").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),
+		" + len(unlisted)", "").caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),
 	plant("only the listed servers' clocks count", "core/store/time.go",
 		"if wall := c.clock.extrapolate", "if m.catalog.Servers[c.address] == nil { continue }; if wall := c.clock.extrapolate").
-		caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
+		caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
 	plant("a backup of a disk skips the last entries of an earlier term", "core/store/backup.go",
 		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",
 		"if last := lastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").
-		caughtBy(simulator, "TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince"),
+		caughtBy(simulator+"recovery", "TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince"),
 	plant("a backup of a disk takes its limit from entries that were never committed", "core/store/backup.go",
 		"max(b.Limit, committed.Horizon.Limit+b.Time.Past(committed.Time))", "max(b.Limit, 0*committed.Time)").
-		caughtBy(simulator, "TestBackupOfADiskBoundsTheHorizonThoughAnUncommittedEntryHasAFastClock"),
+		caughtBy(simulator+"recovery", "TestBackupOfADiskBoundsTheHorizonThoughAnUncommittedEntryHasAFastClock"),
 	plant("a lost request is taken to stand in another server's queue", "core/client/tenant.go",
-		"t.askedOf == first && ", "").caughtBy(simulator, "TestEveryCallOfATenantThatAlwaysHasSomeWaitingIsServedUnderLoss"),
+		"t.askedOf == first && ", "").caughtBy(simulator+"routing", "TestEveryCallOfATenantThatAlwaysHasSomeWaitingIsServedUnderLoss"),
 	plant("a thief's routes stay with the tenants that are idle", "core/client/verify.go",
 		"range c.tenants {", "range c.waiting {").
 		caughtBy("internal/core/client", "TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds"),
 	plant("one revoked key makes every key of its name look revoked", "auth/trust/register.go",
 		"return other.Key == c.Key ||", "return other.DirName() == c.DirName() ||").
-		caughtBy("test", "TestKeyThatARenewalReplacedStaysListedAndCanBeRevoked"),
+		caughtBy("test/security", "TestKeyThatARenewalReplacedStaysListedAndCanBeRevoked"),
 }

@@ -31,7 +31,7 @@ type throttle struct {
 
 // Limit sets a machine's capacity.
 func (m *Machine) Limit(c Capacity) {
-	m.world.tracef("limit %v to %d messages a second", m, c.Messages)
+	m.World.Tracef("limit %v to %d messages a second", m, c.Messages)
 	m.throttle.Capacity = c
 }
 
@@ -64,7 +64,7 @@ func (t *throttle) sendDelay(now time.Duration, message *msg.Message, entries in
 // receiveThroughQueue receives a message once it has passed through the machine's queue. If the queue is full,
 // the message is dropped.
 func (m *Machine) receiveThroughQueue(from *Machine, message *msg.Message, entries int, event func(clock.Instant)) {
-	switch w, t := m.world, &m.throttle; {
+	switch w, t := m.World, &m.throttle; {
 	case t.Messages == 0, from == t.Bypass:
 		m.receive(message, event)
 	case t.idleAt-w.now <= t.Queue:

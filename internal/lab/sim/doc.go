@@ -4,7 +4,7 @@
 // Nothing here reads a real clock or shared randomness, so a seed replays exactly and seeds
 // can run in parallel.
 //
-// A World can be driven by hand, as the scenarios in this package's tests are. [Run]
+// A World can be driven by hand, as the scenarios in the folders here are. [Run]
 // instead draws a cluster, a workload, operators' commands and faults from a seed. Start reading
 // at world.go for the event loop, and at sim.go for the course of a seeded run.
 //

@@ -18,10 +18,10 @@ import (
 // drive is a store member's disk. It holds the very bytes that package disk would write.
 type drive struct {
 	machine *Machine
-	file    []byte // The synced bytes. They are only ever appended to or replaced, so backups can share the slice.
+	File    []byte // The synced bytes. They are only ever appended to or replaced, so backups can share the slice.
 	padding int    // How many of them, at the end, the next save overwrites.
-	saving  *save
-	last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
+	Saving  *save
+	Last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
 
 	logged   *catalog.Catalog // What the log leads to, as of the entry loggedAt. It may be nil.
 	loggedAt ids.Position
@@ -30,39 +30,39 @@ type drive struct {
 	hung bool          // Saves never finish. This also models a full disk, whose saves are retried for ever.
 	size int           // If not zero, a save never finishes if the drive would have to hold more bytes than this.
 
-	formed bool // The drive has held the cluster's ID. Until then it counts as empty.
-	// forgot is true from when the drive loses something that was synced until its member is proven again.
-	forgot bool
+	Formed bool // The drive has held the cluster's ID. Until then it counts as empty.
+	// Forgot is true from when the drive loses something that was synced until its member is proven again.
+	Forgot bool
 	old    bool // The loss cannot be detected: the drive still holds a valid log.
 	former bool // The drive is that of a former member, which has been started again. It cannot count toward a real majority.
 }
 
 // save is a write that has begun and is not yet synced.
 type save struct {
-	record   []byte
-	padding  int // How many of the record's last bytes are padding.
+	Record   []byte
+	Padding  int // How many of the record's last bytes are padding.
 	replaces bool
 	entries  []*pb.Entry
-	last     ids.Position // What drive.last becomes.
+	Last     ids.Position // What drive.last becomes.
 	waiting  bool         // The save's time has passed, and only a hung drive keeps it from finishing.
 	saved    func(clock.Instant)
 }
 
 // open does what disk.Open does: it cuts off a torn tail, and sets a damaged log aside.
 func (d *drive) open() raftlog.Image {
-	image, valid, err := raftlog.Decode(d.file)
-	if err != nil && !d.forgot {
-		d.machine.world.failf("damaged disk: %v cannot read what it wrote: %v", d.machine, err)
+	image, valid, err := raftlog.Decode(d.File)
+	if err != nil && !d.Forgot {
+		d.machine.World.Failf("damaged disk: %v cannot read what it wrote: %v", d.machine, err)
 	}
-	d.file, d.padding = slices.Clip(d.file[:valid]), 0
+	d.File, d.padding = slices.Clip(d.File[:valid]), 0
 	return image
 }
 
 func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
 	sum := raftlog.Sum(writes...)
-	s := &save{record: raftlog.Encode(sum), padding: sum.Padding, replaces: sum.Snapshot != nil, entries: sum.Entries, saved: saved, last: d.last}
+	s := &save{Record: raftlog.Encode(sum), Padding: sum.Padding, replaces: sum.Snapshot != nil, entries: sum.Entries, saved: saved, Last: d.Last}
 	if s.replaces || len(sum.Entries) > 0 {
-		s.last = lastOf(raftlog.Image(sum))
+		s.Last = LastOf(raftlog.Image(sum))
 	}
 	d.begin(s)
 }
@@ -73,34 +73,34 @@ func (s *save) clone() *save {
 		return nil
 	}
 	c := *s
-	c.record, c.waiting = slices.Clone(s.record), false
+	c.Record, c.waiting = slices.Clone(s.Record), false
 	return &c
 }
 
 func (d *drive) begin(s *save) {
-	w := d.machine.world
-	d.saving = s
-	w.After(w.about(w.setup.Sync+d.slow), func() {
+	w := d.machine.World
+	d.Saving = s
+	w.After(w.About(w.Setup.Sync+d.slow), func() {
 		s.waiting = true
-		if d.saving == s && !d.hung && (d.size == 0 || len(d.file)-d.padding+len(s.record) <= d.size) {
-			d.finish()
+		if d.Saving == s && !d.hung && (d.size == 0 || len(d.File)-d.padding+len(s.Record) <= d.size) {
+			d.Finish()
 		}
 	})
 }
 
-func (d *drive) finish() {
-	s := d.saving
-	d.write(len(s.record))
+func (d *drive) Finish() {
+	s := d.Saving
+	d.Write(len(s.Record))
 	if !s.replaces {
 		d.extendLogged(s.entries)
 	}
-	d.last = s.last
-	d.machine.do(s.saved)
+	d.Last = s.Last
+	d.machine.Perform(s.saved)
 }
 
 // extendLogged applies entries that follow the log's last. That spares the judge a replay of the log after every save.
 func (d *drive) extendLogged(entries []*pb.Entry) {
-	if d.logged == nil || d.loggedAt != d.last || len(entries) == 0 || entries[0].GetIndex() != uint64(d.last.Revision)+1 {
+	if d.logged == nil || d.loggedAt != d.Last || len(entries) == 0 || entries[0].GetIndex() != uint64(d.Last.Revision)+1 {
 		return
 	}
 	for _, e := range entries {
@@ -113,92 +113,92 @@ func (d *drive) extendLogged(entries []*pb.Entry) {
 	}
 }
 
-// write ends the current save after the given number of bytes. A save that replaces the file is renamed into place
+// Write ends the current save after the given number of bytes. A save that replaces the file is renamed into place
 // whole, or not at all.
-func (d *drive) write(bytes int) {
-	switch s := d.saving; {
+func (d *drive) Write(bytes int) {
+	switch s := d.Saving; {
 	case !s.replaces && d.padding > 0:
-		end := len(d.file) - d.padding
-		d.file = slices.Concat(d.file[:end], s.record[:bytes], d.file[min(end+bytes, len(d.file)):])
-		d.padding = len(d.file) - end - min(bytes, len(s.record)-s.padding)
+		end := len(d.File) - d.padding
+		d.File = slices.Concat(d.File[:end], s.Record[:bytes], d.File[min(end+bytes, len(d.File)):])
+		d.padding = len(d.File) - end - min(bytes, len(s.Record)-s.Padding)
 	case !s.replaces:
-		d.file, d.padding = append(d.file, s.record[:bytes]...), s.padding
-	case bytes == len(s.record):
-		d.file, d.padding = s.record, s.padding
+		d.File, d.padding = append(d.File, s.Record[:bytes]...), s.Padding
+	case bytes == len(s.Record):
+		d.File, d.padding = s.Record, s.Padding
 	}
-	d.saving = nil
+	d.Saving = nil
 }
 
 // interrupt models a crash during a save. The drive keeps none of the write, all of it, or a prefix, possibly with
 // a zeroed hole.
 func (d *drive) interrupt() {
-	if d.saving == nil {
+	if d.Saving == nil {
 		return
 	}
-	w, record := d.machine.world, d.saving.record
-	if !d.saving.replaces && w.chance(0.2) {
-		from := w.rand.IntN(len(record))
-		clear(record[from : from+w.rand.IntN(len(record)-from)])
+	w, record := d.machine.World, d.Saving.Record
+	if !d.Saving.replaces && w.Chance(0.2) {
+		from := w.Rand.IntN(len(record))
+		clear(record[from : from+w.Rand.IntN(len(record)-from)])
 	}
-	d.write(pick(w.rand, 0, 0, len(record), w.rand.IntN(len(record))))
-	image, _, _ := raftlog.Decode(d.file)
-	d.last = lastOf(image)
+	d.Write(Pick(w.Rand, 0, 0, len(record), w.Rand.IntN(len(record))))
+	image, _, _ := raftlog.Decode(d.File)
+	d.Last = LastOf(image)
 }
 
 // HangDisk keeps a store member's saves from ending.
 func (m *Machine) HangDisk() {
-	m.world.tracef("hang the disk of %v", m)
-	m.drive.hung = true
+	m.World.Tracef("hang the disk of %v", m)
+	m.Drive.hung = true
 }
 
 // FillDisk leaves a store member's disk room for only some more bytes.
 func (m *Machine) FillDisk(room int) {
-	m.world.tracef("leave %d bytes on the disk of %v", room, m)
-	m.drive.size = len(m.drive.file) + room
+	m.World.Tracef("leave %d bytes on the disk of %v", room, m)
+	m.Drive.size = len(m.Drive.File) + room
 }
 
 // SlowDisk delays each of a store member's saves by about the given time.
 func (m *Machine) SlowDisk(by time.Duration) {
-	m.world.tracef("slow the disk of %v by %v", m, by)
+	m.World.Tracef("slow the disk of %v by %v", m, by)
 	if !m.up() {
-		m.mended = m.world.now
+		m.mended = m.World.now
 	}
-	m.drive.slow = by
+	m.Drive.slow = by
 }
 
 // RepairDisk undoes HangDisk, FillDisk and SlowDisk.
 func (m *Machine) RepairDisk() {
-	d := m.drive
+	d := m.Drive
 	if d.hung || d.slow != 0 {
-		m.world.tracef("heal the disk of %v", m)
+		m.World.Tracef("heal the disk of %v", m)
 	}
 	if !m.up() {
-		m.mended = m.world.now
+		m.mended = m.World.now
 	}
 	d.hung, d.slow, d.size = false, 0, 0
-	if d.saving != nil && d.saving.waiting {
-		d.finish()
+	if d.Saving != nil && d.Saving.waiting {
+		d.Finish()
 	}
 }
 
 // Backup returns what a store member's disk holds.
-func (m *Machine) Backup() []byte { return slices.Clip(m.drive.file) }
+func (m *Machine) Backup() []byte { return slices.Clip(m.Drive.File) }
 
 // SwapDisk kills a store member and gives it another disk: a backup, damaged bytes, or nil for an empty one.
 func (m *Machine) SwapDisk(file []byte) {
 	m.Kill()
 	image, _, _ := raftlog.Decode(file)
-	m.world.tracef("swap the disk of %v for one that ends at %v", m, lastOf(image))
-	m.drive.file, m.drive.last, m.drive.forgot, m.drive.padding = file, lastOf(image), true, 0
-	m.drive.old = m.drive.old || image.Snapshot != nil
+	m.World.Tracef("swap the disk of %v for one that ends at %v", m, LastOf(image))
+	m.Drive.File, m.Drive.Last, m.Drive.Forgot, m.Drive.padding = file, LastOf(image), true, 0
+	m.Drive.old = m.Drive.old || image.Snapshot != nil
 }
 
-// membership returns the last membership in the drive's log, committed or not.
-func (d *drive) membership() catalog.Membership { return d.view().Membership }
+// Membership returns the last membership in the drive's log, committed or not.
+func (d *drive) Membership() catalog.Membership { return d.View().Membership }
 
-func (d *drive) view() *catalog.View {
-	if d.loggedAt != d.last {
-		d.logged, d.loggedAt = d.catalog(), d.last
+func (d *drive) View() *catalog.View {
+	if d.loggedAt != d.Last {
+		d.logged, d.loggedAt = d.Catalog(), d.Last
 	}
 	if d.logged == nil {
 		return new(catalog.View)
@@ -206,18 +206,18 @@ func (d *drive) view() *catalog.View {
 	return &d.logged.View
 }
 
-// catalog returns the catalog that a restart of the store from this drive would begin with, by applying all
+// Catalog returns the catalog that a restart of the store from this drive would begin with, by applying all
 // entries, committed or not. It returns nil for an empty drive.
-func (d *drive) catalog() *catalog.Catalog {
-	image, _, _ := raftlog.Decode(d.file)
+func (d *drive) Catalog() *catalog.Catalog {
+	image, _, _ := raftlog.Decode(d.File)
 	if image.Snapshot == nil {
 		return nil
 	}
-	image.HardState.Commit = new(uint64(lastOf(image).Revision))
+	image.HardState.Commit = new(uint64(LastOf(image).Revision))
 	return assert.Must(store.Replay(image))
 }
 
-func lastOf(image raftlog.Image) ids.Position {
+func LastOf(image raftlog.Image) ids.Position {
 	term, index := image.Snapshot.GetMetadata().GetTerm(), image.Snapshot.GetMetadata().GetIndex()
 	if n := len(image.Entries); n > 0 {
 		term, index = image.Entries[n-1].GetTerm(), image.Entries[n-1].GetIndex()

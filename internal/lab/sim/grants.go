@@ -17,12 +17,12 @@ import (
 const maxRenewalWait = 200 * time.Microsecond
 
 // grantLock is the lock of a member's grant path.
-type grantLock struct{ member *member }
+type grantLock struct{ member *Member }
 
 // Lock lets the grant path win the lock from the core, half the time.
 func (l *grantLock) Lock() {
 	p := l.member
-	if !p.answering && len(p.renewals) > 0 && p.machine.world.chance(0.5) {
+	if !p.answering && len(p.renewals) > 0 && p.machine.World.Chance(0.5) {
 		p.answerRenewals()
 	}
 }
@@ -31,34 +31,34 @@ func (l *grantLock) Unlock() {}
 
 // grantsNow reports whether a message is a renewal, and the machine's grant path is running.
 func (m *Machine) grantsNow(message *msg.Message) bool {
-	return message != nil && message.Renew != nil && m.member() != nil && (!m.paused || m.stalled)
+	return message != nil && message.Renew != nil && m.Member() != nil && (!m.Paused || m.stalled)
 }
 
 // receiveRenewal queues the event that delivers a renewal, and runs it shortly unless the lock has done so.
-func (p *member) receiveRenewal(event func(clock.Instant)) {
+func (p *Member) receiveRenewal(event func(clock.Instant)) {
 	m := p.machine
 	p.renewals = append(p.renewals, event)
-	m.world.After(m.world.between(time.Microsecond, maxRenewalWait), func() {
+	m.World.After(m.World.Between(time.Microsecond, maxRenewalWait), func() {
 		switch {
-		case m.member() != p:
-		case m.paused && !m.stalled:
-			m.do(func(clock.Instant) { p.answerRenewals() })
+		case m.Member() != p:
+		case m.Paused && !m.stalled:
+			m.Perform(func(clock.Instant) { p.answerRenewals() })
 		default:
 			p.answerRenewals()
 		}
 	})
 }
 
-func (p *member) answerRenewals() {
+func (p *Member) answerRenewals() {
 	for len(p.renewals) > 0 {
 		event := p.renewals[0]
 		p.renewals = slices.Delete(p.renewals, 0, 1)
-		event(p.machine.clock())
+		event(p.machine.Clock())
 	}
 }
 
 // Step gives a renewal to the grant path, and any other message to the core.
-func (p *member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
+func (p *Member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
 	if message.Renew == nil {
 		p.Member.Step(now, from, message)
 		return
@@ -68,10 +68,10 @@ func (p *member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 	p.answering = false
 	if response.Send {
 		p.grants.Send(from, &msg.Message{Cluster: response.Cluster, Grant: new(response.Grant)})
-		p.machine.post(&p.grants)
+		p.machine.Post(&p.grants)
 	}
 	if response.Wake {
-		p.machine.doAfter(p.machine.world.about(20*time.Microsecond), p.TakeRenewals)
+		p.machine.doAfter(p.machine.World.About(20*time.Microsecond), p.TakeRenewals)
 	}
 }
 
@@ -79,6 +79,6 @@ func (p *member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 // Resume ends the stall.
 func (m *Machine) Stall() {
 	m.Pause()
-	m.stalled = m.member() != nil
-	m.world.tracef("  but the grant path of %v runs: %t", m, m.stalled)
+	m.stalled = m.Member() != nil
+	m.World.Tracef("  but the grant path of %v runs: %t", m, m.stalled)
 }

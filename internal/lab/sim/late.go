@@ -11,47 +11,47 @@ var opposites = map[catalog.Kind]catalog.Kind{catalog.Create: catalog.Delete, ca
 // Abandon sends a command that the network holds back, and whose operator gives up at once. The function that it returns
 // delivers the command to whoever leads then. The judge takes the command to be earlier than any that is sent after this call.
 func (w *World) Abandon(op catalog.Operation) (deliver func()) {
-	op = w.named(op)
+	op = w.Named(op)
 	op.Basis = new(w.Catalog().Applied)
-	w.noteBegun(op)
-	w.noteSubmitted(0, op)
-	return func() { w.deliver(op) }
+	w.NoteBegun(op)
+	w.NoteSubmitted(0, op)
+	return func() { w.Deliver(op) }
 }
 
-// deliver gives the leader an operation for whose outcome nobody waits.
-func (w *World) deliver(op catalog.Operation) {
+// Deliver gives the leader an operation for whose outcome nobody waits.
+func (w *World) Deliver(op catalog.Operation) {
 	if m := w.Leader(); m != nil {
-		w.requests++
-		request := w.requests
-		w.tracef("late operation %d at %v: %s with ID %d", request, m, op.Kind, op.ID)
-		m.do(func(now clock.Instant) { _ = m.member().Submit(now, request, op) })
+		w.Requests++
+		request := w.Requests
+		w.Tracef("late operation %d at %v: %s with ID %d", request, m, op.Kind, op.ID)
+		m.Perform(func(now clock.Instant) { _ = m.Member().Submit(now, request, op) })
 	}
 }
 
 // operateUntidily sends a command as a bad network or a careless script might, and then calls then as Submit does. An
 // abandoned command may precede it and arrive after it; it may bear another command's ID; or a copy of it may arrive late.
-func (r *run) operateUntidily(op catalog.Operation, then func(catalog.Outcome)) {
-	op = r.named(op)
-	late := func(deliver func()) { r.later(r.between(r.setup.Latency, r.mix.longest), deliver) }
-	switch r.rand.IntN(3) {
+func (r *SeededRun) operateUntidily(op catalog.Operation, then func(catalog.Outcome)) {
+	op = r.Named(op)
+	late := func(deliver func()) { r.later(r.Between(r.Setup.Latency, r.Mix.longest), deliver) }
+	switch r.Rand.IntN(3) {
 	case 0:
-		rival := r.drawOperation(pick(r.rand, r.mix.kinds...))
+		rival := r.drawOperation(Pick(r.Rand, r.Mix.kinds...))
 		if opposite, found := opposites[op.Kind]; found {
 			rival = catalog.Operation{Kind: opposite, Tenants: op.Tenants}
 		}
 		late(r.Abandon(rival))
 		r.Submit(op, then)
 	case 1:
-		others := where(r.Catalog().Accepted, func(a catalog.Accepted) bool { return a.Kind != op.Kind })
+		others := Where(r.Catalog().Accepted, func(a catalog.Accepted) bool { return a.Kind != op.Kind })
 		if len(others) > 0 {
-			op.ID = pick(r.rand, others...).ID
+			op.ID = Pick(r.Rand, others...).ID
 		}
 		r.Submit(op, then)
 	case 2:
 		duplicate := op
 		duplicate.Basis = new(r.Catalog().Applied)
 		r.Submit(op, func(outcome catalog.Outcome) {
-			late(func() { r.deliver(duplicate) })
+			late(func() { r.Deliver(duplicate) })
 			then(outcome)
 		})
 	}

@@ -18,7 +18,7 @@ type memoryFile struct {
 }
 
 func (m *Machine) saveMemory(s *server.Server) {
-	if now := m.world.now; m.world.setup.Files && now-m.file.written >= server.SaveInterval && s.Memory().Mark != (catalog.Mark{}) {
+	if now := m.World.now; m.World.Setup.Files && now-m.file.written >= server.SaveInterval && s.Memory().Mark != (catalog.Mark{}) {
 		m.file = memoryFile{s.Memory(), now}
 	}
 }
@@ -27,13 +27,13 @@ func (m *Machine) saveMemory(s *server.Server) {
 func (m *Machine) LoseFile() { m.file = memoryFile{} }
 
 // judgeHalt fails the run if a member tells the others of a loss, though no store can have lost a committed entry.
-func (p *member) judgeHalt() {
-	w, j := p.machine.world, &p.machine.world.judge
+func (p *Member) judgeHalt() {
+	w, j := p.machine.World, &p.machine.World.Judge
 	for _, out := range p.Outbox.Messages {
 		switch loss := out.Message.Loss; {
 		case loss == nil:
-		case j.lossy.Term == 0 && !j.lineage.secondStore && !w.severalRestored():
-			w.failf("false halt: %v says that the store lacks %v, which %s remembers", p.machine, loss.Mark.Position, loss.Witness)
+		case j.lossy.Term == 0 && !j.Lineage.SecondStore && !w.severalRestored():
+			w.Failf("false halt: %v says that the store lacks %v, which %s remembers", p.machine, loss.Mark.Position, loss.Witness)
 		case w.onLoss != nil:
 			w.onLoss(p, loss)
 		}
@@ -41,18 +41,18 @@ func (p *member) judgeHalt() {
 }
 
 // acceptLoss is the operator of a random run, who overrules a witness at once if the real store has lost its entry.
-func (r *run) acceptLoss(p *member, loss *msg.Loss) {
-	l := &r.judge.lineage
-	if l.holds(r.judge.seen.applied, loss.Mark.Position) {
+func (r *SeededRun) acceptLoss(p *Member, loss *msg.Loss) {
+	l := &r.Judge.Lineage
+	if l.Holds(r.Judge.seen.applied, loss.Mark.Position) {
 		return
 	}
-	if witness := r.at[loss.Witness]; !slices.Contains(l.overruled, witness) {
-		l.overruled = append(l.overruled, witness)
+	if witness := r.At[loss.Witness]; !slices.Contains(l.Overruled, witness) {
+		l.Overruled = append(l.Overruled, witness)
 	}
 	p.machine.doAfter(0, func(now clock.Instant) { p.Overrule(now, []ids.Address{loss.Witness}) })
 }
 
 // severalRestored reports whether more members have been restored from snapshots than a store can outvote.
 func (w *World) severalRestored() bool {
-	return len(where(w.stores, func(m *Machine) bool { return m.member() != nil && m.member().restored })) > 1
+	return len(Where(w.Stores, func(m *Machine) bool { return m.Member() != nil && m.Member().restored })) > 1
 }

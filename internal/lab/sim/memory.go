@@ -7,9 +7,9 @@ import (
 	"unsafe"
 )
 
-// snapshotMemory records all that can be reached from a core, and returns a function that writes it back in place.
+// SnapshotMemory records all that can be reached from a core, and returns a function that writes it back in place.
 // It leaves out what belongs to the simulator or the kernel, such as the generator.
-func snapshotMemory(core any) (restore func()) {
+func SnapshotMemory(core any) (restore func()) {
 	type object struct {
 		at     unsafe.Pointer
 		kind   reflect.Type
@@ -35,7 +35,7 @@ func snapshotMemory(core any) (restore func()) {
 		case reflect.Pointer:
 			path := v.Type().Elem().PkgPath()
 			outside := slices.ContainsFunc([]string{"/lab/sim", "math/rand", "log", "google.golang.org"}, func(p string) bool {
-				return strings.HasSuffix(path, p) && strings.HasPrefix(p, "/") || strings.HasPrefix(path, p)
+				return strings.Contains(path, p) && strings.HasPrefix(p, "/") || strings.HasPrefix(path, p)
 			})
 			if !outside && isNew(v, 0) {
 				target, saved := v.Elem(), copyOf(v.Elem())

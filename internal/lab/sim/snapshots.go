@@ -18,7 +18,7 @@ import (
 
 // Snapshot is a store member's machine at one moment: its memory, its disk and its monotonic clock.
 type Snapshot struct {
-	shell         member
+	shell         Member
 	restoreMemory func()
 	drive         drive
 	candidacy     candidacy
@@ -26,48 +26,48 @@ type Snapshot struct {
 	taken         time.Duration
 }
 
-// canSnapshot reports whether a machine runs a store member whose memory snapshotMemory can record. It cannot while the
+// CanSnapshot reports whether a machine runs a store member whose memory snapshotMemory can record. It cannot while the
 // member saves another's log, since the new catalog is then held only by a closure. Nor does it record the events that wait
 // for a paused process, one of which may be the end of a save.
-func (m *Machine) canSnapshot() bool {
-	return m.member() != nil && len(m.backlog) == 0 && !reflect.ValueOf(m.member().Member).Elem().FieldByName("start").FieldByName("installing").Bool()
+func (m *Machine) CanSnapshot() bool {
+	return m.Member() != nil && len(m.Backlog) == 0 && !reflect.ValueOf(m.Member().Member).Elem().FieldByName("start").FieldByName("installing").Bool()
 }
 
 // Snapshot takes a snapshot of a store member, once canSnapshot allows it. A save may be under way.
 func (m *Machine) Snapshot() *Snapshot {
-	m.world.Await(recoveryLimit, m.canSnapshot)
-	m.world.tracef("snapshot %v", m)
-	p := m.member()
-	s := &Snapshot{*p, snapshotMemory(p.Member), *m.drive, m.memory.candidacy, m.clock(), m.world.now}
-	s.drive.saving = s.drive.saving.clone()
+	m.World.Await(RecoveryLimit, m.CanSnapshot)
+	m.World.Tracef("snapshot %v", m)
+	p := m.Member()
+	s := &Snapshot{*p, SnapshotMemory(p.Member), *m.Drive, m.Memory.Candidacy, m.Clock(), m.World.now}
+	s.drive.Saving = s.drive.Saving.clone()
 	return s
 }
 
 // Restore replaces whatever runs on the snapshot's machine. The clock goes back too, or else has run on.
 func (s *Snapshot) Restore(clockToo bool) {
 	m := s.shell.machine
-	w := m.world
+	w := m.World
 	m.Kill()
-	w.tracef("restore %v to %v, with its clock: %t", m, s.taken, clockToo)
-	w.judge.latest = assert.Must(catalog.Load(w.judge.latest.Snapshot())) // It may be in the memory that is restored.
+	w.Tracef("restore %v to %v, with its clock: %t", m, s.taken, clockToo)
+	w.Judge.latest = assert.Must(catalog.Load(w.Judge.latest.Snapshot())) // It may be in the memory that is restored.
 	s.restoreMemory()
 
 	d := s.drive
-	d.file, d.logged, d.loggedAt, d.slow, d.hung = slices.Clip(d.file), nil, ids.Position{}, m.drive.slow, m.drive.hung
-	*m.drive = d
-	if d.saving != nil {
-		m.drive.begin(d.saving.clone())
+	d.File, d.logged, d.loggedAt, d.slow, d.hung = slices.Clip(d.File), nil, ids.Position{}, m.Drive.slow, m.Drive.hung
+	*m.Drive = d
+	if d.Saving != nil {
+		m.Drive.begin(d.Saving.clone())
 	}
 
 	p := new(s.shell)
-	p.lock.member, p.submitted, p.renewals, p.grants.Messages, p.restored = p, map[catalog.RequestID]func(catalog.Outcome){}, nil, nil, true
-	m.off, m.base, m.since = false, s.clock, s.taken
+	p.lock.member, p.Submitted, p.renewals, p.grants.Messages, p.restored = p, map[catalog.RequestID]func(catalog.Outcome){}, nil, nil, true
+	m.off, m.Base, m.Since = false, s.clock, s.taken
 	if clockToo {
-		m.since = w.now
+		m.Since = w.now
 	}
-	m.paths, m.memory = fallback.Paths{}, memory{started: w.now, candidacy: s.candidacy}
-	m.process, m.armed, m.mended = p, clock.Never, w.now
-	m.arm(m.clock())
+	m.paths, m.Memory = fallback.Paths{}, memory{started: w.now, Candidacy: s.candidacy}
+	m.Process, m.Armed, m.mended = p, clock.Never, w.now
+	m.Arm(m.Clock())
 }
 
 // drawsRestores reports whether a seed's run restores members, if its store is even and stays so.
@@ -75,45 +75,45 @@ func drawsRestores(seed uint64) bool { return rand.New(rand.NewPCG(seed, 23)).In
 
 // othersAreSound reports whether every member but m remembers all that it has promised. One that was restored does
 // so again once a new process has been proven there.
-func (r *run) othersAreSound(m *Machine) bool {
-	if c := r.copied; c != nil && c != m && (!c.proven() || c.member().restored) {
+func (r *SeededRun) othersAreSound(m *Machine) bool {
+	if c := r.copied; c != nil && c != m && (!c.proven() || c.Member().restored) {
 		return false
 	}
-	return !slices.ContainsFunc(r.stores, func(other *Machine) bool { return other != m && other.drive.forgot })
+	return !slices.ContainsFunc(r.Stores, func(other *Machine) bool { return other != m && other.Drive.Forgot })
 }
 
 // restoreMember takes a snapshot of a member, and soon restores that or an earlier one. It may do so again and again, or let
 // the copy and the original take turns, which is how two processes that run at once look to the others. At each turn
 // the member may be cut off from some of them, so that the two reach different ones.
-func (r *run) restoreMember(m *Machine) func() {
-	if m.drive == nil && r.victims != nil {
+func (r *SeededRun) restoreMember(m *Machine) func() {
+	if m.Drive == nil && r.victims != nil {
 		return nil
 	}
 	m = r.memberNear(m)
 	if r.victims == nil && !r.othersAreSound(m) && r.copied != nil {
 		m = r.copied
 	}
-	if !m.canSnapshot() {
+	if !m.CanSnapshot() {
 		return nil
 	}
 	snapshot := m.Snapshot()
 	r.snapshots = append(r.snapshots, snapshot)
-	if r.chance(0.2) {
-		snapshot = pick(r.rand, where(r.snapshots, func(s *Snapshot) bool { return s.shell.machine == m })...)
+	if r.Chance(0.2) {
+		snapshot = Pick(r.Rand, Where(r.snapshots, func(s *Snapshot) bool { return s.shell.machine == m })...)
 	}
-	twins, clockToo, longest := r.chance(0.4), r.chance(0.7), pick(r.rand, 4*(r.setup.Latency+r.setup.Sync), 200*ms, 3*time.Second)
+	twins, clockToo, longest := r.Chance(0.4), r.Chance(0.7), Pick(r.Rand, 4*(r.Setup.Latency+r.Setup.Sync), 200*Milli, 3*time.Second)
 	var turn func(left int)
 	turn = func(left int) {
-		length := r.between(longest/30, longest)
-		if r.chance(0.5) {
-			r.later(length, r.sever([]*Machine{m}, some(r.rand, r.Members)))
+		length := r.Between(longest/30, longest)
+		if r.Chance(0.5) {
+			r.later(length, r.sever([]*Machine{m}, Some(r.Rand, r.Members)))
 		}
 		r.later(length, func() {
 			if left == 0 || !r.othersAreSound(m) {
 				return
 			}
 			next := snapshot
-			if twins && m.canSnapshot() {
+			if twins && m.CanSnapshot() {
 				snapshot = m.Snapshot()
 			}
 			next.Restore(clockToo)
@@ -122,6 +122,6 @@ func (r *run) restoreMember(m *Machine) func() {
 			turn(left - 1)
 		})
 	}
-	turn(pick(r.rand, 1, 1, 3, 12))
+	turn(Pick(r.Rand, 1, 1, 3, 12))
 	return func() {}
 }

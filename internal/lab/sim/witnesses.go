@@ -36,23 +36,23 @@ type lineage struct {
 	bases     map[uint64]ids.Position // For each term, where its leader's log ended at the election.
 	offshoots map[uint64]ids.Position // The same for second stores. Eras come from the clock, so a term may be in both.
 	settled   []ids.Position          // The entries that made the settled changes, in order.
-	overruled []*Machine              // The witnesses that an operator has overruled.
+	Overruled []*Machine              // The witnesses that an operator has overruled.
 	declared  map[ids.Address]bool    // The disks that an operator has declared destroyed.
 
-	secondStore, newCluster bool // Each is true once such a store has been elected, with no witness in reach.
+	SecondStore, newCluster bool // Each is true once such a store has been elected, with no witness in reach.
 }
 
 // memory is what a process remembers of the real store.
 type memory struct {
 	started, woke time.Duration // When the process started, and when it last resumed.
 	recent        []recall      // The last that is older than witnessTime, and all since.
-	candidacy     candidacy     // A member's latest.
-	elsewhere     bool          // The process now follows another store.
+	Candidacy     candidacy     // A member's latest.
+	Elsewhere     bool          // The process now follows another store.
 }
 
 // candidacy is the term in which a member has asked for votes, and where its log ended then.
 type candidacy struct {
-	term uint64
+	Term uint64
 	log  ids.Position
 }
 
@@ -64,8 +64,8 @@ type recall struct {
 	settled   ids.Position // The latest change that it had seen settled.
 }
 
-// noteElection records where the log of a term's leader ended, in the real store or in a second one.
-func (l *lineage) noteElection(term uint64, log ids.Position, second bool) {
+// NoteElection records where the log of a term's leader ended, in the real store or in a second one.
+func (l *lineage) NoteElection(term uint64, log ids.Position, second bool) {
 	if second {
 		l.offshoots[term] = log
 	} else {
@@ -95,19 +95,19 @@ func (l *lineage) shared(a, b ids.Position) ids.Position {
 	return a
 }
 
-func (l *lineage) holds(log, entry ids.Position) bool { return l.shared(log, entry) == entry }
+func (l *lineage) Holds(log, entry ids.Position) bool { return l.shared(log, entry) == entry }
 
 // lacksSettledChange reports whether a view lacks a settled change, of those that were made before a position.
 func (l *lineage) lacksSettledChange(v *catalog.View, before ids.Position) bool {
 	return slices.ContainsFunc(l.settled, func(change ids.Position) bool {
-		return change.Before(before) && !l.holds(v.Membership.Since, change)
+		return change.Before(before) && !l.Holds(v.Membership.Since, change)
 	})
 }
 
 // isElsewhere reports whether a view, as of a position, is that of another store, and not merely behind the real one.
 func (l *lineage) isElsewhere(v *catalog.View, at ids.Position) bool {
 	if v.Cluster == 0 && l.newCluster && ids.EraOf(at.Term) != 0 {
-		return !l.holds(l.settled[0], at) // A cluster has no name until its first entries are applied.
+		return !l.Holds(l.settled[0], at) // A cluster has no name until its first entries are applied.
 	}
 	return wire.Foreign(v.Cluster, l.cluster) || l.lacksSettledChange(v, at)
 }
@@ -119,7 +119,7 @@ func (l *lineage) noteMembership(old, next catalog.Membership) {
 			l.settled = append(l.settled, change)
 		}
 	}
-	if next.Changes > old.Changes && old.Members != nil && l.holds(next.Since, old.Since) {
+	if next.Changes > old.Changes && old.Members != nil && l.Holds(next.Since, old.Since) {
 		settle(old.Since) // One entry can settle a change and make the next.
 	}
 	if len(next.Unsaved) == 0 {
@@ -129,11 +129,11 @@ func (l *lineage) noteMembership(old, next catalog.Membership) {
 
 // judgeMemory records what a process remembers after an event, and checks that it has not gone over to another store.
 func (m *Machine) judgeMemory(v *catalog.View, committed ids.Position) {
-	w, l, mem := m.world, &m.world.judge.lineage, &m.memory
+	w, l, mem := m.World, &m.World.Judge.Lineage, &m.Memory
 	before := mem.at(w.now)
 	now := recall{from: w.now, committed: committed, settled: before.settled}
-	if m.drive != nil {
-		now.logged = m.drive.last
+	if m.Drive != nil {
+		now.logged = m.Drive.Last
 	}
 	if before.committed == now.committed && before.logged == now.logged {
 		return
@@ -141,15 +141,15 @@ func (m *Machine) judgeMemory(v *catalog.View, committed ids.Position) {
 	for len(mem.recent) > 1 && mem.recent[1].from <= w.now-witnessTime {
 		mem.recent = mem.recent[1:]
 	}
-	mem.elsewhere = m.stray || l.isElsewhere(v, committed)
+	mem.Elsewhere = m.stray || l.isElsewhere(v, committed)
 	switch {
 	case m.stray:
-	case mem.elsewhere && now.settled != (ids.Position{}) && (v.Cluster != l.cluster || !l.holds(v.Membership.Since, now.settled)):
-		w.failf("changed store: %v had seen the change of members at %v settled, and now follows %v at %v", m, now.settled, v.Membership.Members, committed)
-	case mem.elsewhere && m.member() != nil && !m.member().Serving(): // It has only loaded an old disk.
-	case mem.elsewhere && !l.secondStore && !l.newCluster && v.Cluster == l.cluster:
-		w.failf("second store: %v follows %v at %v, which lacks a settled change", m, v.Membership.Members, committed)
-	case !mem.elsewhere && len(v.Membership.Unsaved) == 0:
+	case mem.Elsewhere && now.settled != (ids.Position{}) && (v.Cluster != l.cluster || !l.Holds(v.Membership.Since, now.settled)):
+		w.Failf("changed store: %v had seen the change of members at %v settled, and now follows %v at %v", m, now.settled, v.Membership.Members, committed)
+	case mem.Elsewhere && m.Member() != nil && !m.Member().Serving(): // It has only loaded an old disk.
+	case mem.Elsewhere && !l.SecondStore && !l.newCluster && v.Cluster == l.cluster:
+		w.Failf("second store: %v follows %v at %v, which lacks a settled change", m, v.Membership.Members, committed)
+	case !mem.Elsewhere && len(v.Membership.Unsaved) == 0:
 		now.settled = v.Membership.Since
 	}
 	mem.recent = append(mem.recent, now)
@@ -158,14 +158,14 @@ func (m *Machine) judgeMemory(v *catalog.View, committed ids.Position) {
 // noteCandidacy records a message of a member that does not lead, if it asks for a vote.
 func (m *Machine) noteCandidacy(message *msg.Message) {
 	passedOn := message.Detour != nil && message.Detour.From != m.Address
-	if sent := raftOf(message); sent.GetType() == pb.MsgVote && !passedOn {
-		m.memory.candidacy = candidacy{sent.GetTerm(), ids.Position{Term: sent.GetLogTerm(), Revision: ids.Revision(sent.GetIndex())}}
-		m.world.onMoment(campaigning, m)
+	if sent := RaftOf(message); sent.GetType() == pb.MsgVote && !passedOn {
+		m.Memory.Candidacy = candidacy{sent.GetTerm(), ids.Position{Term: sent.GetLogTerm(), Revision: ids.Revision(sent.GetIndex())}}
+		m.World.OnMoment(campaigning, m)
 	}
 }
 
-// raftOf returns the Raft message that a message carries, directly or by a detour, or nil.
-func raftOf(m *msg.Message) *pb.Message {
+// RaftOf returns the Raft message that a message carries, directly or by a detour, or nil.
+func RaftOf(m *msg.Message) *pb.Message {
 	if m != nil && m.Detour != nil {
 		m = m.Detour.Message
 	}
@@ -184,59 +184,59 @@ func (w *World) judgeElection(winner *Machine) {
 	if winner.stray {
 		return
 	}
-	l := &w.judge.lineage
-	term, log, c := winner.memory.candidacy.term, winner.memory.candidacy.log, winner.drive.catalog()
+	l := &w.Judge.Lineage
+	term, log, c := winner.Memory.Candidacy.Term, winner.Memory.Candidacy.log, winner.Drive.Catalog()
 	begins := ids.EraOf(log.Term) < ids.EraOf(term) // This is the election of a restart, or of forming.
 	other := l.cluster != 0 && c.Cluster != l.cluster || l.lacksSettledChange(&c.View, ids.Position{Term: term})
-	if base, won := l.bases[term]; won && base != log && winner.member().restored {
-		w.failf("two leaders: %v has won term %d with a log that ends at %v, and before with one that ends at %v", winner, term, log, base)
+	if base, won := l.bases[term]; won && base != log && winner.Member().restored {
+		w.Failf("two leaders: %v has won term %d with a log that ends at %v, and before with one that ends at %v", winner, term, log, base)
 	}
 	if !other || c.Cluster == l.cluster {
-		l.noteElection(term, log, other)
+		l.NoteElection(term, log, other)
 	}
 	// A cluster that has formed by accident may restart. It must take no init: see initNewCluster.
-	if !begins || term < w.judge.seen.applied.Term && !other || wire.Foreign(c.Cluster, l.cluster) {
+	if !begins || term < w.Judge.seen.applied.Term && !other || wire.Foreign(c.Cluster, l.cluster) {
 		return
 	}
 	if witnesses := w.witnesses(winner, log, c); len(witnesses) > 0 {
-		w.failf("ignored witness: %v was elected with a log that ends at %v, though %v remember more and are in reach", winner, log, witnesses)
+		w.Failf("ignored witness: %v was elected with a log that ends at %v, though %v remember more and are in reach", winner, log, witnesses)
 	}
 	switch {
 	case !other:
 	case c.Cluster != l.cluster:
 		l.newCluster = true
 	case w.mayStartSecondStore(c.Membership.Members):
-		l.secondStore = true
+		l.SecondStore = true
 	default:
-		w.failf("second store: %v was elected by %v, of which fewer than two have old disks", winner, c.Membership.Members)
+		w.Failf("second store: %v was elected by %v, of which fewer than two have old disks", winner, c.Membership.Members)
 	}
 }
 
 // mayStartSecondStore reports whether one of some members has an old disk, and another has forgotten too and holds
 // a log.
 func (w *World) mayStartSecondStore(members []ids.Address) bool {
-	old := where(w.storesAt(members), func(m *Machine) bool { return m.drive.old })
-	either := where(w.storesAt(members), func(m *Machine) bool {
-		return m.drive.forgot && ids.EraOf(m.drive.last.Term) != 0
+	old := Where(w.StoresAt(members), func(m *Machine) bool { return m.Drive.old })
+	either := Where(w.StoresAt(members), func(m *Machine) bool {
+		return m.Drive.Forgot && ids.EraOf(m.Drive.Last.Term) != 0
 	})
 	return len(old) >= 1 && len(either) >= 2
 }
 
 // witnesses returns the witnesses in a member's reach against its log, which ends at a position and gives the catalog c.
 func (w *World) witnesses(member *Machine, log ids.Position, c *catalog.Catalog) []*Machine {
-	l, since := &w.judge.lineage, w.now-witnessTime
+	l, since := &w.Judge.Lineage, w.now-witnessTime
 	lacks := func(remembered ids.Position) bool {
-		committed := l.shared(remembered, w.judge.seen.applied)
+		committed := l.shared(remembered, w.Judge.seen.applied)
 		// A later log that lacks the entry has been through an election already, which was judged then.
 		return ids.EraOf(committed.Term) != 0 && log.Before(committed)
 	}
-	return where(slices.Concat(w.stores, w.Servers), func(m *Machine) bool {
-		if m == member || slices.Contains(l.overruled, m) || !m.awakeSince(since) || m.memory.elsewhere || !w.inTouch(member, m, c, since) {
+	return Where(slices.Concat(w.Stores, w.Servers), func(m *Machine) bool {
+		if m == member || slices.Contains(l.Overruled, m) || !m.awakeSince(since) || m.Memory.Elsewhere || !w.inTouch(member, m, c, since) {
 			return false
 		}
-		then, now := m.memory.at(since), m.memory.at(w.now)
+		then, now := m.Memory.at(since), m.Memory.at(w.now)
 		remembers := func(r recall) bool {
-			lacksChange := r.settled != ids.Position{} && !l.holds(c.Membership.Since, r.settled)
+			lacksChange := r.settled != ids.Position{} && !l.Holds(c.Membership.Since, r.settled)
 			return lacksChange || lacks(r.committed) || c.Membership.Has(m.Address) && lacks(r.logged)
 		}
 		return remembers(then) && remembers(now)
@@ -247,8 +247,8 @@ func (w *World) witnesses(member *Machine, log ids.Position, c *catalog.Catalog)
 // a time. The member may have started later than that: it must listen before it acts.
 func (w *World) inTouch(member, m *Machine, c *catalog.Catalog, since time.Duration) bool {
 	var talksTo []ids.Address
-	switch p := m.process.(type) {
-	case *timestampServer:
+	switch p := m.Process.(type) {
+	case *TimestampServer:
 		talksTo = p.Store()
 	case interface{ Peers() []ids.Address }:
 		talksTo = p.Peers()
@@ -258,12 +258,12 @@ func (w *World) inTouch(member, m *Machine, c *catalog.Catalog, since time.Durat
 		between := t.from.has(member) && t.to.has(m) || t.from.has(m) && t.to.has(member)
 		return between && t.healed > since && t.intolerable()
 	})
-	return known && !cut && member.memory.woke <= since
+	return known && !cut && member.Memory.woke <= since
 }
 
 // awakeSince reports whether the machine's process has run without a pause since a time.
 func (m *Machine) awakeSince(since time.Duration) bool {
-	return m.running() && max(m.memory.started, m.memory.woke) <= since
+	return m.Running() && max(m.Memory.started, m.Memory.woke) <= since
 }
 
 // at returns what the process remembered at a time within witnessTime of now.
@@ -279,17 +279,17 @@ func (mem *memory) at(time time.Duration) recall {
 // noteAnswer records that a machine has answered a client or a forwarder. The answer may be one that it passes on.
 func (m *Machine) noteAnswer(to *Machine, cluster ids.ClusterID) {
 	to.secondAnswered = max(to.secondAnswered, m.secondAnswered)
-	if l := &m.world.judge.lineage; l.secondStore && m.memory.elsewhere && cluster == l.cluster {
-		to.secondAnswered = m.world.now
+	if l := &m.World.Judge.Lineage; l.SecondStore && m.Memory.Elsewhere && cluster == l.cluster {
+		to.secondAnswered = m.World.now
 	}
 }
 
 // holdsRealLog reports whether a drive holds a log of the real store, however short.
-func (d *drive) holdsRealLog() bool { return ids.EraOf(d.last.Term) != 0 && d.holdsNoOtherLog() }
+func (d *drive) holdsRealLog() bool { return ids.EraOf(d.Last.Term) != 0 && d.holdsNoOtherLog() }
 
 func (d *drive) holdsNoOtherLog() bool {
-	l := &d.machine.world.judge.lineage
-	return !l.secondStore && !l.newCluster || !l.isElsewhere(d.view(), d.last)
+	l := &d.machine.World.Judge.Lineage
+	return !l.SecondStore && !l.newCluster || !l.isElsewhere(d.View(), d.Last)
 }
 
 // mayStop reports whether a store process may exit with an error, as it must if it was started in the wrong cluster. It
@@ -297,12 +297,12 @@ func (d *drive) holdsNoOtherLog() bool {
 // really have answered at most of the addresses of the members that it knows.
 func (w *World) mayStop(m *Machine, err error) bool {
 	mostlyForeign := func(addresses []ids.Address) bool {
-		foreign := where(w.machines, func(other *Machine) bool {
+		foreign := Where(w.Machines, func(other *Machine) bool {
 			return other != m && slices.Contains(addresses, other.Address) &&
-				slices.ContainsFunc(other.clusters, func(c ids.ClusterID) bool { return wire.Foreign(c, m.member().Cluster()) })
+				slices.ContainsFunc(other.clusters, func(c ids.ClusterID) bool { return wire.Foreign(c, m.Member().Cluster()) })
 		})
 		return len(foreign) >= quorum.Most(len(addresses))
 	}
 	return strings.Contains(err.Error(), "not of the same cluster") && !slices.Contains(w.Members, m) &&
-		!w.judge.membership.Follows(m.Address) && mostlyForeign(m.member().Members())
+		!w.Judge.Membership.Follows(m.Address) && mostlyForeign(m.Member().Members())
 }

@@ -18,19 +18,22 @@ import (
 const (
 	simulator    = "internal/lab/sim"
 	outsideCheck = "test/outside"
-	// clusterPackage starts real processes. A package whose tests import it gets a job for each test.
+	// clusterPackage starts real processes. A package whose tests import it, or the rig, gets a job for each test.
 	clusterPackage = "github.com/ledgerline/tso/internal/lab/cluster"
+	rigPackage     = "github.com/ledgerline/tso/test/rig"
 
 	coresToCompile = 4
 )
 
 var (
-	// These packages are tested only without the race detector. A simulation has one goroutine, so the detector could
-	// find nothing in it, and would make it six times as slow.
-	withoutRace = []string{simulator, outsideCheck, "test/browser"}
+	// These packages, and the simulator's, are tested only without the race detector. A simulation has one goroutine, so
+	// the detector could find nothing in it, and would make it six times as slow.
+	withoutRace = []string{outsideCheck, "test/browser"}
 	// These are tested both ways, since they count allocations, or take the catalog to its limits.
 	bothWays = []string{"test/client", "internal/base/entropy", "internal/core/catalog"}
 )
+
+func inSimulator(dir string) bool { return strings.HasPrefix(dir+"/", simulator+"/") }
 
 // testBinary is one build of a package's tests.
 type testBinary struct {
@@ -86,7 +89,7 @@ func (s *suite) testModule(module string) []queue.Job {
 			words := strings.Fields(line)
 			dir := path.Join(module, words[1])
 			for _, race := range s.raceSettings(dir) {
-				byRace[race] = append(byRace[race], testBinary{dir, race, slices.Contains(words, clusterPackage)})
+				byRace[race] = append(byRace[race], testBinary{dir, race, slices.Contains(words, clusterPackage) || slices.Contains(words, rigPackage)})
 			}
 		}
 		return append(s.compile(module, byRace[true]), s.compile(module, byRace[false])...)
@@ -98,7 +101,7 @@ func (s *suite) raceSettings(dir string) []bool {
 	switch {
 	case len(s.dirs) > 0 && !slices.Contains(s.dirs, dir):
 		return nil
-	case !s.race, slices.Contains(withoutRace, dir):
+	case !s.race, inSimulator(dir), slices.Contains(withoutRace, dir):
 		return []bool{false}
 	case slices.Contains(bothWays, dir):
 		return []bool{true, false}

@@ -47,7 +47,7 @@ func (s *suite) listTests(b testBinary) []queue.Job {
 	return s.prepare("the list of tests in "+b.label(), list, func(output string) (jobs []queue.Job) {
 		tests := listedTest.FindAllString(output, -1)
 		switch {
-		case b.dir == simulator:
+		case inSimulator(b.dir):
 			return fillers(s.scenarios(b, tests))
 		case b.realProcesses:
 			return s.runEach("processes", b, tests, clusterShare)

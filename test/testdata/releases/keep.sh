@@ -17,5 +17,5 @@ mkdir "$1"
 dir=$PWD/$1
 cd ../../..
 go test -count=1 ./internal/core/catalog -short -skip Released -keep "$dir"
-go test -count=1 ./test -run TestKeepThisRelease -keep "$dir"
-go test -count=1 ./internal/core/catalog ./test -short -run Released
+go test -count=1 ./test/upgrades -run TestKeepThisRelease -keep "$dir"
+go test -count=1 ./internal/core/catalog ./test/upgrades -short -run Released

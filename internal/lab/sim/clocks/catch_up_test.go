@@ -1,0 +1,133 @@
+package clocks
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+// Promise 11. The cuts differ in length, so that they end at any point between two routine raises.
+func TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore(t *testing.T) {
+	for _, cut := range []time.Duration{13000 * sim.Milli, 13250 * sim.Milli, 13500 * sim.Milli, 13750 * sim.Milli} {
+		t.Run(fmt.Sprint(cut), func(t *testing.T) {
+			s := scene.NewScenario(t)
+			for _, server := range s.Servers {
+				server.BiasTime(0)
+			}
+			s.Run(sim.MaxLead)
+			heal := s.Cut(s.Servers, s.Members)
+			s.Run(cut)
+			heal()
+			before := len(s.Judge.Calls)
+			s.Served()
+			s.Run(time.Second)
+			for _, call := range s.Judge.Calls[before:] {
+				lag := call.Received - stamp.Timestamp(call.First).Time().Sub(sim.Origin)
+				s.Expect(call.Outcome != history.Issued || lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
+			}
+		})
+	}
+}
+
+// The answer to the last raise before the cut is held up with it, and arrives with a ceiling that is 10 s old.
+func TestLateAnswerToARaiseDoesNotEndTheWaitForAFreshOne(t *testing.T) {
+	s := scene.NewScenario(t)
+	scene.Each(s.Servers, func(m *sim.Machine) { m.BiasTime(0) })
+	s.Run(sim.MaxLead)
+	deliver := s.Disturb(s.Members, s.Servers, sim.Noise{Stall: true, Only: func(m *msg.Message) bool { return m != nil && m.Raised != nil }})
+	s.Run(time.Second)
+	heal := s.Cut(s.Servers, s.Members)
+	s.Run(13 * time.Second)
+	scene.Each(s.Members, func(m *sim.Machine) { m.SlowDisk(700 * sim.Milli) })
+	heal()
+	before := len(s.Judge.Calls)
+	s.Run(400 * sim.Milli)
+	deliver()
+	s.Served()
+	for _, call := range s.Judge.Calls[before:] {
+		lag := call.Received - stamp.Timestamp(call.First).Time().Sub(sim.Origin)
+		s.Expect(call.Outcome != history.Issued || lag < 2*time.Second, "a timestamp is %v behind real time: %v", lag, call)
+	}
+}
+
+// No lease lapses here. The ceilings fall behind because the store saves nothing for a while, or takes long over each save.
+func TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave(t *testing.T) {
+	faults := map[string]func(s scene.Scenario){
+		"its disks hang for 4.5 s": func(s scene.Scenario) {
+			scene.Each(s.Members, (*sim.Machine).HangDisk)
+			s.Run(4500 * sim.Milli)
+		},
+		"each sync takes 1.4 s": slowSyncs,
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) { staysNearRealTime(scene.NewScenario(t), fault) })
+	}
+}
+
+// A server keeps changing its upstream while the store is slow. Under about one seed in seven, it used to miss every answer.
+func TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a long test")
+	}
+	t.Parallel()
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			staysNearRealTime(scene.NewScenario(t, func(setup *sim.Setup) { setup.Seed = seed + 1 }), slowSyncs)
+		})
+	}
+}
+
+func slowSyncs(s scene.Scenario) {
+	scene.Each(s.Members, func(m *sim.Machine) { m.SlowDisk(1400 * sim.Milli) })
+	s.Run(30 * time.Second)
+}
+
+func staysNearRealTime(s scene.Scenario, fault func(s scene.Scenario)) {
+	scene.Each(s.Servers, func(m *sim.Machine) { m.BiasTime(0) })
+	s.Run(sim.MaxLead)
+	before := len(s.Judge.Calls)
+	fault(s)
+	scene.Each(s.Members, (*sim.Machine).RepairDisk)
+	s.Served()
+	for _, call := range s.Judge.Calls[before:] {
+		lag := call.Sent - stamp.Timestamp(call.First).Time().Sub(sim.Origin)
+		s.Expect(call.Outcome == history.Issued && call.Wait() <= sim.RecoveryLimit, "not served in time: %v", call)
+		s.Expect(lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
+	}
+}
+
+// No ceiling can rise, so the tenant gets either late values or none.
+func TestTimestampsStayNearRealTimeThoughNoDiskSaves(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := scene.NewStory(t)
+	s.Run(sim.MaxLead)
+	scene.Each(s.Members, (*sim.Machine).HangDisk)
+	s.Run(sim.RecoveryLimit)
+	lag := s.Now() - s.Get(s.Clients[0], 2).Time().Sub(sim.Origin)
+	s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+}
+
+// Real time has passed each ceiling by the time that it is saved.
+func TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := scene.NewStory(t)
+	s.Run(sim.MaxLead)
+	scene.Each(s.Members, func(m *sim.Machine) { m.SlowDisk(2500 * sim.Milli) })
+	for range 30 {
+		s.Run(time.Second)
+		call := s.Get(s.Clients[0], 2)
+		lag := s.Now() - call.Time().Sub(sim.Origin)
+		s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+	}
+}

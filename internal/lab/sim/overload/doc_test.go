@@ -1,0 +1,2 @@
+// Package overload has the scenarios of overloads, and their end.
+package overload

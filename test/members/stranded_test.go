@@ -1,0 +1,100 @@
+package members
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// replaceEverything replaces every member and every server by one at a new address.
+func replaceEverything(r *rig.Rig) {
+	servers := r.Servers()
+	for _, p := range r.Members() {
+		r.Must(r.ReplaceMember(rig.Deadline(r.T, rig.Patience), p))
+	}
+	_, err := r.AddServer(rig.Deadline(r.T, rig.Patience))
+	r.Must(err)
+	rig.KillAll(servers)
+}
+
+// startWithClient returns a cluster, and a client that it has served.
+func startWithClient(t *testing.T, config cluster.Config, dial func(*rig.Rig, ...tso.Option) *tso.Client, options ...tso.Option) (*rig.Rig, *tso.Client) {
+	r := &rig.Rig{Cluster: rig.StartCluster(t, config), T: t}
+	r.Operate("init --groups 1 --tenants 1")
+	if config.Secure {
+		options = append(options, tso.WithCertificates(r.Credentials().Dir()))
+	}
+	client := dial(r, options...)
+	_, err := client.Next(rig.Deadline(t, rig.Patience), 1)
+	r.Must(err)
+	return r, client
+}
+
+func TestIdleClientOutlivesEveryMemberAndServerThatItKnew(t *testing.T) {
+	rig.LongTest(t)
+	for name, test := range map[string]struct {
+		config  cluster.Config
+		options []tso.Option
+	}{
+		"by datagram": {}, "under TLS": {config: rig.Secure}, "on streams under TLS": {rig.Secure, []tso.Option{tso.WithStreamsOnly()}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, old := startWithClient(t, test.config, (*rig.Rig).Dial, test.options...)
+			replaceEverything(r)
+			r.Get(1)
+			if _, err := old.Next(rig.Deadline(t, rig.Promise), 1); err != nil {
+				t.Errorf("a new client is served, and the old one is stranded: %v", err)
+			}
+		})
+	}
+}
+
+func TestIdleClientFollowsTheMembersThoughItsLastCallWasForbidden(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r := &rig.Rig{Cluster: rig.StartCluster(t, rig.Secure), T: t}
+	r.Operate("init --groups 1 --tenants 2")
+	r.Operate("cert --client limited=1 --dir %s", r.CertDir())
+	dir := filepath.Join(r.CertDir(), "client-limited")
+	old := r.Dial(tso.WithCertificates(dir))
+	_, err := old.Next(rig.Deadline(t, rig.Patience), 1)
+	r.Must(err)
+	if _, err := old.Next(rig.Deadline(t, rig.Patience), 2); !errors.Is(err, tso.ErrForbidden) {
+		t.Fatalf("got %v", err)
+	}
+	replaceEverything(r)
+	r.Get(1)
+	if _, err := old.Next(rig.Deadline(t, rig.Promise), 1); err != nil {
+		t.Error(err)
+	}
+}
+
+// No address that the client has ever heard of leads to the cluster.
+func TestCutOffClientOutlivesEveryMemberAndServerThatItKnew(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It is slow.
+	r, old := startWithClient(t, cluster.Config{}, (*rig.Rig).DialDormant)
+	replaceEverything(r)
+	r.Get(1)
+	if _, err := old.Next(rig.Deadline(t, rig.Promise), 1); err != nil {
+		t.Errorf("a new client is served, and the old one is stranded: %v", err)
+	}
+}
+
+// A client sends nothing until its first call, and so hears of no new member.
+func TestClientThatWasNeverCalledOutlivesEveryMemberThatItWasGiven(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It is slow.
+	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	r.Operate("init --groups 1 --tenants 1")
+	unused := r.Dial()
+	replaceEverything(r)
+	r.Get(1)
+	if _, err := unused.Next(rig.Deadline(t, rig.Promise), 1); err != nil {
+		t.Errorf("a new client is served, and the unused one is stranded: %v", err)
+	}
+}

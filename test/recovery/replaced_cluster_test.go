@@ -1,0 +1,266 @@
+package recovery
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// hideMembers puts relays in place of a backup's members, which pass nothing on until heal is called. To a restore of that
+// backup, and to the cluster that it makes, the members are cut off.
+func hideMembers(t *testing.T, file string) (heal func()) {
+	var healed atomic.Bool
+	b := assert.Must(backup.Decode([]byte(rig.ReadFile(t, file))))
+	for i, member := range b.Peers {
+		listener := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { listener.Close() })
+		b.Peers[i] = ids.Address(listener.Addr().String())
+		go func() {
+			for {
+				near, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				go relayIf(healed.Load(), near, string(member))
+			}
+		}()
+	}
+	assert.NoError(os.WriteFile(file, backup.Encode(b), 0o600))
+	return func() { healed.Store(true) }
+}
+
+func relayIf(open bool, near net.Conn, address string) {
+	defer near.Close()
+	if !open {
+		return
+	}
+	far, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	go io.Copy(near, far)
+	io.Copy(far, near)
+}
+
+// halts demands that a running cluster stop serving.
+func halts(r *rig.Rig) {
+	r.T.Helper()
+	rig.Eventually(r.T, "the old store has halted", func() bool { return len(rig.Printed[report.Status](r, "status").Store.Witnesses) > 0 })
+	r.Await("the old store has no leader", func(s cluster.Status) bool { return s.Store.Leader == "" })
+	if got, err := r.Library.Next(rig.Deadline(r.T, rig.Promise), 1); err == nil {
+		r.T.Errorf("the replaced cluster gave %d", got)
+	}
+	r.Tenants = nil
+}
+
+// startsHalted gives a cluster its power back, while one of its clients waits for a timestamp.
+func startsHalted(r *rig.Rig) {
+	r.T.Helper()
+	for _, p := range slices.Concat(r.Servers(), r.Members()) {
+		r.Must(p.Start())
+	}
+	if got, err := r.Library.Next(rig.Deadline(r.T, rig.Promise), 1); err == nil {
+		r.T.Fatalf("the replaced cluster gave %d", got)
+	}
+	r.Prints("status", "was restored in place of this one")
+}
+
+func TestAReplacedClusterThatRegainsPowerWaitsForAnOperator(t *testing.T) {
+	old := rig.Start(t, rig.Shape{Idle: true})
+	next := old.ReplaceBy(rig.StartCluster(t, cluster.Config{}))
+	startsHalted(old)
+	rig.AwaitLog(t, next.Members()[0], "a cluster that this one has replaced is running")
+	rig.KillAll(old.Processes())
+	rig.KillAll(next.Members())
+	next.Restart(next.Members()...)
+	startsHalted(old)
+	next.Get(1)
+
+	rig.KillAll(next.Processes())
+	witnesses := slices.Collect(maps.Keys(rig.Printed[struct {
+		Store struct{ Witnesses map[string]string }
+	}](old, "status").Store.Witnesses))
+	old.Operate("member overrule %s", strings.Join(witnesses, " "))
+	old.ServesAll()
+}
+
+func TestAReplacedClusterIsHaltedUnderTLSByItsSuccessorsSuccessor(t *testing.T) {
+	rig.LongTest(t)
+	old := rig.Start(t, rig.Shape{Config: cluster.Config{Secure: true}, Idle: true})
+	withSameAuthority := func() *cluster.Cluster {
+		config := cluster.Config{Secure: true, Binary: rig.Binary, Env: rig.Environment, Dir: rig.EvidenceDir(t)}
+		old.Must(os.CopyFS(filepath.Join(config.Dir, "certs", trust.AuthorityDir), os.DirFS(filepath.Join(old.CertDir(), trust.AuthorityDir))))
+		c := assert.Must(cluster.Start(rig.Deadline(t, rig.Patience), config))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	last := old.ReplaceBy(withSameAuthority()).ReplaceBy(withSameAuthority())
+	startsHalted(old)
+	last.Get(1)
+	old.Tenants = nil
+}
+
+func TestAReplacedClusterThatWasOnlyPausedHalts(t *testing.T) {
+	rig.LongTest(t)
+	old := rig.Start(t, rig.Shape{Idle: true})
+	next, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, old.TakeBackup()
+	for _, p := range old.Processes() {
+		p.Pause()
+	}
+	next.Operate(rig.RestoreCommand, file, "none")
+	for _, p := range old.Processes() {
+		p.Resume()
+	}
+	halts(old)
+}
+
+func TestAReplacedClusterThatStartedOutOfReachHaltsOnceItIsReached(t *testing.T) {
+	rig.LongTest(t)
+	old := rig.Start(t, rig.Shape{Idle: true})
+	next, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, old.TakeBackup()
+	heal := hideMembers(t, file)
+	rig.KillAll(old.Processes())
+	next.Operate(rig.RestoreCommand, file, "none")
+	old.Restart(old.Processes()...)
+	old.ServesAll()
+	heal()
+	halts(old)
+}
+
+// The operator says that the cluster has stopped, and cannot reach it. The copy's members can, later on.
+func TestARehearsalWithoutDrillDoesNotHaltTheLiveCluster(t *testing.T) {
+	rig.LongTest(t)
+	live := rig.Start(t, rig.Shape{})
+	rehearsal, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, live.TakeBackup()
+	heal, absent := hideMembers(t, file), live.Members()[0]
+	absent.Kill()
+	rehearsal.Operate(rig.RestoreCommand, file, "none")
+	heal()
+	live.Restart(absent)
+	live.StatusSays("if that one is only a rehearsal")
+	for _, member := range live.Members() {
+		live.AwaitVoters()
+		member.Kill()
+		live.Restart(member)
+	}
+	live.ServesAll()
+	rig.KillAll(live.Members())
+	live.Restart(live.Members()...)
+	live.ServesAll()
+
+	rig.KillAll(rehearsal.Processes())
+	live.EveryMemberReports("no successor", func(s report.Status) bool { return s.Store.ReplacedBy == "" })
+	rig.KillAll(live.Members())
+	live.Restart(live.Members()...)
+	live.ServesAll()
+}
+
+func TestARestoreIsCalledOffIfTheOldClusterStartsDuringItsWait(t *testing.T) {
+	old := rig.Start(t, rig.Shape{Idle: true})
+	next, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, old.TakeBackup()
+	rig.KillAll(old.Processes())
+	refused := make(chan struct{})
+	go func() {
+		defer close(refused)
+		rig.Rejects(t, next.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "the old cluster is still running")
+	}()
+	rig.Eventually(t, "the restore waits", func() bool {
+		return slices.ContainsFunc(next.Members(), func(p *cluster.Process) bool { return strings.Contains(p.Log(), "a restore is waiting") })
+	})
+	old.Restart(old.Processes()...)
+	<-refused
+	if groups := next.StatusNow().Groups; len(groups) > 0 {
+		t.Errorf("the new cluster has %d groups", len(groups))
+	}
+}
+
+func TestADrillLeavesTheLiveClusterAndItsBackupAlone(t *testing.T) {
+	live := rig.Start(t, rig.Shape{})
+	drill, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, live.TakeBackup()
+	drill.Prints("restore --drill --advanced-to none "+file, "this is a drill")
+	drill.Get(1)
+	rig.Rejects(t, drill.Cluster, "backup "+file, "was left as it is")
+
+	rig.KillAll(live.Members()) // A store that starts is sure to hear any witness.
+	live.Restart(live.Members()...)
+	live.ServesAll()
+
+	live.Lose()
+	live.Tenants = nil
+	rig.Rejects(t, drill.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "has groups already")
+}
+
+func TestOneKeyCannotHaltAStoreAsItsSuccessor(t *testing.T) {
+	r := rig.Start(t, rig.Shape{Config: cluster.Config{Secure: true}})
+	own := assert.Must(ids.ParseCluster(rig.Printed[report.Status](r, "status").Store.Cluster))
+	tell := func(holder trust.Identity, as string, replaced ids.ClusterID, want codes.Code) {
+		for _, member := range r.Store() {
+			conn := assert.Must(stream.Connect(member, rig.LoadCredentials(r.Certify(holder)), trust.Store))
+			defer conn.Close()
+			_, err := tsov1.NewAdminClient(conn).Supersede(rig.Deadline(t, rig.Patience), &tsov1.SupersedeRequest{Replaced: uint64(replaced), Successor: 1, Member: as})
+			if status.Code(err) != want {
+				t.Errorf("%v, speaking as %s, got %v; want %v", holder, as, err, want)
+			}
+		}
+	}
+	thief, other, server := "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"
+	for range 2 {
+		tell(trust.Identity{Role: trust.Store, Name: thief}, thief, own, codes.OK)
+	}
+	tell(trust.Identity{Role: trust.Store, Name: thief}, other, own, codes.PermissionDenied)
+	tell(trust.Identity{Role: trust.Server, Name: server}, server, own, codes.PermissionDenied)
+	tell(trust.Identity{Role: trust.Store, Name: other}, other, own+2, codes.OK) // As if this cluster had taken over a replaced one's addresses.
+	believed := func() bool { return rig.Printed[report.Status](r, "status").Store.ReplacedBy != "" }
+	if believed() {
+		t.Error("the store has believed one key")
+	}
+	rig.Eventually(t, "the store believes two keys", func() bool {
+		tell(trust.Identity{Role: trust.Store, Name: thief}, thief, own, codes.OK)
+		tell(trust.Identity{Role: trust.Store, Name: other}, other, own, codes.OK)
+		return believed()
+	})
+}
+
+func TestARestoredClusterCallsTheOldAddressesUntilToldToForgetThem(t *testing.T) {
+	rig.LongTest(t)
+	old := rig.Start(t, rig.Shape{Idle: true})
+	old.Tenants = nil
+	next := old.ReplaceBy(rig.StartCluster(t, cluster.Config{}))
+	listener := assert.Must(net.Listen("tcp", old.Store()[0])).(*net.TCPListener)
+	defer listener.Close()
+	quiet := func() bool {
+		old.Must(listener.SetDeadline(time.Now().Add(3 * time.Second)))
+		conn, err := listener.Accept()
+		if err == nil {
+			conn.Close()
+		}
+		return err != nil
+	}
+	if quiet() {
+		t.Fatal("nobody calls the old member")
+	}
+	next.Operate("member forget-replaced")
+	rig.Eventually(t, "the calls have ended", quiet)
+}
