@@ -26,7 +26,7 @@ func TestTheMigrationGuideWorks(t *testing.T) {
 	here := rig.Start(t, rig.Shape{Tenants: 6})
 	other := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	other.Must(other.InitAhead(rig.Deadline(t, rig.Patience), 1, tenant))
-	other.Load = rig.StartClients(t, other.Cluster, rig.Shape{Idle: true})
+	other.Clients = rig.StartClients(t, other.Cluster, rig.Shape{Idle: true})
 	movingIn, movingOut, _ := strings.Cut(rig.ReadFile(t, "../../docs/migration.md"), "\n## Moving out")
 
 	var last tso.Timestamp

@@ -33,8 +33,8 @@ const (
 	httpClient    = 101
 )
 
-// Load are all who ask a cluster for timestamps, and the one history of what they saw.
-type Load struct {
+// Clients are all who ask a cluster for timestamps, and the one history of what they saw.
+type Clients struct {
 	t       *testing.T
 	cluster *cluster.Cluster
 	Library *tso.Client // Lives through the whole test, so its routes go stale.
@@ -57,7 +57,7 @@ func timed(during func()) span {
 	return span{from, bench.Now()}
 }
 
-func StartClients(t *testing.T, of *cluster.Cluster, s Shape) *Load {
+func StartClients(t *testing.T, of *cluster.Cluster, s Shape) *Clients {
 	t.Helper()
 	var options []tso.Option
 	if credentials := of.Credentials(); credentials != nil {
@@ -68,7 +68,7 @@ func StartClients(t *testing.T, of *cluster.Cluster, s Shape) *Load {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { library.Close() })
-	c := &Load{t: t, cluster: of, Library: library}
+	c := &Clients{t: t, cluster: of, Library: library}
 	if s.Idle {
 		return c
 	}
@@ -88,7 +88,7 @@ func StartClients(t *testing.T, of *cluster.Cluster, s Shape) *Load {
 }
 
 // askOverHTTP asks for ranges of random tenants, one after another, until stop ends.
-func (c *Load) askOverHTTP(stop context.Context, tenants []uint64) {
+func (c *Clients) askOverHTTP(stop context.Context, tenants []uint64) {
 	base := context.Background()
 	if credentials := c.cluster.Credentials(); credentials != nil {
 		base = context.WithValue(base, overTLS{}, cluster.HTTPTransport(credentials, trust.Process))
@@ -101,14 +101,14 @@ func (c *Load) askOverHTTP(stop context.Context, tenants []uint64) {
 	}
 }
 
-func (c *Load) Record(call history.Call) {
+func (c *Clients) Record(call history.Call) {
 	call.Due, call.Received = call.Sent, bench.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.Calls = append(c.Calls, call)
 }
 
-func (c *Load) RecordHTTP(tenant uint64, sent time.Duration, a answer) {
+func (c *Clients) RecordHTTP(tenant uint64, sent time.Duration, a answer) {
 	call := history.Call{Client: httpClient, Tenant: tenant, Sent: sent, First: a.First, Count: a.Count}
 	switch {
 	case a.Status == http.StatusOK:
@@ -123,7 +123,7 @@ func (c *Load) RecordHTTP(tenant uint64, sent time.Duration, a answer) {
 }
 
 // Serves fails the test unless each of the tenants gets a timestamp within the promise.
-func (c *Load) Serves(tenants ...uint64) {
+func (c *Clients) Serves(tenants ...uint64) {
 	c.t.Helper()
 	ctx := Deadline(c.t, Promise)
 	var asking errgroup.Group
@@ -146,7 +146,7 @@ func (c *Load) Serves(tenants ...uint64) {
 
 // QueueAt sends p one request for each tenant, and returns once they are all in
 // its sockets, even if p is paused. statuses waits for p's own answers.
-func (c *Load) QueueAt(p *cluster.Process, tenants []uint64) (statuses func() []int) {
+func (c *Clients) QueueAt(p *cluster.Process, tenants []uint64) (statuses func() []int) {
 	var written, answered sync.WaitGroup
 	ctx, got := Deadline(c.t, Patience), make([]int, len(tenants))
 	for i, tenant := range tenants {
@@ -170,13 +170,13 @@ func (c *Load) QueueAt(p *cluster.Process, tenants []uint64) (statuses func() []
 
 // Outage runs a fault that puts the promise of service out of force, and its
 // repair. Callers' waits count from the moment that it returns.
-func (c *Load) Outage(faultAndRepair func()) { c.outages = append(c.outages, timed(faultAndRepair)) }
+func (c *Clients) Outage(faultAndRepair func()) { c.outages = append(c.outages, timed(faultAndRepair)) }
 
 // ExpectSilence demands that no call made entirely within during gets a timestamp.
-func (c *Load) ExpectSilence(during func()) { c.silences = append(c.silences, timed(during)) }
+func (c *Clients) ExpectSilence(during func()) { c.silences = append(c.silences, timed(during)) }
 
 // judge stops the load, and holds the history to the promises.
-func (c *Load) judge() {
+func (c *Clients) judge() {
 	calls := c.Stop()
 	if violation := history.Check(calls); violation != nil {
 		c.t.Error(violation)
@@ -199,7 +199,7 @@ func (c *Load) judge() {
 	}
 }
 
-func (c *Load) Stop() []history.Call {
+func (c *Clients) Stop() []history.Call {
 	if c.Load == nil {
 		return c.Calls
 	}
@@ -213,14 +213,14 @@ func (c *Load) Stop() []history.Call {
 	return slices.Concat(c.Calls, c.Load.Stop())
 }
 
-func (c *Load) breaksSilence(call history.Call) bool {
+func (c *Clients) breaksSilence(call history.Call) bool {
 	return call.Outcome == history.Issued && slices.ContainsFunc(c.silences, func(s span) bool {
 		return s.from <= call.Sent && call.Received <= s.to
 	})
 }
 
 // promisedFrom is when a call's ten seconds began: at the end of any outage that it met.
-func (c *Load) promisedFrom(call history.Call) time.Duration {
+func (c *Clients) promisedFrom(call history.Call) time.Duration {
 	from := call.Due
 	for _, outage := range c.outages {
 		if call.Received >= outage.from {

@@ -94,7 +94,8 @@ func (r *Rig) ReplaceBy(empty *cluster.Cluster) *Rig {
 // GetsAbove demands that tenant 1's next timestamp exceeds an earlier one.
 func (r *Rig) GetsAbove(before uint64) (after uint64) {
 	r.T.Helper()
-	if after = r.Get(1); after <= before {
+	after = r.Get(1)
+	if after <= before {
 		r.T.Errorf("tenant 1 had %d, and then %d, which is %v earlier", before, after, tso.Timestamp(before).Time().Sub(tso.Timestamp(after).Time()))
 	}
 	return after

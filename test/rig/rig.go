@@ -51,7 +51,7 @@ type Shape struct {
 type Rig struct {
 	*cluster.Cluster
 	ahead bool // See shape.
-	*Load
+	*Clients
 	T       *testing.T
 	Tenants []uint64 // Those that exist and must be served.
 }
@@ -75,7 +75,7 @@ func Start(t *testing.T, s Shape) *Rig {
 	if !s.Balanced {
 		r.Operate("group pin %s", Join(UpTo(s.Groups), " "))
 	}
-	r.Load = StartClients(t, r.Cluster, s)
+	r.Clients = StartClients(t, r.Cluster, s)
 	t.Cleanup(func() {
 		defer r.judge()
 		if !t.Failed() {
