@@ -11,3 +11,12 @@ Date: 2027-01-05. Found by CI.
 - **Attacked.** An independent check ran the test on a crowded machine. It passed five times of five, and without the
   lock failed three times of three. A test that closes a listener of its own, and at once starts a process on that port,
   could still meet such a child; that was not seen.
+
+## One fork that takes no lock
+
+The test failed in CI once more, and again in a busy run, both times in its first 10 ms. That pointed at something that
+happens once. Package `os` finds out whether pidfds work by cloning a child, the first time that it starts or finds a
+process, and it does not take `ForkLock` for that. The child held a copy of the probe's listener.
+
+A probe now has that check made first. With the race detector on two cores, 13 of 1,500 starts of the test failed before,
+and none of 1,500 after. Running the test many times in one process could never have shown it.

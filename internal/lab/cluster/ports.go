@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime"
+	"sync"
 	"syscall"
 )
 
@@ -56,10 +58,19 @@ func (p *ports) release() {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
+// finishTrialFork has package os make its one fork that takes no ForkLock. It tries pidfds with that child, when it first
+// starts or finds a process.
+var finishTrialFork = sync.OnceFunc(func() {
+	if self, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = self.Release()
+	}
+})
+
 // probe checks that an address is free for both TCP and UDP. No process may be forked meanwhile, because a child has
 // copies of all sockets until its exec, and would keep the port open. The launcher's thread keeps the cluster's own
 // processes from starting, and ForkLock keeps other commands.
 func probe(address string) error {
+	finishTrialFork()
 	return onLauncher(func() error {
 		if runtime.GOOS == "linux" { // Elsewhere package net may take this lock itself.
 			syscall.ForkLock.RLock()
