@@ -2,7 +2,6 @@ package tso
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 
@@ -50,8 +49,8 @@ func (c *Client) heldBack(tenant TenantID) wire.Reason {
 	return c.core.HeldBack(ids.TenantID(tenant))
 }
 
-// timeoutError explains, as far as the client knows, why a call was still waiting when its context ended.
-func (c *Client) timeoutError(ctx context.Context, tenant TenantID, refused wire.Reason) error {
+// timeoutError explains, as far as the client knows, why a call was still waiting when its context ended with an error.
+func (c *Client) timeoutError(ended error, tenant TenantID, refused wire.Reason) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	why := c.core.ClusterError()
@@ -59,7 +58,7 @@ func (c *Client) timeoutError(ctx context.Context, tenant TenantID, refused wire
 		why = refused
 	}
 	if why != nil {
-		return fmt.Errorf("tso: no timestamp for tenant %d, as %w: %w", tenant, why, ctx.Err())
+		return fmt.Errorf("tso: no timestamp for tenant %d, as %w: %w", tenant, why, ended)
 	}
 	var details string
 	for _, member := range c.core.Store() {
@@ -67,5 +66,5 @@ func (c *Client) timeoutError(ctx context.Context, tenant TenantID, refused wire
 			details += fmt.Sprintf(" (%s: %v)", member, why)
 		}
 	}
-	return fmt.Errorf("tso: no timestamp for tenant %d, as nothing answered%s: %w", tenant, details, ctx.Err())
+	return fmt.Errorf("tso: no timestamp for tenant %d, as nothing answered%s: %w", tenant, details, ended)
 }

@@ -1,0 +1,56 @@
+package tso
+
+import (
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
+	"github.com/ledgerline/tso/internal/net/clientconn"
+)
+
+func init() { async.Of = func(c any) async.Client { return asyncClient{c.(*Client)} } }
+
+// asyncClient implements async.Client. It is a type of its own to keep these methods out of the public API.
+type asyncClient struct{ *Client }
+
+func (c asyncClient) Begin(calls ...*async.Call) { c.submit(calls...) }
+
+func (c asyncClient) Cancel(why error, calls ...*async.Call) {
+	type cancelled struct {
+		*async.Call
+		refused wire.Reason
+	}
+	var all []cancelled
+	now := c.beginEvent()
+	for _, call := range calls {
+		if waiting, refused := c.core.Cancel(&call.Call); waiting {
+			call.Cluster = c.core.Cluster()
+			all = append(all, cancelled{call, refused})
+		}
+	}
+	c.endEvent(now)
+	for _, call := range all {
+		call.First, call.Err = 0, c.timeoutError(why, TenantID(call.Tenant), call.refused)
+		call.Owner.(async.Receiver).End()
+	}
+	for _, call := range all {
+		call.Owner.(async.Receiver).Flush()
+	}
+}
+
+// concludeFor stands in for the goroutine that an asynchronous call lacks, when its outcome is not final.
+func (c *Client) concludeFor(owner async.Receiver, from clientconn.Source, known bool) {
+	ctx, cancel := owner.Context()
+	defer cancel()
+	call, w := owner.Call(), waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	w.call, w.from, w.known, w.final = *call, from, known, false
+	w.call.Owner = w
+	first, err := c.conclude(ctx, w)
+	call.First, call.Err, call.Cluster = stamp.Timestamp(first), err, ids.ClusterID(c.Cluster())
+	if err == nil {
+		call.Cluster = w.call.Cluster
+	}
+	owner.End()
+	owner.Flush()
+}

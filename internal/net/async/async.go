@@ -1,0 +1,86 @@
+// Package async is the way into the Go client for calls that no goroutine waits for: those of tso.Pending, and those
+// that the agent makes for its callers.
+package async
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/client"
+)
+
+// Call is a call of the core, and what the shell needs to know of it. It is used once.
+type Call struct {
+	// Call has a valid Tenant and Count, and its Patience, when it is begun; and First or Err when it has ended.
+	client.Call
+	// Impatient makes the call fail at once with a wire.Reason if its tenant is held back. See patience.Impatient.
+	Impatient bool
+	// Repeated says that the caller has asked before, and is already counted in the client's statistics.
+	Repeated bool
+	// Cluster is the client's when the call ended.
+	Cluster ids.ClusterID
+
+	next *Call // In a Queue.
+}
+
+// Receiver is the Owner of a Call. Its methods run on the client's goroutines, and must neither block nor call the client.
+type Receiver interface {
+	// Call returns the call.
+	Call() *Call
+	// Context returns a context that ends when the call should. It is needed only for the rare call that must go on
+	// waiting after the core has ended it, as for a revocation check.
+	Context() (context.Context, context.CancelFunc)
+	// End says that the call has ended. It is called exactly once.
+	End()
+	// Flush follows End, once all the calls that ended together have had theirs.
+	Flush()
+}
+
+// Client is a tso.Client.
+type Client interface {
+	// Begin starts calls, which share datagrams if they can. It keeps no reference to the slice.
+	Begin(calls ...*Call)
+	// Cancel ends those of some calls that are waiting in the core, with an error that wraps why.
+	Cancel(why error, calls ...*Call)
+}
+
+// Of returns the Client of a *tso.Client. Package tso sets it, and so keeps these types out of its public API.
+var Of func(tsoClient any) Client
+
+// Queue holds calls on their way into the core. Callers then need not each wait for the core's lock.
+type Queue struct {
+	_      [64]byte // Every caller writes newest, so it has a cache line to itself.
+	newest atomic.Pointer[Call]
+	_      [64]byte
+}
+
+// Push adds at least one call, and reports whether the queue was empty. If so, the caller must see to it that Take runs.
+func (q *Queue) Push(calls ...*Call) (wasEmpty bool) {
+	for i := 1; i < len(calls); i++ {
+		calls[i].next = calls[i-1]
+	}
+	for {
+		before := q.newest.Load()
+		calls[0].next = before
+		if q.newest.CompareAndSwap(before, calls[len(calls)-1]) {
+			return before == nil
+		}
+	}
+}
+
+// Take empties the queue, and passes its calls to begin, oldest first.
+func (q *Queue) Take(begin func(*Call)) {
+	if q.newest.Load() == nil {
+		return
+	}
+	var oldest *Call
+	for call := q.newest.Swap(nil); call != nil; {
+		call.next, oldest, call = oldest, call, call.next
+	}
+	for oldest != nil {
+		call := oldest
+		oldest, call.next = call.next, nil
+		begin(call)
+	}
+}
