@@ -15,13 +15,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/net/frame"
 )
 
 // Local returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
-// connect is trusted, so the connections have neither TLS nor limits.
-func Local(listener net.Listener, log *slog.Logger) Listeners {
+// connect is trusted, so the connections have neither TLS nor limits. A connection that begins as a hello of package
+// frame does goes to serveFrames, on a goroutine of its own, with the bytes that have been read: less than a frame.
+func Local(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Conn, opening []byte)) Listeners {
 	listeners := newListeners(context.Background(), listener.Addr())
-	go acceptAll(listener, &rateLimitedLog{log: log, recent: map[string]repeats{}}, func(conn net.Conn) { go listeners.offerLocal(conn) })
+	go acceptAll(listener, &rateLimitedLog{log: log, recent: map[string]repeats{}}, func(conn net.Conn) { go listeners.offerLocal(conn, serveFrames) })
 	return listeners
 }
 
@@ -123,10 +125,14 @@ func checkLinks(path string, linksLeft int) error {
 	return nil
 }
 
-func (l Listeners) offerLocal(conn net.Conn) {
+func (l Listeners) offerLocal(conn net.Conn, serveFrames func(net.Conn, []byte)) {
 	c := &localConn{opened{Conn: conn}}
 	if c.sniff() != nil {
 		c.Close()
+		return
+	}
+	if c.opening[0] == frame.Magic[0] {
+		serveFrames(conn, c.opening)
 		return
 	}
 	l.choose(c.opening, c.Identity()).offer(c)

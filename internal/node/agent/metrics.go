@@ -9,24 +9,33 @@ import (
 	"github.com/ledgerline/tso"
 )
 
-// newMetrics returns the agent's metrics, and the observer through which the client feeds them.
-func newMetrics(stats func() tso.Stats) ([]prometheus.Collector, func(tso.Call)) {
+// metrics holds what the agent measures: the waits of its callers, whatever their protocol.
+type metrics struct {
+	collectors               []prometheus.Collector
+	issued, timedOut, failed prometheus.Observer
+}
+
+func newMetrics(stats func() tso.Stats) *metrics {
 	messages := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "tso_agent_messages_total", Help: "Batches of requests sent to the cluster, retries included."},
 		func() float64 { return float64(stats().Messages) })
 	waits := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tso_agent_wait_seconds", Help: "The waits of calls for timestamps, by their outcome.",
-		Buckets: []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3},
+		Buckets: []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10},
 	}, []string{"outcome"})
-	issued, timedOut, failed := waits.WithLabelValues("issued"), waits.WithLabelValues("timed_out"), waits.WithLabelValues("failed")
-	return []prometheus.Collector{messages, waits}, func(call tso.Call) {
-		switch {
-		case call.Err == nil:
-			issued.Observe(call.Wait.Seconds())
-		case errors.Is(call.Err, context.DeadlineExceeded):
-			timedOut.Observe(call.Wait.Seconds())
-		default:
-			failed.Observe(call.Wait.Seconds())
-		}
+	return &metrics{
+		collectors: []prometheus.Collector{messages, waits},
+		issued:     waits.WithLabelValues("issued"), timedOut: waits.WithLabelValues("timed_out"), failed: waits.WithLabelValues("failed"),
+	}
+}
+
+func (m *metrics) observe(call tso.Call) {
+	switch {
+	case call.Err == nil:
+		m.issued.Observe(call.Wait.Seconds())
+	case errors.Is(call.Err, context.DeadlineExceeded):
+		m.timedOut.Observe(call.Wait.Seconds())
+	default:
+		m.failed.Observe(call.Wait.Seconds())
 	}
 }

@@ -1,0 +1,77 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
+	"github.com/ledgerline/tso/internal/net/frame"
+)
+
+// call is a frame's call while it waits. It implements async.Receiver.
+type call struct {
+	call     async.Call
+	session  *session
+	id       uint64
+	began    time.Time // For the metrics. Go's clock is cheaper to read than that of deadline.
+	deadline clock.Instant
+	index    int // In session.waiting.
+}
+
+func (c *call) Call() *async.Call { return &c.call }
+
+func (c *call) Context() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.session.life, c.deadline.Sub(clock.Now()))
+}
+
+func (c *call) End() {
+	s, err := c.session, c.call.Err
+	answer := frame.Answer{Kind: frame.Reserve, Count: c.call.Count, ID: c.id, Cluster: c.call.Cluster}
+	answer.Status, answer.Reason = statusOf(err)
+	switch {
+	case s.cluster != 0 && answer.Cluster != 0 && answer.Cluster != s.cluster:
+		answer.Status, answer.Reason = frame.WrongCluster, 0
+	case err == nil:
+		answer.First = c.call.First
+		s.agent.noteServed()
+	case doubtsCluster(err, answer.Reason):
+		s.agent.probes.Raise() // The caller chose the timeout, so only a probe can tell whether the agent is in trouble.
+	}
+	s.agent.metrics.observe(tso.Call{Wait: time.Since(c.began), Err: err})
+	s.finish(c, answer)
+}
+
+func (c *call) Flush() { c.session.flush() }
+
+// statusOf translates the outcome of a call of the client.
+func statusOf(err error) (frame.Status, wire.Reason) {
+	if err == nil {
+		return frame.OK, 0
+	}
+	var reason wire.Reason
+	errors.As(err, &reason)
+	switch {
+	case errors.Is(err, tso.ErrUnknownTenant):
+		return frame.UnknownTenant, 0
+	case errors.Is(err, tso.ErrForbidden):
+		return frame.Forbidden, 0
+	case errors.Is(err, tso.ErrRejected):
+		return frame.Rejected, 0
+	case errors.Is(err, tso.ErrWrongCluster):
+		return frame.WrongCluster, 0
+	case reason.Throttling():
+		return frame.Throttled, reason
+	case errors.Is(err, context.DeadlineExceeded):
+		return frame.TimedOut, reason
+	}
+	return frame.Unavailable, reason
+}
+
+// doubtsCluster reports whether a failure may be the whole agent's, and not one tenant's or one caller's.
+func doubtsCluster(err error, reason wire.Reason) bool {
+	return errors.Is(err, tso.ErrRejected) || errors.Is(err, context.DeadlineExceeded) && (reason == 0 || reason == wire.NoStore)
+}
