@@ -53,6 +53,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 		Example: `  tso bench
   tso bench --fault kill --servers 20 --victim-primaries 120
   tso bench --fault pause --via http --clients 20 --agents 20
+  tso bench --via local --agents 1 --clients 4 --working-set 4000 --rate 100000
   tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
   taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000 --echo
   tso bench --raw --secure --servers 3 --server-procs 1 --rate 120000 --echo
@@ -138,7 +139,7 @@ func (o *BenchOptions) ClusterFlags() *pflag.FlagSet {
 	// --via, --agents, --loss and --fault gain nothing: each measures another path or a failure. They are off so that a
 	// plain run measures the Go client on a healthy cluster. Turn one on after a change to what it measures. See
 	// journal/decisions/agent.md and journal/decisions/failover.md.
-	flags.StringVar(&o.Via, "via", "", "http or grpc: each client asks one server, and a spare if that fails, instead of using the library")
+	flags.StringVar(&o.Via, "via", "", "http or grpc: each client asks one server, and a spare if that fails, instead of using the library; local: frames to --agents")
 	flags.IntVar(&o.Agents, "agents", 0, "with --via: start this many agents, and have each client ask one of them instead")
 	flags.Float64Var(&o.Loss, "loss", 0, "share of the packets to and from clients that a proxy drops, such as 0.01")
 	flags.StringVar(&o.Fault.Name, "fault", "", "what goes wrong midway; the victim is the server with the most primaries: "+strings.Join(bench.FaultNames(), ", "))

@@ -38,8 +38,9 @@ var errNoTenant = errors.New("there is no such tenant")
 
 // protocols are the ways to ask a server without the library, by the names that Config.Via takes.
 var protocols = map[string]func(source net.Addr, server string, credentials *trust.Credentials) (connection, error){
-	"http": connectHTTP,
-	"grpc": connectGRPC,
+	"http":   connectHTTP,
+	"grpc":   connectGRPC,
+	viaLocal: connectLocal,
 }
 
 // connection makes single calls to one server.
@@ -48,8 +49,8 @@ type connection interface {
 	Close() error
 }
 
-// Plain returns a Dialer for clients that know no routes, and use HTTP or unary gRPC. Each has one of the addresses as its
-// own, and asks there for all its tenants. With spare, it also has the next address to turn to.
+// Plain returns a Dialer for clients that know no routes, and use HTTP, unary gRPC or an agent's frames. Each has one of the
+// addresses as its own, and asks there for all its tenants. With spare, it also has the next address to turn to.
 func Plain(protocol string, addresses []string, spare bool, credentials *trust.Credentials) Dialer {
 	return func(ctx context.Context) (Client, error) {
 		i, source := placeOf(ctx).client, placeOf(ctx).streamSource()

@@ -41,7 +41,8 @@ type Config struct {
 	Scrape   string // The address of a server that this run did not start, whose usage is read from its /metrics.
 	// Raw has a few threads play all the clients, of the oracle and of the echoes. See raw.go.
 	Raw bool
-	// Via is "http" or "grpc" for clients that ask one server or agent each, instead of using the library.
+	// Via is "http" or "grpc" for clients that ask one server or agent each, instead of using the library, or "local"
+	// for clients that send frames to an agent's Unix socket.
 	Via string
 	// Agents is how many agents the run starts, for the clients of Via or Dial to ask.
 	Agents int
@@ -71,7 +72,8 @@ func (c Config) validate() error {
 		require(fault == "" || faults[fault].act != nil, "fault", fault, fmt.Sprint("one of ", FaultNames())),
 		require(fault == "" || own, "fault", fault, "left out when loading a cluster that is already running"),
 		require(!c.Rivals.Echo || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
-		require(c.Via == "" || protocols[c.Via] != nil, "via", c.Via, "http or grpc"),
+		require(c.Via == "" || protocols[c.Via] != nil, "via", c.Via, "http, grpc or local"),
+		require(c.Via != viaLocal || c.Agents > 0, "agents", c.Agents, "at least 1 with --via local"),
 		require(c.Via == "" || own, "via", c.Via, "left out when loading a cluster that is already running"),
 		require(c.Agents == 0 || c.Agents > 0 && (c.Via != "" || c.Dial != nil), "agents", c.Agents, "0, or more together with --via"),
 		require(c.Loss >= 0 && c.Loss < 1, "loss", c.Loss, "from 0 to below 1"),
@@ -226,8 +228,12 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if err == nil {
 		err = r.Fault.prepare(ctx, r.cluster)
 	}
+	addAgent := r.cluster.AddAgent
+	if r.Via == viaLocal {
+		addAgent = r.cluster.AddSocketAgent
+	}
 	for i := 0; i < r.Agents && err == nil; i++ {
-		_, err = r.cluster.AddAgent(ctx)
+		_, err = addAgent(ctx)
 	}
 	if err != nil {
 		r.cluster.Close()

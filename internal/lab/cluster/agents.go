@@ -3,8 +3,11 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
@@ -42,10 +45,42 @@ func (c *Cluster) AddAgent(ctx context.Context, flags ...string) (*Process, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := p.Start(); err != nil {
+	return p, p.startAndWait(ctx)
+}
+
+// AddSocketAgent is AddAgent for one that listens on a Unix socket. Its Address is unix:PATH.
+func (c *Cluster) AddSocketAgent(ctx context.Context, flags ...string) (*Process, error) {
+	p, err := c.NewAgent(flags...)
+	if err != nil {
 		return nil, err
 	}
-	return p, p.WaitReady(ctx)
+	p.Address = "unix:" + filepath.Join(c.config.Dir, "sockets", p.Name)
+	p.Args[slices.Index(p.Args, "--listen")+1] = p.Address
+	return p, p.startAndWait(ctx)
+}
+
+func (p *Process) startAndWait(ctx context.Context) error {
+	if err := p.Start(); err != nil {
+		return err
+	}
+	return p.WaitReady(ctx)
+}
+
+// DialAgent connects to a host:port, or to unix:PATH.
+func DialAgent(ctx context.Context, address string) (net.Conn, error) {
+	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+		return new(net.Dialer).DialContext(ctx, "unix", path)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// plainHTTP returns a client that reaches the process without TLS, and the origin of its URLs.
+func (p *Process) plainHTTP() (*http.Client, string) {
+	if !strings.HasPrefix(p.Address, "unix:") {
+		return http.DefaultClient, "http://" + p.Address
+	}
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return DialAgent(ctx, p.Address) }
+	return &http.Client{Transport: &http.Transport{DialContext: dial}}, "http://localhost"
 }
 
 // Agents returns the agents, running or not. They are not among the Processes.

@@ -161,12 +161,13 @@ func (p *Process) WaitReady(ctx context.Context) error {
 }
 
 func (p *Process) ready(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Address+"/readyz", nil)
+	client, origin := p.plainHTTP()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, origin+"/readyz", nil)
 	if err != nil {
 		return err
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return fmt.Errorf("%v is not ready: %w", p, err)
 	}
