@@ -33,7 +33,7 @@ func (r *ration) giveBack() { r.taken.Refund(r.gap) }
 func (c *Core) bypass(primary *destination) {
 	if primary.bypassed == 0 {
 		for _, t := range c.search.tenants { // Only these may have stopped their timers.
-			if t.primary() == primary {
+			if t.Primary() == primary {
 				c.wake(t)
 			}
 		}
@@ -78,7 +78,7 @@ func (c *Core) missed(d *destination, tries int) bool {
 
 // bypassesPrimary reports whether a tenant's primary is bypassed. In an overload, that needs fresh proof.
 func (c *Core) bypassesPrimary(t *tenant) bool {
-	primary := t.primary()
+	primary := t.Primary()
 	return primary == nil || primary.bypassed != 0 && (!c.overloaded() || primary.bypassed.Within(maxTimeout, c.now))
 }
 
@@ -96,8 +96,8 @@ func (c *Core) doubtsPrimary(t *tenant) bool {
 	if c.bypassesPrimary(t) {
 		return true
 	}
-	primary := t.primary()
-	return primary.leaseless || c.overdue(primary.address, maxTimeout) || !max(t.since, primary.returned).Within(pathLife, c.now)
+	primary := t.Primary()
+	return primary.leaseless || c.overdue(primary.address, maxTimeout) || !max(t.since, primary.Returned).Within(pathLife, c.now)
 }
 
 // blamesOverload reports whether an overload explains a tenant's wait, and its primary has shown no sign of anything worse.
@@ -105,7 +105,7 @@ func (c *Core) blamesOverload(t *tenant) bool {
 	if !c.overloaded() || c.bypassesPrimary(t) {
 		return false
 	}
-	primary := t.primary()
+	primary := t.Primary()
 	return !c.missed(primary, silentTries) && !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
 }
 
@@ -117,7 +117,7 @@ func (c *Core) deservesTrial(t *tenant, d *destination) bool {
 	case c.budget.tokens > 0 || d.paid || c.bypassesPrimary(t):
 		return true
 	}
-	return c.missed(t.primary(), silentTries) || c.waited(t) >= slowestStep
+	return c.missed(t.Primary(), silentTries) || c.waited(t) >= slowestStep
 }
 
 // offerCopy puts a late tenant in a queue of a server that can stand in for its primary.
@@ -150,6 +150,6 @@ func (c *Core) needsCopy(t *tenant, d *destination) bool {
 		return false
 	}
 	// If the primary has stayed silent, though it was asked after this server returned, then this server may be the only way.
-	onlyWay := len(t.members) == 0 || t.members[0].lost > d.returned.Add(maxBackoff) && t.members[0].acknowledged < d.returned
-	return (onlyWay || !c.catchingUp(d, t)) && (d == c.relay() || slices.Contains(t.members, d))
+	onlyWay := len(t.Members) == 0 || t.Members[0].Lost > d.Returned.Add(maxBackoff) && t.Members[0].acknowledged < d.Returned
+	return (onlyWay || !c.catchingUp(d, t)) && (d == c.relay() || slices.Contains(t.Members, d))
 }

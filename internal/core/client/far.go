@@ -43,7 +43,7 @@ func (p *pathEvidence) showsNoQueue(now clock.Instant) bool {
 // until it gives each waiting tenant a turn within pathLife. So a server that is slow after all shows that long before its
 // queue outlasts replyLife, and the window falls back at once.
 func (c *Core) adjustFarWindow(g *datagram, took time.Duration) {
-	d, p := g.to, &g.to.path
+	d, p := g.to, &g.to.far
 	p.noteRoundTrip(c.now, took)
 	p.noteHeard(g.number)
 	if took > maxTimeout || !p.showsNoQueue(c.now) || c.overloaded() {
@@ -56,8 +56,8 @@ func (c *Core) adjustFarWindow(g *datagram, took time.Duration) {
 
 // farFlightLimit is how many datagrams may be in flight to a far server, or zero if no more than usual.
 func (c *Core) farFlightLimit(d *destination) int {
-	if d.path.halves == 0 || !d.serving(c.now) {
+	if d.far.halves == 0 || !d.serving(c.now) {
 		return 0
 	}
-	return maxFlight + d.path.halves/2
+	return maxFlight + d.far.halves/2
 }

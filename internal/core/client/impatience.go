@@ -46,13 +46,13 @@ func (c *Core) impatient(t *tenant) bool {
 
 // tellStandbyIfImpatient sends a trial copy for a tenant that has calls. Its timeouts follow the primary's pace, and would bring none.
 func (c *Core) tellStandbyIfImpatient(t *tenant) {
-	if !c.impatient(t) || len(t.members) < 2 || t.pausedUntil != 0 || !c.trials.allows(c.now) {
+	if !c.impatient(t) || len(t.Members) < 2 || t.pausedUntil != 0 || !c.trials.allows(c.now) {
 		return
 	}
 	c.trials.take(c.now)
-	t.standby++
-	standby := t.nextStandby()
+	t.Turn++
+	standby := t.Standby()
 	g := c.newDatagram(standby, standby.address)
-	c.addCalls(g, t, t.calls.next(0))
+	c.addCalls(g, t, t.calls.Next(0))
 	c.launch(g)
 }

@@ -24,7 +24,7 @@ func (s *fixture) idle(d time.Duration, network func(ids.Address, wire.Request))
 func (s *fixture) membersAt(address ids.Address, cluster ids.ClusterID, changes uint8, member ids.Address) func(ids.Address, wire.Request) {
 	return func(to ids.Address, r wire.Request) {
 		if to == address && r.Mode == wire.Locate {
-			s.reply(r, wire.Reply{Verdict: wire.Redirected, Cluster: cluster, Membership: changes, Route: route(100*ids.Revision(changes), member)})
+			s.reply(r, wire.Reply{Verdict: wire.Redirected, Cluster: cluster, Membership: changes, Route: routeTo(100*ids.Revision(changes), member)})
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (s *fixture) idleWithoutUDP(d time.Duration, member ids.Address, changes ui
 		s.flush()
 		for _, send := range s.take() {
 			if send.To == member && send.Stream {
-				reply := wire.Reply{ID: send.Requests[0].ID, Verdict: wire.Redirected, Cluster: 7, Membership: changes, Route: route(100*ids.Revision(changes), members...)}
+				reply := wire.Reply{ID: send.Requests[0].ID, Verdict: wire.Redirected, Cluster: 7, Membership: changes, Route: routeTo(100*ids.Revision(changes), members...)}
 				s.core.Receive(s.at, &reply, true)
 			}
 		}

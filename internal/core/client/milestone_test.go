@@ -17,7 +17,7 @@ func (s *fixture) busyAfterAChange(ofStore, ofServers ids.Milestone) (sent ids.M
 	for range 50 {
 		s.call(1)
 		s.live(100*ms, func(to ids.Address, r wire.Request) {
-			reply := wire.Reply{Verdict: wire.Redirected, Cluster: 7, Membership: 1, Route: route(100, "store")}
+			reply := wire.Reply{Verdict: wire.Redirected, Cluster: 7, Membership: 1, Route: routeTo(100, "store")}
 			switch {
 			case r.Mode != wire.Locate:
 				sent, reply.Verdict, reply.First, reply.Route = r.Milestone, wire.Issued, 200, wire.Route{}

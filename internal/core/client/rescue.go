@@ -49,7 +49,7 @@ type rescueTurns struct{ stream, datagram clock.Instant }
 // noteLossBefore takes in a useful reply to a datagram, which shows a loss if an earlier one to the same server is still unanswered.
 func (c *Core) noteLossBefore(g *datagram) {
 	r, d := &c.rescue, g.to
-	missed := g.number > d.settled+1 || g.number > d.settled && d.failures > 0
+	missed := g.number > d.Settled+1 || g.number > d.Settled && d.failures > 0
 	if !missed || c.config.Forwarder {
 		return
 	}
@@ -122,7 +122,7 @@ func (c *Core) sendRescues(d *destination, way way, most int) (sent int) {
 			g = c.newDatagram(d, d.address)
 			g.rescue = way
 		}
-		c.addCalls(g, t, t.calls.next(0))
+		c.addCalls(g, t, t.calls.Next(0))
 		if len(g.entries) >= c.requestsThatFit(d, c.requestRoom) {
 			c.launch(g)
 			g, sent = nil, sent+1

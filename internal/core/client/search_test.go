@@ -143,7 +143,7 @@ func TestTenantIsServedThroughAFormerMemberOfItsRoute(t *testing.T) {
 	s.callFleet(60)
 	s.live(10*ms, s.serveAll)
 	s.know(1, "a", "b", "dropped")
-	s.core.Learn(s.at, &Call{Tenant: 1}, route(11, "a", "b", "c"))
+	s.core.Learn(s.at, &Call{Tenant: 1}, routeTo(11, "a", "b", "c"))
 	network := func(to ids.Address, r wire.Request) {
 		if to == "dropped" && r.Mode == wire.Forward {
 			s.forward(r, 200)

@@ -51,7 +51,7 @@ func (c *Core) stepSweep() {
 func (c *Core) serversOfSearchingTenants() (servers []*destination) {
 	listed := map[*destination]bool{}
 	for _, t := range c.search.tenants {
-		for _, route := range [][]*destination{t.members, t.former} {
+		for _, route := range [][]*destination{t.Members, t.Former} {
 			for _, d := range route {
 				if !listed[d] {
 					listed[d], servers = true, append(servers, d)

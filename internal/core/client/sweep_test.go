@@ -24,7 +24,7 @@ func TestClientWithoutUDPSoonDialsTheOneServerOfManyThatHasReturned(t *testing.T
 		s.liveWithoutUDP(10*time.Second, "", func(to ids.Address, r wire.Request) wire.Reply {
 			switch standby := 1 + int(r.Tenant)%(servers-2); to {
 			case "store":
-				return wire.Reply{Verdict: wire.Redirected, Route: route(11, server(0), server(standby), server(standby+1))}
+				return wire.Reply{Verdict: wire.Redirected, Route: routeTo(11, server(0), server(standby), server(standby+1))}
 			case server(0):
 				return s.values(200)
 			}

@@ -22,7 +22,7 @@ func TestThiefThatKeepsNamingNewMembersCannotStopTheVerification(t *testing.T) {
 		tag := uint8(changes%255 + 1)
 		switch {
 		case to == "thief" && r.Mode == wire.Locate:
-			s.reply(r, wire.Reply{Verdict: wire.Redirected, Membership: tag, Route: route(changes, "silent1", "silent2", "silent3")})
+			s.reply(r, wire.Reply{Verdict: wire.Redirected, Membership: tag, Route: routeTo(changes, "silent1", "silent2", "silent3")})
 		case to == "thief":
 			s.reply(r, wire.Reply{Verdict: wire.Issued, Membership: tag, First: thiefsValue, Forwarded: true})
 		case strings.HasPrefix(string(to), "silent"):
@@ -60,9 +60,9 @@ func TestThiefCannotFillAClientWithAddresses(t *testing.T) {
 	for range 3 * maxHearsay {
 		invented++
 		call := &Call{Tenant: ids.TenantID(1000 + invented), Count: 1}
-		s.core.Learn(s.at, call, route(10, "primary", "standby"))
+		s.core.Learn(s.at, call, routeTo(10, "primary", "standby"))
 		s.start(call)
-		s.reply(s.sentTo("primary"), wire.Reply{Verdict: wire.Issued, First: thiefsValue, Route: route(10+invented, "primary", ids.Address(fmt.Sprint("nowhere", invented)))})
+		s.reply(s.sentTo("primary"), wire.Reply{Verdict: wire.Issued, First: thiefsValue, Route: routeTo(10+invented, "primary", ids.Address(fmt.Sprint("nowhere", invented)))})
 	}
 	if len(s.core.known) > 2*maxHearsay {
 		t.Errorf("the client keeps %d addresses", len(s.core.known))

@@ -50,7 +50,7 @@ func TestRoutesThatAThiefPlantedAreGoneWithinTenSeconds(t *testing.T) {
 					callAll := func() (calls []*Call) {
 						for tenant := range ids.TenantID(500) {
 							call := &Call{Tenant: 1 + tenant, Count: 1, OnlyPrimary: onlyPrimary}
-							s.core.Learn(s.at, call, route(10, "primary", "standby"))
+							s.core.Learn(s.at, call, routeTo(10, "primary", "standby"))
 							calls = append(calls, s.start(call))
 						}
 						return calls
@@ -89,7 +89,7 @@ func TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds(t *testing.
 		s.redirect(s.sentTo("primary"), 11, "thief")
 		s.live(100*ms, s.afterTheft)
 		for tenant := range others {
-			s.core.Learn(s.at, &Call{Tenant: 2 + tenant}, route(10, "primary", "standby"))
+			s.core.Learn(s.at, &Call{Tenant: 2 + tenant}, routeTo(10, "primary", "standby"))
 		}
 		s.live(10*time.Second, s.afterTheft)
 		call := s.call(1)
@@ -102,7 +102,7 @@ func TestFalseRouteAtTheTruePositionDoesNotLast(t *testing.T) {
 	for _, members := range [][]ids.Address{nil, {"standby"}} {
 		s := newFixture(t, Config{})
 		s.know(2, "standby")
-		s.core.Learn(s.at, &Call{Tenant: 1}, route(9, "primary"))
+		s.core.Learn(s.at, &Call{Tenant: 1}, routeTo(9, "primary"))
 		call := s.call(1)
 		s.redirect(s.sentTo("primary"), 10, "standby")
 		if members == nil {
@@ -130,7 +130,7 @@ func TestThiefCannotKeepAClientByLateRepliesOrEverLaterRoutes(t *testing.T) {
 			}
 		})
 		if len(kept) > 0 {
-			s.reply(kept[0], wire.Reply{Verdict: wire.Issued, First: thiefsValue, Forwarded: true, Route: route(1001+revision, "thief")})
+			s.reply(kept[0], wire.Reply{Verdict: wire.Issued, First: thiefsValue, Forwarded: true, Route: routeTo(1001+revision, "thief")})
 			kept = kept[1:]
 		}
 	}
@@ -156,10 +156,10 @@ func TestThiefThatWasNamedAsAForwarderLosesTheClientWithinTenSeconds(t *testing.
 func TestThiefCannotHideTheStore(t *testing.T) {
 	s := begin(t)
 	call := s.call(1)
-	s.reply(s.sentTo("primary"), wire.Reply{Verdict: wire.Redirected, Membership: 9, Route: route(lastRevision, "nowhere")})
+	s.reply(s.sentTo("primary"), wire.Reply{Verdict: wire.Redirected, Membership: 9, Route: routeTo(lastRevision, "nowhere")})
 	for _, send := range s.take() {
 		if r := send.Requests[0]; r.Mode == wire.Locate {
-			s.reply(r, wire.Reply{Verdict: wire.Redirected, Membership: 9, Route: route(lastRevision, "nowhere")})
+			s.reply(r, wire.Reply{Verdict: wire.Redirected, Membership: 9, Route: routeTo(lastRevision, "nowhere")})
 		}
 	}
 	s.live(10*time.Second, s.afterTheft)
@@ -216,7 +216,7 @@ func TestHealthyClientAsksTheStoreAtMostOnceForEachServer(t *testing.T) {
 func TestClientLeavesASecondStoreThatOnlyRefuses(t *testing.T) {
 	s := begin(t)
 	members := func(tag uint8, revision ids.Revision, member ids.Address) wire.Reply {
-		return wire.Reply{Verdict: wire.Redirected, Membership: tag, Route: route(revision, member)}
+		return wire.Reply{Verdict: wire.Redirected, Membership: tag, Route: routeTo(revision, member)}
 	}
 	s.call(2)
 	s.reply(s.sentTo("primary"), wire.Reply{Verdict: wire.Refused, Reason: wire.NoLease, Membership: 2})

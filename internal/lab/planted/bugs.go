@@ -78,12 +78,12 @@ var bugs = []bug{
 
 	// Ask after the call.
 	plant("a caller joins a request in flight", "core/client/datagram.go",
-		"t.calls.finish(c.Done, calls, reply.First, nil)", "t.calls.finish(c.Done, span{calls.from, t.calls.end}, reply.First, nil)"),
+		"t.calls.Finish(calls, reply.First,", "t.calls.Finish(span{From: calls.From, To: t.calls.End()}, reply.First,"),
 	spareValue("a caller that joins late gets a spare value in the client", "!c.config.Forwarder"),
 	leftover("a client hands leftover values to a later call", "!c.config.Forwarder"),
 	leftover("a forwarder hands leftover values to a later request", "c.config.Forwarder"),
-	plant("the calls that share a forwarded request get the same values", "core/client/calls.go",
-		"call.First, first = first, first+stamp.Timestamp(call.Count)", "call.First = first; if !call.OnlyPrimary { first += stamp.Timestamp(call.Count) }"),
+	plant("the calls that share a forwarded request get the same values", "core/client/datagram.go",
+		"\t\t\tcall.First, call.Err, call.Origin,", "if call.OnlyPrimary { first = reply.First }\ncall.First, call.Err, call.Origin,"),
 	plant("a restarted client reuses request IDs", "core/client/datagram.go",
 		"id := firstID(wire.RequestID(c.config.Rand.Uint64()))", "c.lastID += wire.MaxRequests; id := c.lastID").
 		and("core/client/client.go", "type Core struct {", "type Core struct { lastID wire.RequestID").
@@ -194,13 +194,13 @@ func spareValue(name, condition string) bug {
 	return plant(name, "core/client/destination.go", "Count: values,",
 		"Count: min(values+map[bool]uint32{true: 1}["+condition+"], 1<<16),").
 		and("core/client/datagram.go", "\tc.lastIssuer = by\n", "\tc.lastIssuer = by\n"+
-			"if late := t.calls.within(span{calls.to, calls.to + 1}); "+condition+" && len(late) == 1 && late[0].to == calls.to+1 && calls.to-calls.from < 1<<16 { calls.to++ }\n")
+			"if "+condition+" && t.calls.Wanted(span{From: calls.To, To: calls.To + 1}) == 1 && calls.To-calls.From < 1<<16 { calls.To++ }\n")
 }
 
 // leftover makes the client cores for which a condition holds keep a value that came too late for its call, for the next call.
 func leftover(name, condition string) bug {
 	return plant(name, "core/client/tenant.go", "type tenant struct {", "type tenant struct { leftover Call").
-		and("core/client/datagram.go", "\tc.lastIssuer = by\n", "\tc.lastIssuer = by\nif "+condition+" && t.calls.empty() { t.leftover.First = reply.First }\n").
+		and("core/client/datagram.go", "\tc.lastIssuer = by\n", "\tc.lastIssuer = by\nif "+condition+" && t.calls.Empty() { t.leftover.First = reply.First }\n").
 		and("core/client/tenant.go", "\tcall.tenant = t\n",
 			"if t.leftover.First != 0 && call.Count == 1 { call.First, t.leftover.First = t.leftover.First, 0; c.Done = append(c.Done, call); return }\n\tcall.tenant = t\n")
 }
