@@ -19,7 +19,7 @@ import (
 // stand in for it.
 //
 // Safety does not rest on the estimate. It lets in older readings of the members' clocks, but the age of each is measured,
-// and a restart waits that out: see wallLag.
+// and a restart waits that out: see package walltime.
 
 const (
 	// nearRoundTrip is what the timeouts allow for anyway. An echo may wait half of it for the next heartbeat.

@@ -82,7 +82,7 @@ func (m *Member) deferRestore(op catalog.Operation) error {
 	}
 	// The catalog's time is that of its last entry, which in a store without groups may be old.
 	current := *m.catalog
-	latest, _ := m.latestTime()
+	latest, _ := m.clocks.Latest(m.now)
 	current.Time = max(current.Time, latest)
 	op.Backup = op.Backup.Outline()
 	if _, refusal := current.Plan(op, ""); refusal != nil {
@@ -215,7 +215,7 @@ func (m *Member) proposeWaiting() {
 
 // refuseForClocks turns a restore away while it cannot be given a time. In the queue it would hold up every other command.
 func (m *Member) refuseForClocks(op catalog.Operation) *catalog.Error {
-	if op.Kind != catalog.Restore || !m.timeIsInDoubt() {
+	if op.Kind != catalog.Restore || !m.clocks.InDoubt(m.now) {
 		return nil
 	}
 	return &catalog.Error{

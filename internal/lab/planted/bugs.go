@@ -26,13 +26,13 @@ var bugs = []bug{
 		"c.lift(g, g.Ceiling)", "c.lift(g, g.Floor)"),
 	plant("a primary ignores a floor that rises under it", "core/server/groups.go",
 		"p.Lift(g.Floor, g.Ceiling)", "p.Lift(0, g.Ceiling)"),
-	plant("time is taken from the fastest clock", "core/store/time.go",
+	plant("time is taken from the fastest clock", "core/store/walltime/median.go",
 		"walls[len(walls)-majority], walls[majority-1]", "walls[len(walls)-1], walls[len(walls)-1]"),
-	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
-		"latest := min(most, least+catalog.ClockSkew)", "least, most = medianBounds(m.memberClocks(), len(m.members)); latest := max(least, most)"),
-	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/time.go",
+	plant("a restart of a bare majority takes the faster clock", "core/store/walltime/median.go",
+		"latest := min(most, least+catalog.ClockSkew)", "least, most = medianBounds(c.memberClocks(now), len(c.members)); latest := max(least, most)"),
+	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/walltime/servers.go",
 		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, min(servers, 1))").
-		and("core/store/time.go", "return clamp(m.serverClocks.least), clamp(m.serverClocks.most)", "return clamp(m.serverClocks.least), clamp(m.serverClocks.least)"),
+		and("core/store/walltime/median.go", "return clamp(c.serverMedian.least), clamp(c.serverMedian.most)", "return clamp(c.serverMedian.least), clamp(c.serverMedian.least)"),
 	plant("a tenant may take any share of its group's values", "core/allocator/share.go",
 		"if (taken+count)*contended > min(share, shareOfRoom) {", "if false {"),
 
@@ -108,7 +108,7 @@ var bugs = []bug{
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/restart.go",
-		"surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator+"recovery", lengthenedLease),
+		"walltime.Surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator+"recovery", lengthenedLease),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)").
 		caughtBy(simulator+"recovery", "TestTwoOldDisksAndSlowClocksSendNothingBack"),

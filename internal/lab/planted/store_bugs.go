@@ -51,10 +51,10 @@ var storeBugs = []bug{
 	plant("an even store confirms a command only when every member has saved it", "core/store/raft.go",
 		"m.Outcomes = append(m.Outcomes, result.Outcomes...)", "if m.all(m.voter) { m.Outcomes = append(m.Outcomes, result.Outcomes...) }").
 		caughtBy(simulator+"simulator", "TestPromisesHoldUnderSeededFaults"),
-	plant("an even store waits for its clocks", "core/store/time.go",
-		"doubt == m.wallLag()", "true").
+	plant("an even store waits for its clocks", "core/store/walltime/median.go",
+		"doubt == c.lag(now)", "true").
 		caughtBy(simulator+"restarts", "TestEvenStoreRestartsUnderAnyClocks"),
-	plant("an even store restarts by its slowest clock", "core/store/time.go",
+	plant("an even store restarts by its slowest clock", "core/store/walltime/median.go",
 		"len(walls) > 2 {", "false {").
 		caughtBy(simulator+"restarts", "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
 	plant("an even store waits for a majority of disks that are not empty", "core/store/join.go",

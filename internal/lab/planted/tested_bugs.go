@@ -40,13 +40,13 @@ var testedBugs = []bug{
 		caughtBy("test/disks", "TestNothingIsAcknowledgedWhileMostDisksHang"),
 
 	// Leases and clocks.
-	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
+	plant("a restart of a bare majority takes the slower clock", "core/store/walltime/median.go",
 		"return latest, most.Time().Sub(latest.Time())", "return min(least, latest), 0").
-		and("core/store/time.go", "return m.middleClock(least, most)", "return least").
+		and("core/store/walltime/median.go", "return c.middleClock(now, least, most)", "return least").
 		caughtBy(simulator+"clocks", "TestServersThatShareARevertedMembersClockSendNothingBack"),
-	plant("a restore does not wait until the time is certain", "core/store/time.go",
-		"if command.BoundsThePast() {", "if false {").
-		and("core/store/submit.go", "|| !m.timeIsInDoubt()", "|| true").caughtBy(simulator+"clocks", "TestRestoreWaitsUntilTheTimeIsCertain"),
+	plant("a restore does not wait until the time is certain", "core/store/walltime/stamp.go",
+		"if !command.BoundsThePast() {", "if true {").
+		and("core/store/submit.go", "|| !m.clocks.InDoubt(m.now)", "|| true").caughtBy(simulator+"clocks", "TestRestoreWaitsUntilTheTimeIsCertain"),
 	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
 		"&& m.blank()", "&& false").caughtBy(simulator+"recovery", "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/restart.go",
@@ -312,10 +312,10 @@ var testedBugs = []bug{
 	plant("of several forgotten commands, the oldest is noted", "core/catalog/accepted.go",
 		"c.LastDropped, c.Accepted = a.At,", "c.LastDropped = c.Accepted[0].At; c.Accepted =").
 		caughtBy(simulator+"commands", "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
-	plant("a majority of the listed servers' clocks is enough", "core/store/time.go",
+	plant("a majority of the listed servers' clocks is enough", "core/store/walltime/servers.go",
 		" + len(unlisted)", "").caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),
-	plant("only the listed servers' clocks count", "core/store/time.go",
-		"if wall := c.clock.extrapolate", "if m.catalog.Servers[c.address] == nil { continue }; if wall := c.clock.extrapolate").
+	plant("only the listed servers' clocks count", "core/store/walltime/servers.go",
+		"if wall := c.servers[", "if listed[s.Address] == nil { continue }; if wall := c.servers[").
 		caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
 	plant("a backup of a disk skips the last entries of an earlier term", "core/store/backup.go",
 		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",

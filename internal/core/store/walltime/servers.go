@@ -1,0 +1,63 @@
+package walltime
+
+import (
+	"iter"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// bounds are the least and the most that a median can be.
+type bounds struct{ least, most Reading }
+
+// Server is one incarnation of a server that the member knows of.
+type Server struct {
+	Address     ids.Address
+	Incarnation ids.Incarnation
+	Heard       clock.Instant // When its latest renewal arrived.
+}
+
+// WantsServer reports whether a server should be asked for its wall clock, which may have to settle a disagreement.
+func (c *Clocks) WantsServer(now clock.Instant, incarnation ids.Incarnation) bool {
+	return c.Disagree(now) && !c.servers[incarnation].At.Within(Timeout/5, now)
+}
+
+// NoteServer takes in a server's wall clock. The server read its clock after it was asked, so dating the
+// reading from then can only make the clock seem ahead, and only by a round trip.
+func (c *Clocks) NoteServer(incarnation ids.Incarnation, asked clock.Instant, wall stamp.Timestamp) {
+	if asked > c.forgot {
+		c.servers[incarnation] = Reading{min(wall, stamp.Max), asked}
+	}
+}
+
+// ForgetServer drops an incarnation's reading.
+func (c *Clocks) ForgetServer(incarnation ids.Incarnation) { delete(c.servers, incarnation) }
+
+// Tally brings the servers' median up to date. Each address has one vote, however many incarnations answer from
+// it. The majority is of every server that the catalog lists or that is heard, so the first few to start, or to answer,
+// cannot decide.
+func (c *Clocks) Tally(now clock.Instant, known iter.Seq[Server], listed map[ids.Address]*catalog.Server) {
+	if !c.Disagree(now) {
+		c.serverMedian = bounds{}
+		return
+	}
+	var walls []stamp.Timestamp
+	voted, unlisted := map[ids.Address]bool{}, map[ids.Address]bool{}
+	for s := range known {
+		if wall := c.servers[s.Incarnation].Extrapolate(now); wall != 0 && !voted[s.Address] {
+			voted[s.Address], walls = true, append(walls, wall)
+		}
+		if listed[s.Address] == nil && (voted[s.Address] || s.Heard.Within(Timeout, now)) {
+			unlisted[s.Address] = true
+		}
+	}
+	servers := len(listed) + len(unlisted)
+	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
+	// If a vote is lost, the last decision stands until it is too old.
+	decided := func(least, most stamp.Timestamp) bool { return most != 0 && !disagree(least, most) }
+	if last := c.serverMedian; decided(least, most) || !decided(last.least.Extrapolate(now), last.most.Extrapolate(now)) {
+		c.serverMedian = bounds{least: Reading{least, now}, most: Reading{most, now}}
+	}
+}
