@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/store/grant"
 )
 
 // An overloaded server renews late, and for the length of a short lease it looks like a dead one. To dismiss it passes its load
@@ -33,7 +34,7 @@ func (m *Member) allowanceUsed() (used int) {
 
 // noteRunning finds out from a renewal whether a dismissed server was running. Such a server may take a new incarnation before it
 // says any more. Unlike a new process, it then has a view from the start.
-func (m *Member) noteRunning(c *contact, renew *renewal) {
+func (m *Member) noteRunning(c *contact, renew *grant.Renewal) {
 	c.ran = c.deposed != 0
 	if !c.renewed && renew.View != (ids.Position{}) {
 		for _, earlier := range m.contacts.all {

@@ -112,8 +112,8 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 				if coreFirst {
 					first, second = second, first
 				}
-				lock := &interrupter{moment, second}
-				g.Grants.lock = lock
+				lock := g.config.GrantLock.(*interrupter)
+				*lock = interrupter{moment, second}
 				first()
 				interrupted = lock.unlocks <= 0
 				if interrupted && granted && story.saysStopped(g) {

@@ -18,7 +18,7 @@ import (
 // HaltFor halts this member for a witness that is to be believed. The witness counts until an operator overrules it, even
 // if it falls silent. A member that starts again has forgotten it, and must be told anew.
 func (m *Member) HaltFor(w Witness) {
-	if h := &m.hearsay; !m.overruled(w.Address) && len(h.believed) < maxContacts {
+	if h := &m.hearsay; !m.overruled(w.Address) && len(h.believed) < maxWitnesses {
 		h.believed[w.Address] = w
 		m.tickAt = min(m.tickAt, m.now)
 	}

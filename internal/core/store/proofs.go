@@ -30,7 +30,7 @@ func (p proof) needsOperator(c *catalog.Catalog) bool { return !p.waived && !c.H
 
 // add records a witness's proof, unless that witness has proved a loss already.
 func (p *proofs) add(witness ids.Address, shown proof) {
-	if old, known := p.byWitness[witness]; !old.lost && (known || len(p.byWitness) < maxContacts) {
+	if old, known := p.byWitness[witness]; !old.lost && (known || len(p.byWitness) < maxWitnesses) {
 		shown.waived = shown.waived || old.waived && old.mark == shown.mark
 		p.byWitness[witness] = shown
 	}

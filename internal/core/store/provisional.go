@@ -236,7 +236,7 @@ func (m *Member) becomeProvisional(image raftlog.Image) {
 	}
 	p.catalog = c
 	live, dismissed := c.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }), m.dismissedInOwnLog()
-	m.Grants.replaceServers(m.standing(), slices.DeleteFunc(live, func(s *catalog.Server) bool { return slices.Contains(dismissed, s.Incarnation) }))
+	m.Grants.ReplaceServers(m.standing(), slices.DeleteFunc(live, func(s *catalog.Server) bool { return slices.Contains(dismissed, s.Incarnation) }))
 }
 
 // dismissedInOwnLog returns the incarnations whose revocation begins in an entry that this member has saved, and not applied.
@@ -254,7 +254,7 @@ func (m *Member) endProvisional() {
 	granted := m.start.provisional.catalog != nil
 	m.start.provisional = provisional{}
 	if granted {
-		m.Grants.replaceServers(m.standing(), m.catalog.ServersWhere(nil))
+		m.Grants.ReplaceServers(m.standing(), m.catalog.ServersWhere(nil))
 	}
 }
 

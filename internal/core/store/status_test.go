@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -24,7 +23,7 @@ func fullSized(t testing.TB) *Member { return sized(t, catalog.Initial{Groups: 2
 
 func sized(t testing.TB, size catalog.Initial) *Member {
 	peers := []ids.Address{"a:1", "b:1", "c:1"}
-	config := Config{Self: peers[0], Peers: peers, Lease: time.Second, GrantLock: new(sync.Mutex), Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	config := Config{Self: peers[0], Peers: peers, Lease: time.Second, GrantLock: new(interrupter), Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 	m, err := New(config, 1, raftlog.Image{})
 	if err != nil {
 		t.Fatal(err)

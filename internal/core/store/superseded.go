@@ -59,7 +59,7 @@ func (s successors) corroborated(test func(Succession) bool) (calls []Succession
 func (m *Member) Supersede(now clock.Instant, call Succession) {
 	m.now = now
 	heard := m.hearsay.successors
-	if call.Replaced == 0 || call.Replaced != m.Cluster() || m.overruled(call.From) || len(heard) >= maxContacts {
+	if call.Replaced == 0 || call.Replaced != m.Cluster() || m.overruled(call.From) || len(heard) >= maxWitnesses {
 		return
 	}
 	heard[call.From] = heardSuccession{call, now}

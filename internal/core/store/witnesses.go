@@ -23,6 +23,8 @@ import (
 // and an operator can overrule it. A server stops a store that is running only with a member's signature: see halt.go.
 
 const (
+	// maxWitnesses bounds each kind of evidence that a member keeps.
+	maxWitnesses = 2 * ids.MaxServers
 	// witnessTime is how long a witness counts after it was last heard.
 	witnessTime = absentWait
 	// overruleTime is how long an operator's overruling lasts. An address may be an honest witness's later on.
@@ -70,7 +72,7 @@ type testimony struct {
 // for that, so a liar neither crowds out the others nor has this member dial many addresses.
 func (m *Member) hear(from ids.Address, t testimony) {
 	h := &m.hearsay
-	if t.cluster == 0 || m.overruled(from) || len(h.testimony) >= maxContacts {
+	if t.cluster == 0 || m.overruled(from) || len(h.testimony) >= maxWitnesses {
 		return
 	}
 	t.heard, t.checked = m.now, h.testimony[from].checked

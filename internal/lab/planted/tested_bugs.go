@@ -83,7 +83,7 @@ var testedBugs = []bug{
 		caughtBy("test/commands", "TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne"),
 
 	// Changes of the store's members. A seed rarely lines up two changes with the right cut.
-	plant("a member grants a round from an earlier membership", "core/store/grants.go",
+	plant("a member grants a round from an earlier membership", "core/store/grant/path.go",
 		" || staleMembers {", " || staleMembers && false {").
 		caughtBy(simulator+"members", "TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo"),
 	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
@@ -118,18 +118,18 @@ var testedBugs = []bug{
 		caughtBy(".", "TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver"),
 
 	// The lock between a member's core and its grant path.
-	plant("the grant path lets go of its lock between checking and recording", "core/store/grants.go",
+	plant("the grant path lets go of its lock between checking and recording", "core/store/grant/path.go",
 		"s, standing := h.server, &g.standing", "s, standing := new(*h.server), new(g.standing); g.lock.Unlock(); g.lock.Lock()").
 		caughtBy("internal/core/store", anyInterleaving),
-	plant("an expiry is read before the grant path is stopped", "core/store/grants.go",
+	plant("an expiry is read before the grant path is stopped", "core/store/grant/core.go",
 		"\tg.setServer(s)\n\treturn g.grantor.ReleaseTime(s)", "at := g.grantor.ReleaseTime(s); g.lock.Unlock(); g.lock.Lock(); g.setServer(s); return at").
-		and("core/store/grants.go", "g.setServer(&changed[i])", "if changed[i].State != catalog.Dismissing { g.setServer(&changed[i]) }").
+		and("core/store/grant/core.go", "g.setServer(&changed[i])", "if changed[i].State != catalog.Dismissing { g.setServer(&changed[i]) }").
 		caughtBy("internal/core/store", anyInterleaving),
-	plant("the grant path learns of a new era only after the heartbeat", "core/store/grants.go",
+	plant("the grant path learns of a new era only after the heartbeat", "core/store/grant/core.go",
 		"\tg.standing = current\n\treturn g.grantor", "\t_ = current\n\treturn g.grantor").caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path opens an era before it dismisses the old servers", "core/store/feed.go",
-		"m.Grants.updateServers(", "m.updateGrantPath(); m.Grants.updateServers(").caughtBy("internal/core/store", anyInterleaving),
-	plant("the grant path keeps servers that a new catalog lacks", "core/store/grants.go",
+		"m.Grants.UpdateServers(", "m.updateGrantPath(); m.Grants.UpdateServers(").caughtBy("internal/core/store", anyInterleaving),
+	plant("the grant path keeps servers that a new catalog lacks", "core/store/grant/core.go",
 		"h.server = nil", "_ = h").caughtBy("internal/core/store", "TestAServerThatANewCatalogLacksGetsNoGrant"),
 	plant("the grant path waits for the core's lock", "node/leases.go",
 		"\tresponse := n.member", "\tn.mu.Lock(); n.mu.Unlock()\n\tresponse := n.member").
@@ -140,8 +140,8 @@ var testedBugs = []bug{
 		and("node/member.go", "\tn.member.Tick(now,", "n.ticked.Store(int64(now)); n.member.Tick(now,").
 		and("node/member.go", "import (", `import ("sync/atomic"`).
 		caughtBy("internal/node", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
-	plant("the grant path dates its grants by its core's last step", "core/store/grants.go",
-		"g.grantor.Grant(now, s,", "g.grantor.Grant(standing.at, s,").
+	plant("the grant path dates its grants by its core's last step", "core/store/grant/path.go",
+		"g.grantor.Grant(now, s,", "g.grantor.Grant(standing.At, s,").
 		caughtBy(simulator+"failover", waitedOut),
 	// Leases that change their length.
 	plant("a short grant replaces a long lease's", "core/lease/grantor.go",
@@ -189,10 +189,10 @@ var testedBugs = []bug{
 		"First: p.taken.first,", "First: func() stamp.Timestamp { v, _ := primary.Issue(s.realTime(), p.Count); return v + offset }(),").
 		and("core/server/ask.go", "primary.Take(s.now, s.realTime(), p.Tenant, p.Count)", "stamp.Timestamp(1), error(nil)").
 		caughtBy(simulator+"clones", "TestServerRestoredWithGrantsOnTheirWayRepeatsNothing"),
-	plant("a member grants to two copies of a server", "core/store/grants.go",
+	plant("a member grants to two copies of a server", "core/store/grant/path.go",
 		"case !renew.Links.Follow(h.link):", "case false:").
 		caughtBy(simulator+"clones", "TestServerRestoredAfterOneRoundRepeatsNothing").caughtBy(simulator+"clones", "TestServerWhoseOriginalStillRunsRepeatsNothing"),
-	plant("a member that has restarted counts at once", "core/store/grants.go",
+	plant("a member that has restarted counts at once", "core/store/grant/path.go",
 		"if !h.fromNew {", "if false {").caughtBy(simulator+"clones", "TestFleetRestoredAfterTheMembersRestartedRepeatsNothing"),
 	plant("a round confirms values though it drew no link", "core/server/ask.go",
 		" || s.current.exclusive < p.taken.round", "").caughtBy("internal/core/server", "TestGrantOfAnEarlierLinkConfirmsNothing"),
@@ -244,7 +244,7 @@ var testedBugs = []bug{
 		"case s.missedRevocation(s.now):", "case false:").caughtBy("internal/core/server", "TestPrimaryThatCannotGetTheRevokedKeysStopsUntilTheyCome"),
 	plant("a member ignores the revocations that are kept with its certificate", "auth/ticket/revoked.go",
 		"credentials.Revoked.Add(time.Now(), revoked)", "_, _ = time.Now, revoked").caughtBy("test/security", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
-	plant("a server may renew or stop another's incarnation", "core/store/grants.go",
+	plant("a server may renew or stop another's incarnation", "core/store/grant/path.go",
 		"case h == nil || h.address != from:", "case h == nil:").caughtBy("internal/core/store", "TestServerCannotRenewOrStopAnothersIncarnation"),
 	plant("datagram keys outlive the revoked authority that signed the peer", "net/transport/keys.go",
 		"!ks.revoked.Covers(k.peer)", "!ks.revoked.Has(k.peer.Key)").caughtBy("internal/net/transport", "TestDatagramKeysEndWithTheAuthorityThatSignedThePeer"),

@@ -1,0 +1,123 @@
+package grant
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// This file is the core's side of the path.
+
+// ReleaseTime stops the grants to a server that is Dismissing, and returns when the member may report that it has released it.
+func (g *Path) ReleaseTime(s *catalog.Server) clock.Instant {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.setServer(s)
+	return g.grantor.ReleaseTime(s)
+}
+
+// SinceGrants copies the member's standing, and returns what lease.Grantor.Since does. If the member is not serving, it will
+// grant nothing afterwards, until it serves again.
+func (g *Path) SinceGrants(current Standing) (started, grantsEnded time.Duration) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.standing = current
+	return g.grantor.Since(current.At)
+}
+
+// UpdateServers copies the member's standing, and the servers that an entry has changed. It must do both at once: the
+// entry that opens an era lets the member grant again, but also dismisses every server.
+func (g *Path) UpdateServers(current Standing, changed []catalog.Server) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.standing = current
+	for i := range changed {
+		known := g.holders[changed[i].Incarnation]
+		registers := changed[i].State == catalog.Live && (known == nil || known.server == nil)
+		g.setServer(&changed[i])
+		if registers && current.Serving { // The entry follows the one that proved this start.
+			g.holders[changed[i].Incarnation].fromNew = true
+		}
+	}
+}
+
+// ReplaceServers is like UpdateServers, for a new catalog, which may lack servers that the old one had.
+func (g *Path) ReplaceServers(current Standing, all []*catalog.Server) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.standing = current
+	for _, h := range g.holders {
+		h.server = nil
+	}
+	for _, s := range all {
+		g.setServer(s)
+	}
+}
+
+// setServer copies a server's record. The caller holds the lock.
+func (g *Path) setServer(s *catalog.Server) {
+	h := g.holders[s.Incarnation]
+	if h == nil && s.State == catalog.Dismissed {
+		return
+	}
+	if h == nil || h.address != s.Address {
+		h = g.addHolder(s.Address, s.Incarnation)
+	}
+	if h.server == nil {
+		h.server = new(catalog.Server)
+	}
+	*h.server = *s
+}
+
+// addHolder makes an incarnation's record, in place of any that it had. The caller holds the lock.
+func (g *Path) addHolder(address ids.Address, incarnation ids.Incarnation) *holder {
+	g.dropHolder(incarnation)
+	g.holders[incarnation] = &holder{address: address}
+	g.holdersAt[address]++
+	return g.holders[incarnation]
+}
+
+func (g *Path) dropHolder(incarnation ids.Incarnation) {
+	h := g.holders[incarnation]
+	if h == nil {
+		return
+	}
+	delete(g.holders, incarnation)
+	g.holdersAt[h.address]--
+	if g.holdersAt[h.address] == 0 {
+		delete(g.holdersAt, h.address)
+	}
+}
+
+// SwapInbox replaces the inbox with an empty one, and returns the old inbox.
+func (g *Path) SwapInbox(empty []Renewal) (taken []Renewal) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	taken, g.inbox = g.inbox, empty
+	return taken
+}
+
+// SetTransit records the time to allow for the deltas that a server lacks, which its grants then tell it.
+func (g *Path) SetTransit(incarnation ids.Incarnation, transit time.Duration) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	if h := g.holders[incarnation]; h != nil {
+		h.transit = transit
+	}
+}
+
+// Forget drops an incarnation that is dismissed, or never registered.
+func (g *Path) Forget(incarnation ids.Incarnation) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.dropHolder(incarnation)
+}
+
+// Sweep forgets the grants that have run out.
+func (g *Path) Sweep(now clock.Instant) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.grantor.Sweep(now)
+}
