@@ -13,7 +13,7 @@ func TestOnlyANewServersUpstreamEncodesTheWholeView(t *testing.T) {
 		m.updateGrantPath()
 		m.Grants.Answer(2, "new:1", 0, &msg.Renew{Incarnation: 1000, Follow: upstream})
 		m.TakeRenewals(2)
-		if encoded := m.feed.whole.message != nil; encoded != upstream {
+		if encoded := len(m.Outbox.Messages) > 0; encoded != upstream {
 			t.Errorf("a member encoded the view: %t; it is the server's upstream: %t", encoded, upstream)
 		}
 	}

@@ -127,7 +127,7 @@ var testedBugs = []bug{
 		caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path learns of a new era only after the heartbeat", "core/store/grant/core.go",
 		"\tg.standing = current\n\treturn g.grantor", "\t_ = current\n\treturn g.grantor").caughtBy("internal/core/store", anyInterleaving),
-	plant("the grant path opens an era before it dismisses the old servers", "core/store/feed.go",
+	plant("the grant path opens an era before it dismisses the old servers", "core/store/publish.go",
 		"m.Grants.UpdateServers(", "m.updateGrantPath(); m.Grants.UpdateServers(").caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path keeps servers that a new catalog lacks", "core/store/grant/core.go",
 		"h.server = nil", "_ = h").caughtBy("internal/core/store", "TestAServerThatANewCatalogLacksGetsNoGrant"),

@@ -1,0 +1,72 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// Follower is how far one incarnation of a server has followed the feed.
+type Follower struct {
+	View    ids.Position // How far the server says that it has followed the catalog.
+	Follows bool         // This member is the server's upstream: the member that sends it deltas.
+
+	sent     ids.Position  // How far the deltas sent to the server go.
+	resendAt clock.Instant // When deltas that the server has not confirmed count as lost.
+}
+
+// Confirmed reports whether the server has confirmed all that it was sent.
+//
+// As in Nagle's algorithm, a server that has not gets a change with its next renewal, in one message with any others, unless the
+// change concerns that server. Otherwise a change to every server, such as a restart of the store makes, would cost messages in
+// proportion to the square of the fleet's size.
+func (to *Follower) Confirmed() bool { return !to.View.Before(to.sent) }
+
+// ConcernedBy returns the servers that a delta changes, and the members of the groups that it changes.
+func ConcernedBy(d *catalog.Delta) map[ids.Address]bool {
+	concerned := map[ids.Address]bool{}
+	for i := range d.Servers {
+		concerned[d.Servers[i].Address] = true
+	}
+	for i := range d.Groups {
+		for _, member := range d.Groups[i].Members {
+			concerned[member] = true
+		}
+	}
+	return concerned
+}
+
+// SendNew returns the deltas that a server has not been sent. Interval is the time between its renewals.
+func (f *Feed) SendNew(now clock.Instant, c *catalog.Catalog, to *Follower, interval time.Duration) []*msg.Message {
+	return f.send(now, c, to, ids.Later(to.View, to.sent), interval)
+}
+
+// CatchUp is like SendNew, but also repeats the deltas that can no longer be on their way.
+func (f *Feed) CatchUp(now clock.Instant, c *catalog.Catalog, to *Follower, interval time.Duration) []*msg.Message {
+	if now < to.resendAt {
+		return f.SendNew(now, c, to, interval)
+	}
+	return f.send(now, c, to, to.View, interval)
+}
+
+func (f *Feed) send(now clock.Instant, c *catalog.Catalog, to *Follower, from ids.Position, interval time.Duration) (messages []*msg.Message) {
+	deltas := f.prepareDeltas(c, from)
+	if len(deltas) == 0 {
+		return nil
+	}
+	// The server should confirm deltas with the first renewal after their transit time. Only sending all that it lacks
+	// restarts the timer, or a stream of new deltas would keep putting off the resending of a lost one.
+	if from == to.View {
+		to.resendAt = now.Add(interval)
+	}
+	to.resendAt, to.sent = to.resendAt.Add(f.Transit(c, from)), c.Changed
+	for len(deltas) > 0 {
+		var message *msg.Message
+		message, deltas = batch(deltas)
+		messages = append(messages, message)
+	}
+	return messages
+}

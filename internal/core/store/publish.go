@@ -1,0 +1,63 @@
+package store
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/feed"
+)
+
+// raiseLife is how long after a raise was asked for its ceilings can still be of use: catalog.Lead, and the lag that is promised.
+const raiseLife = 4 * time.Second
+
+// publish adds a change to the feed, and sends it to the servers whose upstream this member is.
+func (m *Member) publish(d *catalog.Delta) {
+	m.tickAt = min(m.tickAt, m.now.Add(tickInterval)) // The member is no longer idle.
+	m.feed.Publish(m.now, m.catalog, d)
+	for i := range d.Servers {
+		m.expectRenewals(&d.Servers[i])
+	}
+	m.Grants.UpdateServers(m.standing(), d.Servers)
+	m.recordServerChanges(d)
+	m.logOffsets(d)
+	m.stats.surveys.note(d)
+	concerned := feed.ConcernedBy(d)
+	for _, c := range m.contacts.all {
+		s := m.catalog.Incarnation(c.address, c.incarnation)
+		// A primary that has just confirmed a seal waits for the transfer's end, which may not name it.
+		due := c.follower.Confirmed() || concerned[c.address] || c.fencedAt.Within(fenceInterval, m.now)
+		if c.follower.Follows && due && m.serving() {
+			m.sendDeltas(c, m.feed.SendNew(m.now, m.catalog, &c.follower, lease.Interval(m.leaseOf(c, s))))
+		}
+		// A dismissed server that is running takes a new incarnation, and would get every delta twice.
+		if c.registered != 0 && (s == nil || s.State == catalog.Dismissed) {
+			c.follower.Follows = false
+		}
+	}
+}
+
+// sendDeltas is send for messages that all servers share, and that must not be changed.
+func (m *Member) sendDeltas(c *contact, messages []*msg.Message) {
+	for _, message := range messages {
+		m.Outbox.Send(c.address, message)
+	}
+}
+
+// sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
+// to every server would cost the square of the fleet's size. A member that has lately passed on a raise answers too: a server
+// keeps changing its upstream while the store is slow, and each might apply the entry while another is the upstream.
+func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise, proposed stamp.Timestamp) {
+	c := m.contacts.byIncarnation[incarnation]
+	if c == nil {
+		return
+	}
+	c.raised = m.now
+	if c.follower.Follows || c.raiseAsked.Within(raiseLife, m.now) {
+		age := max(m.time().Time().Sub(proposed.Time()), 0)
+		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.round}})
+	}
+}
