@@ -59,8 +59,8 @@ func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
 // erasOfServers returns the numbers of the eras that servers remember. A server may lie, so a restart only avoids them.
 func (m *Member) erasOfServers() map[uint64]bool {
 	numbers := map[uint64]bool{}
-	for _, c := range m.contacts.all {
-		numbers[numberOf(ids.EraOf(c.committed.Term))] = true
+	for _, c := range m.detector.All() {
+		numbers[numberOf(ids.EraOf(c.Committed.Term))] = true
 	}
 	for _, shown := range m.hearsay.proofs.byWitness {
 		numbers[numberOf(ids.EraOf(shown.mark.Position.Term))] = true

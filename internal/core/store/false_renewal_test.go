@@ -13,11 +13,11 @@ func TestWhatAThiefSaidOfAnIncarnationIsForgottenOnceItsServerIsKnown(t *testing
 	g := newGranting(t)
 	g.Grants.Answer(g.at, "thief:1", g.catalog.Cluster, &msg.Renew{Incarnation: incarnation, Stopped: true})
 	g.takeRenewals()
-	if !g.contacts.byIncarnation[incarnation].stopped {
+	if !g.contacts.byIncarnation[incarnation].Stopped {
 		t.Fatal("the member did not take the renewal in")
 	}
 	g.expectRenewals(&catalog.Server{Address: "victim:1", Incarnation: incarnation, State: catalog.Live})
-	if c := g.contacts.byIncarnation[incarnation]; c.address != "victim:1" || c.stopped {
-		t.Errorf("the member believes that the incarnation is at %s, and that it has stopped: %t", c.address, c.stopped)
+	if c := g.contacts.byIncarnation[incarnation]; c.Address != "victim:1" || c.Stopped {
+		t.Errorf("the member believes that the incarnation is at %s, and that it has stopped: %t", c.Address, c.Stopped)
 	}
 }

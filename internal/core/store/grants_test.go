@@ -149,7 +149,7 @@ func TestRenewalsThatTheCoreTakesTogetherStillCountAsSteady(t *testing.T) {
 		}
 		g.TakeRenewals(g.at)
 	}
-	if ready := g.readyFor(g.catalog.Servers[renewer]); ready < time.Second {
+	if ready := g.servers().ReadyFor(g.catalog.Servers[renewer]); ready < time.Second {
 		t.Errorf("a server that renewed on time for 2 s has been ready for %v", ready)
 	}
 }

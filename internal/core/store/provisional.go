@@ -67,27 +67,10 @@ const fullAfter = 4 * time.Second
 // with the time of the last save. It grows only so far, since that save may have waited hours for room.
 func (m *Member) isLeftBehind() bool {
 	commits := func(p *peer) bool {
-		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.serversToCover()
+		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.servers().ServersToCover()
 	}
 	return m.start.proven && m.saveIsStuck() && !m.log.savingSince.Within(fullAfter+2*min(m.log.saveTime, fullAfter), m.now) &&
-		m.hearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
-}
-
-// serversToCover returns how many servers another member must hear, to show that it hears all to which this one grants. The other
-// counts those that have registered since this member's disk filled, so this member must count them too.
-func (m *Member) serversToCover() int {
-	heard, grants := map[ids.Address]bool{}, false
-	for _, c := range m.contacts.all {
-		s := m.catalog.Incarnation(c.address, c.incarnation)
-		known := s != nil && s.State == catalog.Live && c.round != 0 && (c.heard.Within(absentWait, m.now) || m.renewsOnTime(c, s, m.now))
-		if known || m.renewsUnknownTo(m.catalog, c) {
-			heard[c.address], grants = true, grants || known
-		}
-	}
-	if !grants {
-		return 0
-	}
-	return len(heard)
+		m.servers().HearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
 }
 
 // secondedSuspects returns the servers that another member which matches suspects, and that this one does not find ready either.
@@ -99,10 +82,7 @@ func (m *Member) secondedSuspects(match func(*peer) bool) (suspects []ids.Incarn
 		}
 	}
 	slices.Sort(suspects)
-	return slices.DeleteFunc(slices.Compact(suspects), func(incarnation ids.Incarnation) bool {
-		c := m.contacts.byIncarnation[incarnation]
-		return c != nil && c.ready && m.renewsOnTime(c, m.servedCatalog().Incarnation(c.address, incarnation), m.now)
-	})
+	return slices.DeleteFunc(slices.Compact(suspects), m.detector.At(m.now, m.servedCatalog()).IsReady)
 }
 
 // unknownSuspects returns the suspects that a serving member seconds because they registered after its save got stuck. It heeds
@@ -190,16 +170,7 @@ func (m *Member) fetchAppliedEntries() {
 // lacksRenewingServer reports whether a server has registered since this member became provisional. The others may be committing
 // entries, while only its own disk is full. It then catches up again.
 func (m *Member) lacksRenewingServer() bool {
-	return m.start.provisional.catalog != nil && m.hearsServerMissingFrom(m.start.provisional.catalog)
-}
-
-// hearsServerMissingFrom reports whether a server renews that has registered since a catalog's last change.
-func (m *Member) hearsServerMissingFrom(known *catalog.Catalog) bool {
-	return slices.ContainsFunc(m.contacts.all, func(c *contact) bool { return m.renewsUnknownTo(known, c) })
-}
-
-func (m *Member) renewsUnknownTo(known *catalog.Catalog, c *contact) bool {
-	return c.round != 0 && c.heard.Within(absentWait, m.now) && known.Changed.Before(c.view) && known.Incarnation(c.address, c.incarnation) == nil
+	return m.start.provisional.catalog != nil && m.servers().HearsServerMissingFrom(m.start.provisional.catalog)
 }
 
 // askForLog asks one of the members that match, each in turn.

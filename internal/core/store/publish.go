@@ -26,15 +26,16 @@ func (m *Member) publish(d *catalog.Delta) {
 	m.logOffsets(d)
 	m.stats.surveys.note(d)
 	concerned := feed.ConcernedBy(d)
-	for _, c := range m.contacts.all {
-		s := m.catalog.Incarnation(c.address, c.incarnation)
+	for _, server := range m.detector.All() {
+		c := m.contacts.byIncarnation[server.Incarnation]
+		s := m.catalog.Incarnation(c.Address, c.Incarnation)
 		// A primary that has just confirmed a seal waits for the transfer's end, which may not name it.
-		due := c.follower.Confirmed() || concerned[c.address] || c.fencedAt.Within(fenceInterval, m.now)
+		due := c.follower.Confirmed() || concerned[c.Address] || c.fencedAt.Within(fenceInterval, m.now)
 		if c.follower.Follows && due && m.serving() {
-			m.sendDeltas(c, m.feed.SendNew(m.now, m.catalog, &c.follower, lease.Interval(m.leaseOf(c, s))))
+			m.sendDeltas(c, m.feed.SendNew(m.now, m.catalog, &c.follower, lease.Interval(m.servers().LeaseOf(c.Server, s))))
 		}
 		// A dismissed server that is running takes a new incarnation, and would get every delta twice.
-		if c.registered != 0 && (s == nil || s.State == catalog.Dismissed) {
+		if c.Registered != 0 && (s == nil || s.State == catalog.Dismissed) {
 			c.follower.Follows = false
 		}
 	}
@@ -43,7 +44,7 @@ func (m *Member) publish(d *catalog.Delta) {
 // sendDeltas is send for messages that all servers share, and that must not be changed.
 func (m *Member) sendDeltas(c *contact, messages []*msg.Message) {
 	for _, message := range messages {
-		m.Outbox.Send(c.address, message)
+		m.Outbox.Send(c.Address, message)
 	}
 }
 
@@ -58,6 +59,6 @@ func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Rais
 	c.raised = m.now
 	if c.follower.Follows || c.raiseAsked.Within(raiseLife, m.now) {
 		age := max(m.time().Time().Sub(proposed.Time()), 0)
-		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.round}})
+		m.send(c.Address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.Round}})
 	}
 }

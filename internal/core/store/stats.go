@@ -12,15 +12,12 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/detector"
 )
 
 const (
 	sampleInterval = time.Second
 	maxSamples     = 300
-
-	// loadReportTTL is how long a server's load report counts, so that it stands in for a next one that is a little
-	// late.
-	loadReportTTL = 1500 * time.Millisecond
 )
 
 // stats is the recent load as this member saw it, kept for operators. It is not replicated, and no decision rests on it.
@@ -45,20 +42,17 @@ func (m *Member) handleLoad(load *msg.Load) {
 	m.stats.recent.Add(describeLoad(msg.Usage{Waits: load.Total.Waits}))
 	c := m.getOrCreateContact(s.Address, s.Incarnation)
 	c.load = latest
-	c.noteRate(m.now, load.Total.Rate)
+	c.NoteRate(m.now, load.Total.Rate)
 	m.stats.reports.add(latest)
 }
 
 // currentLoad returns a server's latest load report, or an empty one if that is old.
 func (c *contact) currentLoad(now clock.Instant) loadReport {
-	if c.load.arrived.Within(loadReportTTL, now) {
+	if c.load.arrived.Within(detector.LoadReportTTL, now) {
 		return c.load
 	}
 	return loadReport{}
 }
-
-// currentRate returns the requests a second that a server has reported serving, or zero if its report is old.
-func (c *contact) currentRate(now clock.Instant) uint64 { return uint64(c.currentLoad(now).Total.Rate) }
 
 // sample adds a Sample to the stats, once every sampleInterval.
 func (m *Member) sample() {
@@ -67,8 +61,8 @@ func (m *Member) sample() {
 		return
 	}
 	sample := report.Sample{Time: m.bestTime().Time().UTC(), Load: past.recent}
-	for _, c := range m.contacts.all {
-		sample.Rate += float64(c.currentRate(m.now))
+	for _, c := range m.detector.All() {
+		sample.Rate += float64(c.CurrentRate(m.now))
 	}
 	past.samples, past.recent = append(past.samples[max(len(past.samples)+1-maxSamples, 0):], sample), report.Load{}
 }
@@ -88,7 +82,7 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 		case s.State == catalog.Live:
 			log.Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
 		case s.State == catalog.Dismissing && c.lastReady == 0:
-			c.failure, c.lastReady = m.explainFailure(c, m.leaseOf(c, &s))
+			c.failure, c.lastReady = m.servers().Explain(c.Server, &s, m.distance())
 			log.Warn("failover begins: waiting out the server's lease", "server", s.Address, "why", c.failure, "for", m.now.Sub(c.lastReady), "groups", m.catalog.Leads(s.Address))
 		case s.State == catalog.Dismissed && c.lastReady != 0:
 			log.Warn("failover done: standbys have taken over", "server", s.Address, "took", m.now.Sub(c.lastReady))
@@ -96,16 +90,6 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 			log.Info("server is gone: it left, or the store restarted", "server", s.Address)
 		}
 	}
-}
-
-// explainFailure says why a server is being dismissed, and when it was last known to be ready.
-func (m *Member) explainFailure(c *contact, lease time.Duration) (why string, lastReady clock.Instant) {
-	if c.worseSince != 0 && c.lastBad.Within(lease, m.now) {
-		return "it serves far worse than the others: check its link", min(c.heard, c.worseSince)
-	}
-	// A majority has found the server silent for at least this long, whatever this member heard. This member may have
-	// been paused, and have read old renewals late.
-	return "it is silent", max(min(c.heard, m.now.Add(-m.silenceBorne(lease))), 1)
 }
 
 // failures says, for the catalog's history, why each of some servers is being dismissed and how long that has taken.

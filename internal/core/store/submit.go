@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/detector"
 )
 
 const (
@@ -107,7 +108,9 @@ func (m *Member) keepsRenewing(op catalog.Operation) bool {
 	if d.removing != op.ID || d.removingSince == 0 {
 		d.removing, d.removingSince = op.ID, m.now
 	}
-	return slices.ContainsFunc(m.contacts.all, func(c *contact) bool { return c.address == op.Server && c.heard.Sub(d.removingSince) > time.Second })
+	return slices.ContainsFunc(m.detector.All(), func(c *detector.Server) bool {
+		return c.Address == op.Server && c.Heard.Sub(d.removingSince) > time.Second
+	})
 }
 
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.

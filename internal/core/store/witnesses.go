@@ -162,9 +162,9 @@ func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 			saw(p.address, p.heartbeat.Committed)
 		}
 	}
-	for _, c := range m.contacts.all {
-		if c.heard.Within(witnessTime, m.now) && !marksDecide {
-			saw(c.address, c.committed)
+	for _, c := range m.detector.All() {
+		if c.Heard.Within(witnessTime, m.now) && !marksDecide {
+			saw(c.Address, c.Committed)
 		}
 	}
 	found = append(found, m.successorsAgainstRestart()...)

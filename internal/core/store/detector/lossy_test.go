@@ -1,4 +1,4 @@
-package store
+package detector
 
 import (
 	"testing"
@@ -10,12 +10,12 @@ import (
 )
 
 func TestRepeatedRequestsOfAQuietServerDoNotExcuseItsBadLink(t *testing.T) {
-	m := &Member{now: clock.Instant(time.Hour)}
-	c := &contact{serverHealth: serverHealth{bad: 0.5, worseSince: m.now.Add(-2 * sharedPatience), lastBad: m.now}}
-	c.load.arrived, c.load.Total.Rate = m.now, 2*placement.QuietRate
-	fleet := m.surveyFleet()
+	j := New(0).At(clock.Instant(time.Hour), catalog.New())
+	c := &Server{bad: 0.5, worseSince: j.now.Add(-2 * sharedPatience), lastBad: j.now}
+	c.NoteRate(j.now, 2*placement.QuietRate)
+	fleet := j.surveyFleet()
 	fleet.best, fleet.secondWorst = 0, c.bad
-	if !m.failing(c, &catalog.Server{}, fleet) {
+	if !j.failing(c, &catalog.Server{}, fleet) {
 		t.Error("a lossy server was kept, as if its load could be the cause")
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package detector
 
 import (
 	"testing"
@@ -11,10 +11,10 @@ import (
 )
 
 func TestRecoveryCountsFromTheLastBadRenewal(t *testing.T) {
-	m, s := &Member{now: clock.Instant(time.Hour)}, &catalog.Server{Lease: lease.AdaptiveCap}
-	health := serverHealth{ready: true, heard: m.now, lastBad: m.now.Add(-time.Second), worseAt: m.now.Add(-time.Millisecond)}
-	m.contacts.byIncarnation = map[ids.Incarnation]*contact{s.Incarnation: {serverHealth: health}}
-	if got := m.readyFor(s); got != time.Second {
+	j, s := New(0).At(clock.Instant(time.Hour), catalog.New()), &catalog.Server{Lease: lease.AdaptiveCap}
+	health := &Server{Ready: true, Heard: j.now, lastBad: j.now.Add(-time.Second), worseAt: j.now.Add(-time.Millisecond)}
+	j.byIncarnation = map[ids.Incarnation]*Server{s.Incarnation: health}
+	if got := j.ReadyFor(s); got != time.Second {
 		t.Errorf("a server whose renewals have been good for a second has been ready for %v", got)
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package detector
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 // The first claimant's view is stuck, or it has stopped claiming, so it would never take its turn.
@@ -14,15 +15,15 @@ func TestClaimantThatCannotTakeItsTurnHoldsUpTheNextOnlyForAWhile(t *testing.T) 
 	const epoch ids.Epoch = 5
 	for _, keepsClaiming := range []bool{true, false} {
 		began := clock.Instant(time.Hour)
-		m, line := &Member{now: began}, &claimLine{epoch: epoch}
-		line.join(m.now, "first", epoch-1)
-		for slices.ContainsFunc(line.join(m.now, "next", epoch), m.stillClaims) && m.now.Sub(began) < time.Minute {
-			m.now = m.now.Add(100 * time.Millisecond)
+		j, line := New(0).At(began, catalog.New()), &claimLine{epoch: epoch}
+		line.join(j.now, "first", epoch-1)
+		for slices.ContainsFunc(line.join(j.now, "next", epoch), func(c claimant) bool { return c.stillClaims(j.now, 0) }) && j.now.Sub(began) < time.Minute {
+			j.now = j.now.Add(100 * time.Millisecond)
 			if keepsClaiming {
-				line.join(m.now, "first", epoch-1)
+				line.join(j.now, "first", epoch-1)
 			}
 		}
-		if waited := m.now.Sub(began); waited < claimGap || waited > turnLimit+claimGap {
+		if waited := j.now.Sub(began); waited < claimGap || waited > turnLimit+claimGap {
 			t.Errorf("behind a claimant that keeps claiming (%t), the next waited %v", keepsClaiming, waited)
 		}
 	}

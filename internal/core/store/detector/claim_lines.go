@@ -1,4 +1,4 @@
-package store
+package detector
 
 import (
 	"maps"
@@ -27,6 +27,9 @@ const (
 	maxClaimants = 64
 )
 
+// ClaimLines are a leader's lines of claimants, by group. The zero value is empty.
+type ClaimLines struct{ byGroup map[ids.GroupID]*claimLine }
+
 // claimLine is the servers that have lately claimed one group.
 type claimLine struct {
 	epoch   ids.Epoch
@@ -43,31 +46,32 @@ type claimant struct {
 	distance time.Duration // Its server's, at its latest claim.
 }
 
-// claimsInTurn puts a server in line for the groups that it claims, and returns the claims that need not wait.
-func (m *Member) claimsInTurn(p *catalog.Proposal) (inTurn []catalog.Claim) {
-	s, d := m.catalog.Incarnation(p.Server, p.Incarnation), &m.role.duties
+// ClaimsInTurn puts a server in line for the groups that it claims, and returns the claims that need not wait. Distance is as in Delays.
+func (j Judge) ClaimsInTurn(lines *ClaimLines, p *catalog.Proposal, distance time.Duration) (inTurn []catalog.Claim) {
+	s := j.catalog.Incarnation(p.Server, p.Incarnation)
 	if s == nil || s.State != catalog.Live {
 		return nil
 	}
-	if d.claimLines == nil {
-		d.claimLines = map[ids.GroupID]*claimLine{}
+	if lines.byGroup == nil {
+		lines.byGroup = map[ids.GroupID]*claimLine{}
 	}
+	stillClaims := func(c claimant) bool { return c.stillClaims(j.now, distance) }
 	for _, claim := range p.Claim {
-		g := m.catalog.Groups[claim.Group]
+		g := j.catalog.Groups[claim.Group]
 		if g == nil || g.Primary == p.Server || claim.Epoch > g.Epoch {
 			continue
 		}
-		line := d.claimLines[g.ID]
+		line := lines.byGroup[g.ID]
 		if line == nil {
 			line = &claimLine{epoch: g.Epoch}
-			d.claimLines[g.ID] = line
+			lines.byGroup[g.ID] = line
 		}
-		line.follow(m.now, g)
-		ahead := line.join(m.now, p.Server, claim.Epoch)
+		line.follow(j.now, g)
+		ahead := line.join(j.now, p.Server, claim.Epoch)
 		if at := len(ahead); at < len(line.waiting) {
-			line.waiting[at].distance = m.distanceOf(p.Server)
+			line.waiting[at].distance = j.distanceOf(p.Server)
 		}
-		if !slices.ContainsFunc(ahead, m.stillClaims) && !m.winnerHasYetToServe(line, g) {
+		if !slices.ContainsFunc(ahead, stillClaims) && !j.winnerHasYetToServe(line, g) {
 			inTurn = append(inTurn, claim)
 		}
 	}
@@ -112,32 +116,32 @@ func (l *claimLine) join(now clock.Instant, address ids.Address, epoch ids.Epoch
 
 // stillClaims reports whether a claimant is worth waiting for. One whose view is stuck names an old epoch for ever, in vain.
 // A claimant pauses to give each new primary a chance. A far one is waited for longer, since a turn that it misses costs seconds.
-func (m *Member) stillClaims(c claimant) bool {
-	return c.claimed.Within(claimGap+m.distance()+min(2*c.distance, behindLimit), m.now) && c.keptUp.Within(turnLimit+c.distance, m.now)
+func (c claimant) stillClaims(now clock.Instant, storeDistance time.Duration) bool {
+	return c.claimed.Within(claimGap+storeDistance+min(2*c.distance, behindLimit), now) && c.keptUp.Within(turnLimit+c.distance, now)
 }
 
 // winnerHasYetToServe reports whether a claimant has just got a group, and has not completed a round of renewals since. Until
 // then it can answer nobody, so the next claim would waste its turn.
-func (m *Member) winnerHasYetToServe(line *claimLine, g *catalog.Group) bool {
-	if !line.won.Within(turnLimit+m.distanceOf(g.Primary), m.now) || !m.Hears(m.now, g.Primary) {
+func (j Judge) winnerHasYetToServe(line *claimLine, g *catalog.Group) bool {
+	if !line.won.Within(turnLimit+j.distanceOf(g.Primary), j.now) || !j.Hears(g.Primary) {
 		return false
 	}
-	return m.contacts.byIncarnation[m.catalog.Servers[g.Primary].Incarnation].confirmed < g.Promoted
+	return j.byIncarnation[j.catalog.Servers[g.Primary].Incarnation].Confirmed < g.Promoted
 }
 
-// claimedGroups returns the groups that have been claimed in about the last claimMemory.
-func (m *Member) claimedGroups() map[ids.GroupID]bool {
+// Groups returns the groups that have been claimed in about the last claimMemory.
+func (lines *ClaimLines) Groups() map[ids.GroupID]bool {
 	claimed := map[ids.GroupID]bool{}
-	for id := range m.role.duties.claimLines {
+	for id := range lines.byGroup {
 		claimed[id] = true
 	}
 	return claimed
 }
 
-// sweepClaimLines forgets the claimants that have stopped. Until then one keeps its place, since its client may only have paused.
-func (m *Member) sweepClaimLines() {
-	maps.DeleteFunc(m.role.duties.claimLines, func(_ ids.GroupID, line *claimLine) bool {
-		line.waiting = slices.DeleteFunc(line.waiting, func(c claimant) bool { return !c.claimed.Within(claimMemory, m.now) })
+// Sweep forgets the claimants that have stopped. Until then one keeps its place, since its client may only have paused.
+func (lines *ClaimLines) Sweep(now clock.Instant) {
+	maps.DeleteFunc(lines.byGroup, func(_ ids.GroupID, line *claimLine) bool {
+		line.waiting = slices.DeleteFunc(line.waiting, func(c claimant) bool { return !c.claimed.Within(claimMemory, now) })
 		return len(line.waiting) == 0
 	})
 }

@@ -1,4 +1,4 @@
-package store
+package detector
 
 import (
 	"slices"
@@ -23,9 +23,9 @@ const allowance = ids.GroupSize
 
 // allowanceUsed counts the primaries that were lately dismissed though they ran. One that has not been heard since counts
 // only until a patient member would have given up on it too.
-func (m *Member) allowanceUsed() (used int) {
-	for _, c := range m.contacts.all {
-		if c.deposed.Within(lease.TroubleCap, m.now) || c.ran && c.deposed.Within(sharedMemory, m.now) {
+func (j Judge) allowanceUsed() (used int) {
+	for _, c := range j.all {
+		if c.deposed.Within(lease.TroubleCap, j.now) || c.ran && c.deposed.Within(sharedMemory, j.now) {
 			used++
 		}
 	}
@@ -34,11 +34,11 @@ func (m *Member) allowanceUsed() (used int) {
 
 // noteRunning finds out from a renewal whether a dismissed server was running. Such a server may take a new incarnation before it
 // says any more. Unlike a new process, it then has a view from the start.
-func (m *Member) noteRunning(c *contact, renew *grant.Renewal) {
+func (j Judge) noteRunning(c *Server, renew *grant.Renewal) {
 	c.ran = c.deposed != 0
 	if !c.renewed && renew.View != (ids.Position{}) {
-		for _, earlier := range m.contacts.all {
-			earlier.ran = earlier.ran || earlier.address == c.address && earlier.deposed != 0
+		for _, earlier := range j.all {
+			earlier.ran = earlier.ran || earlier.Address == c.Address && earlier.deposed != 0
 		}
 	}
 	c.renewed = true
@@ -46,44 +46,44 @@ func (m *Member) noteRunning(c *contact, renew *grant.Renewal) {
 
 // chooseSuspects lists the doubted servers that the allowance covers, and those that even a patient member suspects.
 // If it does not cover them all, none is listed quickly: so many at once may have a common cause, which will pass.
-func (m *Member) chooseSuspects(doubted []*contact, fleet fleetHealth) (suspects []ids.Incarnation) {
-	cs, used := &m.contacts, m.allowanceUsed()
+func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) (suspects []ids.Incarnation) {
+	used := j.allowanceUsed()
 	// An overload may outlast the memory of the dismissals that it began with.
-	if used >= allowance || cs.allowanceSpent.Within(sharedMemory, m.now) && cs.sharedTrouble == m.now {
-		cs.allowanceSpent = m.now
+	if used >= allowance || j.allowanceSpent.Within(sharedMemory, j.now) && j.sharedTrouble == j.now {
+		j.allowanceSpent = j.now
 	}
 	fleet.patient = true
 	var quick []ids.Incarnation
 	for _, c := range doubted {
-		s := m.catalog.Incarnation(c.address, c.incarnation)
-		if m.suspects(c, s, fleet) {
-			suspects = append(suspects, c.incarnation)
+		s := j.Record(c)
+		if j.suspects(c, s, fleet) {
+			suspects = append(suspects, c.Incarnation)
 			continue
 		}
-		quick = append(quick, c.incarnation)
-		if m.catalog.Leads(s.Address) > 0 {
+		quick = append(quick, c.Incarnation)
+		if j.catalog.Leads(s.Address) > 0 {
 			used++
 		}
 	}
-	cs.patient = cs.allowanceSpent.Within(sharedMemory, m.now) || used > allowance
-	if cs.patient {
+	j.patient = j.allowanceSpent.Within(sharedMemory, j.now) || used > allowance
+	if j.patient {
 		return suspects
 	}
 	return slices.Concat(suspects, quick)
 }
 
 // leaseBorne returns the length of lease by which a server's silence is judged.
-func (m *Member) leaseBorne(c *contact, s *catalog.Server, patient bool) time.Duration {
+func (j Judge) leaseBorne(c *Server, s *catalog.Server, patient bool) time.Duration {
 	if patient {
-		return max(m.leaseOf(c, s), lease.TroubleCap)
+		return max(j.LeaseOf(c, s), lease.TroubleCap)
 	}
-	return m.leaseOf(c, s)
+	return j.LeaseOf(c, s)
 }
 
 // bearableFor returns the most requests a second that cannot be the cause of a server's trouble. In an overload, servers
 // that serve as many as a healthy one fall behind too, for the repeats and copies that they are sent. So a patient member
 // leaves a busy server alone, unless its trouble outlasts any backlog, as that of a bad link does.
-func (f fleetHealth) bearableFor(c *contact, now clock.Instant) uint64 {
+func (f fleetHealth) bearableFor(c *Server, now clock.Instant) uint64 {
 	if f.patient && c.worseSince.Within(sharedMemory, now) {
 		return harmlessRate
 	}

@@ -1,0 +1,59 @@
+// Package detector is the failure detector: it holds every rule by which a store member judges servers. Renewals and load
+// reports go in, and suspects come out. Package peers judges the other members.
+//
+// The evidence about a server is its renewals, which it sends once a lease.Interval (see also lease.Overdue). Transit time is
+// the time allowed for a change to reach a server: see package feed.
+//
+//	signal          threshold                                            action
+//	--------------  -------------------------------------------------    --------------------------------------
+//	silent          no renewal for about its lease, counted while        suspect
+//	                some other server is ready, or a new process is
+//	                ready at its address
+//	failing         far more of its renewals are bad than of any other   suspect
+//	                server's, for half the lease's cap. If others are
+//	                in trouble too, or just were: than of the best
+//	                server's, for 2 s, and it is no busier than a
+//	                healthy server. One that has stopped, or whose view
+//	                is stuck, does not get those 2 s. A busy one gets
+//	                5 s if even the best loses a tenth of its grants
+//	                Under a fixed lease below 250 ms that even the
+//	                best often misses: it could not serve while others
+//	                could for 250 ms, and is no busier than they are.
+//	                If even the best misses three grants in ten, under
+//	                any lease: the same for 2 s and its distance, if it
+//	                also hears no majority, or is far itself
+//	spared          it is failing, but leads no group, or was on trial   do not suspect it for that; put it
+//	                when it claimed one in the last 10 s                 on trial
+//	allowance       three primaries were dismissed in 1 s, or in 10 s      bear silence as under a lease of
+//	spent           though they ran; until 10 s after that and any       1 s, and a busy server's trouble
+//	                shared trouble that follows. Or more would be        for 10 s: see allowance.go
+//	holds up        for 500 ms its view has been behind, or it has been  suspect
+//	a claim         quiet and unable to serve under a long lease; and
+//	                it has not confirmed the seal of a standby's claim
+//	degraded        its renewal is overdue; or it cannot serve; or       give it no groups; for a lease more,
+//	                more of its renewals are bad than of the best        choose it last as a successor
+//	                server's. Every incarnation begins so.
+//	on trial        its last incarnation was degraded to the end         give it no groups until it has been
+//	                                                                     free of trouble for 2 s
+//	falling silent  its renewal is overdue, but one came within the      drop standbys' claims to its groups,
+//	                length of a grant (see fallingSilent)                which will soon fail over anyway
+//	newly           degraded for under 3 s, with many bad renewals,      drop standbys' claims to its groups,
+//	overloaded      and busier than any healthy server                   while the balancer relieves it
+//	busy and        over a tenth of its renewals are bad, and it serves  drop standbys' claims to its groups
+//	lossy           over 300 requests a second                           for their first second
+//
+// To suspect a server is to list it in this member's heartbeats. The leader starts to dismiss a server that a
+// majority of members list. A renewal is bad if the server says that it cannot serve, hears no majority,
+// or got this member's last grant late or never, or lost its majority in that way, or if the server's view is behind. So one measure
+// covers a link that is lossy, slow or deaf, a server that cannot save its ceilings, and one that does not follow the catalog.
+//
+// Both grounds for suspicion compare a server with the others, so a fault of this member or of the whole network condemns nobody.
+// A new incarnation has had no time for bad renewals. So it is no measure until it is tried, and then starts level with the best.
+// Silence is excused while this member was stalled itself, and during the transit time of a change to the catalog.
+// journal/decisions/judging.md has the evidence for these rules.
+// A primary that the store hears well, but its clients and standbys do not, is left to them: see claim.go in package server,
+// and claims.go here.
+//
+// A wrong suspicion costs a failover and never a wrong timestamp, because a dismissal waits out the server's lease.
+// The catalog separately counts the dismissals at each address: see catalog.Server.Steady.
+package detector

@@ -1,0 +1,68 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/store/feed"
+)
+
+// suspectAfterSilence is the silence after which a server is suspected. It is a lease at most, so that Dismissing is in the log
+// by the time the server's grants run out. The try that a short lease skips does not count, or briefer stalls would depose its server.
+func suspectAfterSilence(length time.Duration) time.Duration {
+	return min(length, length*9/10+lease.Interval(length)-lease.RetryInterval(length))
+}
+
+// silenceBorne is suspectAfterSilence for members that may be far apart. Dismissing then takes three round trips to reach them
+// all, and would arrive after the grants have run out. So a long lease is borne for less, down to half of its length.
+func silenceBorne(length, distance time.Duration) time.Duration {
+	usual := suspectAfterSilence(length)
+	if length <= lease.TroubleCap {
+		return usual
+	}
+	return max(usual-3*distance, length/2, suspectAfterSilence(lease.TroubleCap))
+}
+
+// silentAt returns when a live server counts as silent, unless it renews first.
+//
+// Silence counts only for as long as some server has been ready. So after a dismissal there is a server
+// to take over, and a cut at this member, which silences all servers alike, condemns none. A new process at the
+// server's own address shows both things at once, however briefly it has been ready. The time need not be unbroken, or a
+// member that stalls now and then would start its count afresh each time.
+func (j Judge) silentAt(c *Server, s *catalog.Server, fleet fleetHealth) clock.Instant {
+	silence := min(j.now.Sub(c.Heard)-c.excused, j.now.Sub(c.Registered))
+	replaced := slices.Contains(fleet.restarted, c.Address)
+	if !replaced {
+		silence = min(silence, max(fleet.longestReady, j.hearing.total-c.hearingAtHeard))
+	}
+	// A server cannot renew while it applies a large change. The limit keeps a stream of changes from hiding a dead one.
+	applying := min(fleet.DeliveredBy, c.Heard.Add(feed.MaxTransit))
+	return max(j.now.Add(silenceBorne(j.leaseBorne(c, s, fleet.patient && !replaced), fleet.Distance)-silence), applying)
+}
+
+// hearingTime adds up the time in which this member has heard some server that was ready.
+type hearingTime struct {
+	total time.Duration
+	until clock.Instant // The end of the latest time that is counted.
+}
+
+func (w *hearingTime) add(from, to clock.Instant) {
+	w.total, w.until = w.total+max(to.Sub(max(from, w.until)), 0), max(w.until, to)
+}
+
+// ExcuseStall keeps the time by which a tick is late from counting as any server's silence. This member was not
+// running then, and renewals may be waiting in its socket.
+//
+// Once the member has run through a long silence, it would have read those. So the time that it ran since the last tick
+// then takes as much off the excuse. Otherwise brief stalls would add up to seconds under a long lease.
+func (d *Detector) ExcuseStall(now, due clock.Instant, ran time.Duration) {
+	for _, c := range d.all {
+		c.excused += max(now.Sub(max(due, c.Heard)), 0)
+		if now.Sub(c.Heard)-c.excused > lease.Timeout(lease.TroubleCap) {
+			c.excused = max(c.excused-ran, 0)
+		}
+	}
+}
