@@ -19,7 +19,8 @@ func benchLimitCommand() *cobra.Command {
   saturation    the most bare datagrams that one server answers a second, and an echo in its place
   overload      twice that is offered for --duration, beside the ordinary load of --rate
   flood         the same, but all for one tenant; the ordinary load is its neighbours'
-  busy-tenant   256 goroutines of each client ask for one tenant as fast as they can
+  callers       --callers goroutines of each client ask for its tenants as fast as they can
+  busy-tenant   the same, but all for one tenant
   first         one new client after another gets its first timestamp
   stampede      all the clients do so at the same moment
   idle          the clients learn their routes, and then ask nothing for --duration
@@ -28,6 +29,7 @@ The first three need more cores for the load than for the server: pin them apart
 It exits 1 on a duplicate or backward timestamp.`,
 		Example: `  taskset -c 2-15 tso-lab bench limit flood --servers 1 --server-cpus 0,1 --server-procs 2 --duration 3s
   tso-lab bench limit busy-tenant --servers 1 --clients 32 --duration 2s
+  tso-lab bench limit callers --clients 1 --callers 1000 --working-set 20000 --via local --agents 1
   tso-lab bench limit idle --clients 1000`,
 		ValidArgs: bench.LimitNames(),
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
@@ -45,7 +47,8 @@ It exits 1 on a duplicate or backward timestamp.`,
 	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
 	options.AddLoadFlags(flags)
-	for _, name := range []string{"members", "strict", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs"} {
+	flags.IntVar(&options.Callers, "callers", 256, "goroutines of each client, for callers and busy-tenant")
+	for _, name := range []string{"members", "strict", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs", "via", "agents"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
 	// --json gives a program the figures; there is nothing to measure. It is off because people read text more easily.

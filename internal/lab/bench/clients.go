@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,9 +10,6 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
-
-// busyCallers is how many goroutines of each client ask for the busy tenant.
-const busyCallers = 256
 
 // ask makes one call and returns its record. The call's wait counts from due.
 func ask(ctx context.Context, client Client, tenant uint64, due time.Duration) (call history.Call, err error) {
@@ -90,47 +86,5 @@ func idle(ctx context.Context, l *limit) error {
 		l.found.addDecimal("server_cores", cores(before.server, after.server))
 		l.found.addDecimal("store_cores", cores(before.store, after.store))
 	}
-	return err
-}
-
-// busyTenant has many goroutines of every client ask for one tenant, each again as soon as it is answered.
-func busyTenant(ctx context.Context, l *limit) error {
-	w := l.Workload
-	w.Tenants = w.Tenants[:1]
-	load, err := prepare(ctx, l.dialer(), w, maxConnecting)
-	if err != nil {
-		return err
-	}
-	defer load.Stop()
-	defer deferCollection()()
-	records := make([][]history.Call, w.Clients*busyCallers)
-	overall, cancel := context.WithTimeout(ctx, l.Duration+w.Patience)
-	defer cancel()
-	before, began := l.readUsage(load), Now()
-	var callers errgroup.Group
-	for i := range records {
-		callers.Go(func() error {
-			// Each goroutine gets its own context, or thousands would contend for one channel's lock.
-			ctx, cancel := context.WithCancel(overall)
-			defer cancel()
-			for now := Now(); now < began+l.Duration; {
-				call, err := ask(ctx, load.nodes[i%w.Clients].client, w.Tenants[0], now)
-				if err != nil {
-					return err
-				}
-				records[i], now = append(records[i], call), call.Received
-			}
-			return nil
-		})
-	}
-	err = callers.Wait()
-	took, after := Now()-began, l.readUsage(load)
-	timed := slices.Concat(records...)
-	s, calls := summarize(timed), float64(max(len(timed), 1))
-	l.calls = append(timed, load.Stop()...)
-	l.found.add("answered_per_s", int(calls/took.Seconds()))
-	l.found.addWait("wait_p50", percentile(s.waits, 0.5))
-	l.found.addWait("wait_p99", percentile(s.waits, 0.99))
-	l.found.addCosts(before, after, calls)
 	return err
 }

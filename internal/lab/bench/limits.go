@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// limits returns the measurements that a steady load cannot make. See saturation.go and clients.go.
+// limits returns the measurements that a steady load cannot make. See saturation.go, clients.go and callers.go.
 // It is no variable, so that the linker leaves them out of tso.
 func limits() map[string]func(context.Context, *limit) error {
 	return map[string]func(context.Context, *limit) error{
@@ -18,6 +18,7 @@ func limits() map[string]func(context.Context, *limit) error {
 		"overload":    func(ctx context.Context, l *limit) error { return overload(ctx, l, false) },
 		"flood":       func(ctx context.Context, l *limit) error { return overload(ctx, l, true) },
 		"busy-tenant": busyTenant,
+		"callers":     callers,
 		"first":       func(ctx context.Context, l *limit) error { return arrive(ctx, l, 1) },
 		"stampede":    func(ctx context.Context, l *limit) error { return arrive(ctx, l, l.Workload.Clients) },
 		"idle":        idle,

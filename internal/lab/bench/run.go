@@ -46,6 +46,8 @@ type Config struct {
 	Via string
 	// Agents is how many agents the run starts, for the clients of Via or Dial to ask.
 	Agents int
+	// Callers is how many goroutines of each client ask, in a measurement of RunLimit that has such.
+	Callers int
 	// Dial makes the clients' Dialer from the store's addresses, or from the agents' if there are any. By default they are the library's.
 	Dial func(store []string) Dialer
 
