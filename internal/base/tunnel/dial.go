@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -31,35 +32,73 @@ func newCaller(ctx context.Context, tcp net.Dialer, address string) (_ *caller, 
 	return &caller{socket, entropy.Uint64(), time.Now()}, context.AfterFunc(ctx, func() { socket.Close() }), nil
 }
 
-// ask sends a packet, again after each pause, until it is answered in some form or maxRoundTrip has passed.
-func (c *caller) ask(question packet, want form, pause time.Duration) (packet, error) {
-	buffer, asked := make([]byte, headerBytes), time.Since(c.began)
-	question.tunnel = c.id
-	for giveUp := time.Now().Add(maxRoundTrip); time.Now().Before(giveUp); {
-		if question.form == formHello {
-			question.stamp = time.Since(c.began)
-		}
-		_, err := c.socket.Write(question.encode())
-		_ = c.socket.SetReadDeadline(time.Now().Add(pause)) // If the socket is closed, the read says so.
-		for err == nil {
-			var n int
-			n, err = c.socket.Read(buffer)
-			answer, _ := decode(buffer[:n]) // A malformed packet has no form.
-			if late := answer.form == formCookie && answer.stamp < asked; answer.form == want && answer.tunnel == c.id && !late {
-				return answer, c.socket.SetReadDeadline(time.Time{})
-			}
-		}
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
+// send sends a packet, and allows some time for answers.
+func (c *caller) send(p packet, pause time.Duration) error {
+	p.tunnel = c.id
+	if p.form == formHello {
+		p.stamp = time.Since(c.began)
+	}
+	_ = c.socket.SetReadDeadline(time.Now().Add(pause)) // If the socket is closed, the write says so.
+	_, err := c.socket.Write(p.encode())
+	return err
+}
+
+// next returns the next answer of some form. A cookie must answer a hello that was sent after a time.
+func (c *caller) next(want form, after time.Duration) (packet, error) {
+	for buffer := make([]byte, headerBytes); ; {
+		n, err := c.socket.Read(buffer)
+		if err != nil {
 			return packet{}, err
 		}
+		answer, _ := decode(buffer[:n]) // A malformed packet has no form.
+		if answer.form == want && answer.tunnel == c.id && (want != formCookie || answer.stamp > after) {
+			return answer, nil
+		}
 	}
-	return packet{}, os.ErrDeadlineExceeded
+}
+
+// ask sends a packet, again after each pause, until it is answered in some form or maxRoundTrip has passed.
+func (c *caller) ask(question packet, want form, pause time.Duration) (answer packet, err error) {
+	for giveUp := time.Now().Add(maxRoundTrip); time.Now().Before(giveUp); {
+		err = c.send(question, pause)
+		if err == nil {
+			answer, err = c.next(want, -1)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+	}
+	return answer, cmp.Or(err, c.socket.SetReadDeadline(time.Time{}))
 }
 
 // hello returns a cookie, and the round trip.
 func (c *caller) hello(pause time.Duration) (cookie uint64, roundTrip time.Duration, err error) {
 	answer, err := c.ask(packet{form: formHello}, formCookie, pause)
 	return answer.number, min(max(time.Since(c.began)-answer.stamp, 0), maxRoundTrip), err
+}
+
+// greetUntilAnswered sends a hello after each pause, and calls sent each time, until some number of them have been answered. It
+// fails if none is for maxRoundTrip.
+func (c *caller) greetUntilAnswered(count int, pause time.Duration, sent func()) error {
+	latest := time.Since(c.began) // Of the hellos that have been answered. A copy of an answer must not count.
+	for heard := time.Now(); time.Since(heard) < maxRoundTrip; {
+		sent()
+		err := c.send(packet{form: formHello}, pause)
+		for err == nil {
+			var answer packet
+			answer, err = c.next(formCookie, latest)
+			if err == nil {
+				latest, heard, count = answer.stamp, time.Now(), count-1
+			}
+			if count == 0 {
+				return nil
+			}
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
+	return os.ErrDeadlineExceeded
 }
 
 // open makes a tunnel, which calls ended when it ends.

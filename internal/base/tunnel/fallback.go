@@ -15,8 +15,8 @@ const (
 	// suspectAfter is how long TCP may take to connect before the path is examined. It is also the least time between the
 	// starts of two examinations of one path.
 	suspectAfter = 500 * time.Millisecond
-	// TCP counts as blocked once so many attempts have failed to connect, each begun just after the process answered a
-	// datagram, and at least trialInterval after the last. Even if a third of all packets are lost, that seldom happens by chance.
+	// TCP counts as blocked once so many attempts have failed to connect, each begun together with a datagram that the process
+	// answered, and trialInterval after the last. Even if a third of all packets are lost, that seldom happens by chance.
 	trials, trialInterval = 10, 75 * time.Millisecond
 	// retryInterval is how often TCP is tried on a blocked path, and forgetAfter how long that goes on without a tunnel.
 	retryInterval, forgetAfter = time.Second, 30 * time.Second
@@ -119,22 +119,20 @@ func (f *Fallback) watch(tcp net.Dialer, address string) {
 }
 
 // onlyUDPPasses holds the trials. A process that is dead, paused or cut off is sent one datagram in each stallTimeout, and nothing else.
+// No trial waits for the one before it, so a verdict takes three round trips however many trials there are.
 func (p *path) onlyUDPPasses(tcp net.Dialer, address string) bool {
 	c, _, err := newCaller(p.suspect, tcp, address)
 	if err != nil {
 		return false
 	}
-	pause, roundTrip := stallTimeout, time.Duration(0)
-	for range trials {
-		_, roundTrip, err = c.hello(pause)
-		if err != nil {
-			return false
-		}
-		go p.tryTCP(tcp, address)
-		pause = dial.HedgeDelay
-		dial.Sleep(p.suspect, trialInterval-roundTrip)
+	_, roundTrip, err := c.hello(stallTimeout)
+	if err != nil {
+		return false
 	}
-	return dial.Sleep(p.suspect, 2*roundTrip)
+	if c.greetUntilAnswered(trials, trialInterval, func() { go p.tryTCP(tcp, address) }) != nil {
+		return false
+	}
+	return dial.Sleep(p.suspect, roundTrip+trialInterval)
 }
 
 func (p *path) tryTCP(tcp net.Dialer, address string) {

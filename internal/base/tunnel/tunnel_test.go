@@ -277,9 +277,7 @@ func TestProcessThatReturnsIsReachedByTCP(t *testing.T) {
 
 // After a restart of the store, a call can wait for three paths in turn: between members, to a server, and the forwarder's.
 func TestThreeLongPathsInTurnGetTunnelsWithinTenSeconds(t *testing.T) {
-	if knownbug.Expect(t, `no tunnel on path \d within 10 s`) {
-		return
-	}
+	t.Parallel()
 	f, deadline := NewFallback(t.Context(), nil), time.Now().Add(10*time.Second)
 	for i := range 3 {
 		p := newEchoPort(t)
