@@ -107,6 +107,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Links that recover quickly](decisions/transport.md) †
 - [The encoding of logs and messages](decisions/encoding.md) †
 - [Serving where only TCP passes](decisions/fallback.md) †
+- [Hedges for what a primary needs while its link is stuck](decisions/hedges.md)
 - [Dead machines that block a socket](decisions/dead-neighbours.md)
 - [One dialer, and few DNS lookups](decisions/dialing.md) †
 - [One handshake for each client](decisions/one-handshake.md) †
@@ -434,7 +435,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Among strangers, a new IP's second tunnel evicts its first](bugs/second-tunnel-evicts-the-first.md) (**open**)
 - [Service needed TCP](bugs/service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
 - [A large view never got through a tunnel](bugs/large-view-in-a-tunnel.md) (**open** for being late)
-- [Tunnels come late on long paths](bugs/tunnels-late-on-long-paths.md) (**open**)
+- [Tunnels come late on long paths](bugs/tunnels-late-on-long-paths.md)
 - [Strangers kept a process's tunnel out](bugs/strangers-evicted-a-tunnel.md)
 - [A closed tunnel could deliver its stream again](bugs/closed-tunnel-replayed.md)
 - [A server behind a TCP proxy did not join](bugs/server-behind-a-proxy.md)

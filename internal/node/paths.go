@@ -6,9 +6,12 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/fallback"
 	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
@@ -41,6 +44,18 @@ func (s *shell) postAll(now clock.Instant, messages []msg.Addressed) {
 // asksForCluster reports whether a message holds a starting server's questions about its configured addresses.
 func asksForCluster(m *msg.Message) bool {
 	return len(m.Requests) > 0 && m.Requests[0].Mode == wire.Locate && identity.IsName(m.Requests[0].Cluster)
+}
+
+// hedges reports whether a message goes in datagrams too if its link is stuck. Those do without which a server that has a lease
+// soon cannot use it. Members' own messages do not, since a third member passes those on. The caller holds the core's lock.
+func (s *shell) hedges(m *msg.Message) bool {
+	switch core := s.core.(type) {
+	case *server.Server:
+		return m.Proposal != nil && core.View().Version >= version.Third
+	case *store.Member:
+		return (m.Raised != nil || m.Deltas != nil) && core.Catalog().Version >= version.Third
+	}
+	return false
 }
 
 // postInParts posts a message. A list of replies whose routes make it too large is posted in halves.

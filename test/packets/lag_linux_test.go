@@ -4,21 +4,43 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-// A primary renews its lease in datagrams, but has its ceilings raised over a link. Without TCP it needs a tunnel, or a successor.
+// A primary renews its lease in datagrams, but has its ceilings raised over a link. Without TCP it needs another way, or a successor.
 func TestTimestampsStayNearRealTimeThoughAFarPrimaryLosesTCP(t *testing.T) {
 	lagWithoutTCP(t, func(r *rig) []host { return []host{r.primary()} })
 }
 
-// No successor would be better off, and a tunnel takes over twelve round trips.
+// No successor would be better off, and the ceilings run out long before a tunnel is open.
 func TestTimestampsStayNearRealTimeThoughAllFarServersLoseTCP(t *testing.T) {
-	if knownbug.Expect(t, `behind real time, until|this process is catching up`) {
+	lagWithoutTCP(t, func(r *rig) []host { return r.servers })
+}
+
+// Each successor must hear of its groups, and raise more ceilings than one datagram holds.
+func TestFarPrimaryDiesJustAsAllServersLoseTCP(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes half a minute")
+	}
+	r := start(t, shape{groups: 360, tenants: 360})
+	if r == nil {
 		return
 	}
-	lagWithoutTCP(t, func(r *rig) []host { return r.servers })
+	r.operate("group", "pin", "1")
+	primary := r.primary()
+	r.set(weather{storeDelay: 600 * time.Millisecond})
+	r.owesThroughout(r.client, promise, "the start")
+	r.blockTCP(r.servers)
+	r.kill(primary)
+	r.owesThroughout(r.client, promise, "the primary died")
+}
+
+func (r *rig) blockTCP(hosts []host) {
+	r.run("nft", "add table inet lag; add chain inet lag out { type filter hook output priority 0; }")
+	for _, h := range hosts {
+		r.Logf("host %d loses TCP", h)
+		r.run("nft", fmt.Sprintf("add rule inet lag out ip saddr 10.0.0.%d ip protocol tcp drop", h))
+		r.run("nft", fmt.Sprintf("add rule inet lag out ip daddr 10.1.0.%d ip protocol tcp drop", h))
+	}
 }
 
 func lagWithoutTCP(t *testing.T, blocked func(*rig) []host) {
@@ -33,12 +55,7 @@ func lagWithoutTCP(t *testing.T, blocked func(*rig) []host) {
 	r.operate("group", "pin", "1")
 	r.set(weather{storeDelay: toStore})
 	r.owesThroughout(r.client, 2*promise, "the start") // A new cluster is ahead for a while, which would hide a lag.
-	r.run("nft", "add table inet lag; add chain inet lag out { type filter hook output priority 0; }")
-	for _, h := range blocked(r) {
-		t.Logf("host %d loses TCP", h)
-		r.run("nft", fmt.Sprintf("add rule inet lag out ip saddr 10.0.0.%d ip protocol tcp drop", h))
-		r.run("nft", fmt.Sprintf("add rule inet lag out ip daddr 10.1.0.%d ip protocol tcp drop", h))
-	}
+	r.blockTCP(blocked(r))
 	var greatest, lastLate time.Duration
 	for began := time.Now(); time.Since(began) < 4*promise; time.Sleep(20 * time.Millisecond) {
 		asked := time.Now()

@@ -17,6 +17,7 @@ import (
 //
 // The checksum is a CRC32C of everything else. The serial rises from frame to frame: see nextSerial.
 // On a stream, the top bit of the payload size says that the payload is compressed: see compress.go.
+// In a datagram, the next bit says that the payload is a fragment of a message: see fragment.go.
 const (
 	kindPeer = 0xF5 // No HTTP request, TLS record or UTF-8 text begins with this byte.
 	version  = 9
@@ -29,6 +30,7 @@ const (
 	headerBytes   = 19
 
 	flagCompressed = 1 << 31
+	flagFragment   = 1 << 30
 
 	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
 	MaxServerBytes  = 4 << 20   // Replaces that for a timestamp server. Room for a proposal that raises the ceiling of every possible group.
@@ -46,12 +48,7 @@ var (
 // never fall within one process, and seldom from one process to the next at its address.
 func nextSerial() uint64 { return uint64(started.UnixNano()) + uint64(time.Since(started)) }
 
-// appendHead appends all of a frame except the payload, so that a link can send the payload without copying.
-func appendHead(to []byte, sender string, serial uint64, payload []byte) []byte {
-	return appendFlaggedHead(to, sender, serial, payload, 0)
-}
-
-// appendFlaggedHead is appendHead, with flags in the payload size.
+// appendFlaggedHead appends all of a frame except the payload, so that a link can send the payload without copying.
 func appendFlaggedHead(to []byte, sender string, serial uint64, payload []byte, flags uint32) []byte {
 	start := len(to)
 	to = append(to, kindPeer, version, byte(len(sender)))
@@ -80,7 +77,7 @@ func frameSize(data []byte) (int, error) {
 	case data[senderSizeAt] == 0:
 		return 0, fmt.Errorf("%w: it names no sender", errMalformed)
 	}
-	payloadBytes := binary.BigEndian.Uint32(data[payloadSizeAt:]) &^ flagCompressed
+	payloadBytes := binary.BigEndian.Uint32(data[payloadSizeAt:]) &^ (flagCompressed | flagFragment)
 	if payloadBytes > MaxPayloadBytes {
 		return 0, fmt.Errorf("%w: a payload of %d bytes is over the limit of %d", errMalformed, payloadBytes, MaxPayloadBytes)
 	}
@@ -89,6 +86,10 @@ func frameSize(data []byte) (int, error) {
 
 func isCompressed(frame []byte) bool {
 	return binary.BigEndian.Uint32(frame[payloadSizeAt:])&flagCompressed != 0
+}
+
+func isFragment(frame []byte) bool {
+	return binary.BigEndian.Uint32(frame[payloadSizeAt:])&flagFragment != 0
 }
 
 // decodeFrame checks and decodes exactly one frame. The results are slices of frame, not copies.

@@ -17,7 +17,7 @@ import (
 )
 
 func frameOf(sender string, payload []byte) []byte {
-	return append(appendHead(nil, sender, 1, payload), payload...)
+	return append(appendFlaggedHead(nil, sender, 1, payload, 0), payload...)
 }
 
 func TestEveryFlippedBitAndEveryTruncationIsRefused(t *testing.T) {
@@ -89,7 +89,7 @@ func FuzzFrames(f *testing.F) {
 		frame, stream := data, bufio.NewReader(bytes.NewReader(data))
 		for {
 			sender, payload, err := decodeFrame(frame)
-			if err == nil && !bytes.Equal(append(appendHead(nil, string(sender), binary.BigEndian.Uint64(frame[serialAt:]), payload), payload...), frame) {
+			if err == nil && !bytes.Equal(append(appendFlaggedHead(nil, string(sender), binary.BigEndian.Uint64(frame[serialAt:]), payload, 0), payload...), frame) {
 				t.Fatalf("%q was accepted as %q from %q", frame, payload, sender)
 			}
 			if frame, err = readFrame(stream); err == io.EOF || errors.Is(err, errMalformed) {

@@ -42,3 +42,19 @@ func limitStalls(conn *net.TCPConn) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 	})
 }
+
+func progressOf(conn *net.TCPConn) (p progress) {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return p
+	}
+	_ = socket.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || info.State != unix.BPF_TCP_ESTABLISHED {
+			return
+		}
+		p.acknowledged = max(info.Bytes_acked, 1) - 1 // The SYN counts as a byte.
+		p.idle, p.roundTrip = info.Unacked == 0 && p.acknowledged > 0, time.Duration(info.Rtt)*time.Microsecond
+	})
+	return p
+}

@@ -8,3 +8,6 @@ import "net"
 func tuneLink(int) {}
 
 func limitStalls(*net.TCPConn) {}
+
+// progressOf takes a connection to work until it ends.
+func progressOf(conn *net.TCPConn) progress { return progress{idle: !hasEnded(conn)} }

@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"net"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/rate"
+	"github.com/ledgerline/tso/internal/base/tunnel"
+)
+
+// It takes about eight round trips to give up on a connection and put a tunnel in its place, and on a long path some
+// messages cannot wait that long. So a message can have a hedge: a copy, which is sent in datagrams if its link is
+// stuck. A link is stuck once it has had nothing acknowledged for a round trip and dial.HedgeDelay, and until it has again.
+
+const (
+	// maxHedges is how many of a link's latest messages keep their hedges.
+	maxHedges = 64
+	// hedgeBytesPerSecond limits a link's hedges, with a burst of a second's worth. Its trouble may be congestion.
+	hedgeBytesPerSecond = 4 * maxFragmentedBytes
+	// progressInterval is how often a link with hedges is looked at.
+	progressInterval = dial.HedgeDelay / 2
+)
+
+// hedging is a link's part in this. Endpoint.mu guards it.
+type hedging struct {
+	socket   net.Conn // Beneath TLS. Nil while the link has no connection.
+	hedges   []hedge  // Oldest first.
+	watching bool     // A goroutine is in watchProgress.
+
+	acknowledged uint64        // The socket's bytes, as last seen.
+	moved        clock.Instant // When the link was last seen to make progress, or to have none to make.
+	stuck        bool
+	spent        rate.Bucket
+}
+
+type hedge struct {
+	payload []byte
+	queued  clock.Instant
+}
+
+// progress is what is known of a connection's data. The zero value is that of one which has carried none, or has ended.
+type progress struct {
+	acknowledged uint64 // In bytes.
+	idle         bool   // Nothing is in flight. The peer may still have to read it, but no hedge would help with that.
+	roundTrip    time.Duration
+}
+
+// SendHedged is like Send, but if the link is stuck or soon becomes so, a message of up to maxFragmentedBytes goes in datagrams
+// too. The peer may then get it twice, and out of order. A peer of release 0.1.0 drops those datagrams.
+func (e *Endpoint) SendHedged(to string, payload []byte) {
+	e.Send(to, payload)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	l := e.links[to]
+	if l == nil || len(payload) > maxFragmentedBytes {
+		return
+	}
+	l.hedges = append(l.hedges[max(len(l.hedges)+1-maxHedges, 0):], hedge{payload, clock.Now()})
+	if !l.watching {
+		l.watching = true
+		go l.watchProgress()
+	}
+}
+
+func (l *link) setSocket(socket net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.socket = socket
+}
+
+// watchProgress runs until each hedge has been used or dropped.
+func (l *link) watchProgress() {
+	for {
+		p := l.progress()
+		l.mu.Lock()
+		due := l.takeDue(clock.Now(), p)
+		more := len(l.hedges) > 0
+		l.watching = more
+		l.mu.Unlock()
+		for _, h := range due {
+			l.postFragments(l.peer, h.payload)
+		}
+		if !more || !dial.Sleep(l.life, progressInterval) {
+			return
+		}
+	}
+}
+
+func (l *link) progress() progress {
+	l.mu.Lock()
+	socket := l.socket
+	l.mu.Unlock()
+	switch socket := socket.(type) {
+	case *net.TCPConn:
+		return progressOf(socket)
+	case *tunnel.Conn: // Where its datagrams are lost, so would a hedge's be.
+		return progress{idle: !socket.Ended()}
+	}
+	return progress{}
+}
+
+// takeDue returns the hedges that are needed, and drops those that never will be. There must be some.
+func (h *hedging) takeDue(now clock.Instant, p progress) (due []hedge) {
+	overdue := func(since clock.Instant) bool { return now.Sub(since) >= p.roundTrip+dial.HedgeDelay }
+	switch {
+	case p.idle || p.acknowledged != 0 && p.acknowledged != h.acknowledged:
+		h.acknowledged, h.moved, h.stuck = p.acknowledged, now, false
+		h.hedges = slices.DeleteFunc(h.hedges, func(old hedge) bool { return overdue(old.queued) })
+	case h.stuck || overdue(h.moved) && overdue(h.hedges[0].queued):
+		for _, next := range h.hedges {
+			if h.spent.Debt(now) < time.Second {
+				h.spent.Spend(now, rate.Cost(len(next.payload), hedgeBytesPerSecond))
+				due = append(due, next)
+			}
+		}
+		h.hedges, h.stuck = nil, true
+	}
+	return due
+}
