@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"context"
 	"net"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/net/resolve"
 	"github.com/ledgerline/tso/internal/net/stream"
 )
 
@@ -44,11 +48,35 @@ func (c Client) connect(member string) (namingConn, error) {
 		return namingConn{}, net.ErrClosed
 	}
 	if s.open[member] == nil {
-		conn, err := stream.Connect(member, c.Credentials, trust.Store)
+		conn, err := c.open(member)
 		if err != nil {
 			return namingConn{}, err
 		}
 		s.open[member] = conn
 	}
 	return namingConn{s.open[member], member, c.target, new(peer.Peer)}, nil
+}
+
+// atIP joins a name to one of its IPs, as in "store.example:7001 at 10.0.0.2:7001". That serves as a member's address.
+const atIP = " at "
+
+func (c Client) open(member string) (*grpc.ClientConn, error) {
+	if name, target, isOneIP := strings.Cut(member, atIP); isOneIP {
+		return stream.ConnectAt(target, name, c.Credentials, trust.Store)
+	}
+	return stream.Connect(member, c.Credentials, trust.Store)
+}
+
+// findMembersBehind sends the address of each member that a name stands for, if the name has several IPs and the call is slow.
+// The one that the name's own connection has reached may be paused, or cut off from the others.
+func findMembersBehind(ctx context.Context, name string, found chan<- string) {
+	if !dial.Sleep(ctx, dial.HedgeDelay) {
+		return
+	}
+	for _, target := range resolve.Several(ctx, name) {
+		select {
+		case found <- name + atIP + target:
+		case <-ctx.Done():
+		}
+	}
 }

@@ -69,8 +69,10 @@ func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context
 			asking.Go(func() { keepAsking(ctx, c, conn, call, answers) })
 		}
 	}
+	found := make(chan string)
 	for _, member := range c.Members {
 		include(member)
+		go findMembersBehind(ctx, member, found)
 	}
 	began := time.Now()
 	reached := false // Whether any address has answered as a store member.
@@ -78,6 +80,8 @@ func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context
 		select {
 		case <-ctx.Done():
 			return answer[T]{err: failures.explain(ctx.Err()), reached: reached}
+		case member := <-found:
+			include(member)
 		case a := <-answers:
 			switch s := status.Convert(a.err); {
 			case a.err == nil:

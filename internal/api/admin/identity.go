@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -69,6 +70,7 @@ func (t *target) hear(member string, trailer metadata.MD) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.chooser.NoteAsked(clock.Now())
+	member, _, _ = strings.Cut(member, atIP)
 	for _, value := range trailer[ClusterKey] {
 		cluster, _ := ids.ParseCluster(value) // A member that is of no cluster yet counts for nothing.
 		for _, address := range t.chooser.Addresses() {

@@ -19,12 +19,12 @@ func TestConnectsThatEndTogetherBringOneHandshake(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	dialer := Dialer{
-		Locate: func(_ context.Context, address string) (string, error) {
+		Locate: func(_ context.Context, address string) ([]string, error) {
 			if int(connects.Add(1)) == len(addresses) {
 				close(allBegun)
 			}
 			<-allBegun
-			return address, nil
+			return []string{address}, nil
 		},
 		TLS: func(string) *tls.Config {
 			handshakes.Add(1)

@@ -18,51 +18,62 @@ const (
 	hedgeDelay = 500 * time.Millisecond
 	// maxNameServers is how many of those in resolv.conf count.
 	maxNameServers = 3
+	// maxAddresses is how many of a name's addresses are tried. It has room for two of each member of the largest store.
+	maxAddresses = 16
 )
 
 var errSkipped = errors.New("this name server is being asked already")
 
-// lookup returns the first address that any attempt finds. Only the system's own attempt can make it fail.
-func (r *Resolver) lookup(peer string) (netip.AddrPort, error) {
+// lookup returns the addresses of the first attempt that finds any. Only the system's own attempt can make it fail.
+func (r *Resolver) lookup(peer string) ([]netip.AddrPort, error) {
 	type result struct {
-		address netip.AddrPort
-		err     error
+		addresses []netip.AddrPort
+		err       error
 	}
 	ctx, cancel := context.WithCancel(r.life)
 	defer cancel()
 	results := make(chan result, maxNameServers)
 	go func() {
-		address, err := net.ResolveTCPAddr(r.network, peer) // Like a peer that listens on the name, it prefers IPv4.
-		results <- result{address.AddrPort(), err}
+		addresses, err := r.lookUpWith(ctx, net.DefaultResolver, peer)
+		results <- result{addresses, err}
 	}()
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
 	for skipped := 1; ; skipped++ {
 		select {
 		case first := <-results:
-			return netip.AddrPortFrom(first.address.Addr().Unmap(), first.address.Port()), first.err
+			return first.addresses, first.err
 		case <-hedge.C:
 		}
 		if skipped < maxNameServers {
 			go func(resolver *net.Resolver) {
-				if address := r.lookUpWith(ctx, resolver, peer); address.IsValid() {
-					results <- result{address: address}
+				if addresses, err := r.lookUpWith(ctx, resolver, peer); err == nil {
+					results <- result{addresses: addresses}
 				}
 			}(skipping(skipped))
 		}
 	}
 }
 
-// lookUpWith returns a peer's address, or an invalid one. It too prefers IPv4.
-func (r *Resolver) lookUpWith(ctx context.Context, resolver *net.Resolver, peer string) netip.AddrPort {
-	host, service, _ := net.SplitHostPort(peer)
-	port, err := resolver.LookupPort(ctx, "tcp", service)
-	ips, _ := resolver.LookupNetIP(ctx, "ip"+r.network[len("tcp"):], host)
-	if err != nil || len(ips) == 0 {
-		return netip.AddrPort{}
+// lookUpWith returns a peer's addresses. Like a peer that listens on the name, it puts IPv4 first.
+func (r *Resolver) lookUpWith(ctx context.Context, resolver *net.Resolver, peer string) ([]netip.AddrPort, error) {
+	host, service, err := net.SplitHostPort(peer)
+	if err != nil {
+		return nil, err
 	}
-	first := slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
-	return netip.AddrPortFrom(ips[max(first, 0)], uint16(port))
+	port, err := resolver.LookupPort(ctx, "tcp", service)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := resolver.LookupNetIP(ctx, "ip"+r.network[len("tcp"):], host)
+	var addresses []netip.AddrPort
+	for _, ip := range ips {
+		if address := netip.AddrPortFrom(ip.Unmap(), uint16(port)); !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.SortStableFunc(addresses, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
+	return addresses[:min(len(addresses), maxAddresses)], err
 }
 
 // skipping returns a resolver to which the first few name servers that it tries are unreachable, so that it goes on at once.

@@ -54,3 +54,49 @@ func TestDatagramsGoToAHeardAddressOnlyOnceThePeerIsReachedThere(t *testing.T) {
 	r.names[peer].list(netip.MustParseAddrPort("192.0.2.3:7000")) // A cache has caught up with an earlier move.
 	expect(t, r, "192.0.2.2:7000", "192.0.2.3:7000", "192.0.2.2:7000")
 }
+
+// Each report makes a link redial, from the pool's next address, which the peer then hears.
+func TestAPoolOfTranslatedAddressesIsNoSignOfMoves(t *testing.T) {
+	r, reports := resolved(t, "192.0.2.1:7000")
+	r.Heard(peer, netip.MustParseAddr("192.0.2.2"))
+	<-reports
+	r.Reached(peer, "192.0.2.1:7000")
+	r.Heard(peer, netip.MustParseAddr("192.0.2.3"))
+	expect(t, r, "192.0.2.1:7000", "192.0.2.1:7000", "192.0.2.3:7000")
+}
+
+func TestDNSThatRotatesItsAnswersMovesNobody(t *testing.T) {
+	first, second := netip.MustParseAddrPort("192.0.2.1:7000"), netip.MustParseAddrPort("192.0.2.2:7000")
+	n := new(name)
+	n.list(first, second)
+	if moved := n.list(second, first); moved || n.inUse != first {
+		t.Errorf("moved is %v, and datagrams go to %v", moved, n.inUse)
+	}
+}
+
+func TestASilentAddressGivesWayToTheNextThatConnects(t *testing.T) {
+	listening := func() netip.AddrPort {
+		l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { l.Close() })
+		return netip.MustParseAddrPort(l.Addr().String())
+	}
+	paused, dead, live := listening(), netip.MustParseAddrPort("127.0.0.1:1"), listening()
+	for want, listed := range map[netip.AddrPort][]netip.AddrPort{live: {paused, dead, live}, paused: {paused, dead}} {
+		r := New(t.Context(), net.IPv4zero, nil)
+		n := r.getOrCreate(peer)
+		n.list(listed...)
+		n.lookedUp = time.Now().Add(time.Hour)
+		r.Doubt(peer)
+		for searching := true; searching; time.Sleep(10 * time.Millisecond) {
+			r.mu.Lock()
+			searching = n.searching
+			r.mu.Unlock()
+		}
+		if got, _ := r.Address(peer); got != want {
+			t.Errorf("of %v, datagrams go to %v; want %v", listed, got, want)
+		}
+	}
+}

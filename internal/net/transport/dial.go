@@ -32,15 +32,15 @@ func dialerFrom(local *net.UDPAddr) net.Dialer {
 	return dialer
 }
 
-// dialPeer connects to a peer at whichever of its addresses answers first, as the right process if there are credentials.
+// dialPeer connects to a peer at whichever of its addresses answers first, as the right process (see answerer.go).
 // While TCP gets no answer it begins a new attempt at every dial.HedgeDelay, and it has the peer's name looked up again.
 func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) {
 	dialer := dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connect: e.Connect, Connected: limitStalls}
 	if e.credentials != nil {
-		dialer.TLS = func(string) *tls.Config {
-			config := e.credentials.Dialing(peer, trust.Process)
-			config.NextProtos = []string{peerProtocol, trust.ProcessHint}
-			return config
+		dialer.TLS = func(candidate string) *tls.Config { return e.dialing(peer, candidate) }
+	} else {
+		dialer.Greet = func(ctx context.Context, candidate string, conn net.Conn) error {
+			return e.greet(ctx, peer, candidate, conn)
 		}
 	}
 	ctx, stop := context.WithCancel(ctx)

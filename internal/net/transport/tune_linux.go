@@ -14,12 +14,16 @@ const (
 	leastRetransmit = 20 * time.Millisecond
 	// tcpRTOMinUS is TCP_RTO_MIN_US, since Linux 6.15.
 	tcpRTOMinUS = 45
+	// maxUnsentBytes is how much the kernel takes beyond what is in flight. By itself it takes megabytes, and then has a writer
+	// wait until a third of them have gone, which on a thin link would look like a stall.
+	maxUnsentBytes = 128 << 10
 )
 
 // tuneLink sets a link's socket options. It ignores errors: a kernel without these options recovers more slowly, but
 // still works.
 func tuneLink(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMinUS, int(leastRetransmit.Microseconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	// Binding the source IP must not use up a port for every link.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
@@ -57,4 +61,16 @@ func progressOf(conn *net.TCPConn) (p progress) {
 		p.idle, p.roundTrip = info.Unacked == 0 && p.acknowledged > 0, time.Duration(info.Rtt)*time.Microsecond
 	})
 	return p
+}
+
+// unacknowledgedBytes returns how much the kernel holds for a TCP connection, and zero for a tunnel.
+func unacknowledgedBytes(conn net.Conn) (bytes int) {
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return 0
+	}
+	if socket, err := tcp.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	}
+	return bytes
 }

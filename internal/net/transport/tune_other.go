@@ -11,3 +11,5 @@ func limitStalls(*net.TCPConn) {}
 
 // progressOf takes a connection to work until it ends.
 func progressOf(conn *net.TCPConn) progress { return progress{idle: !hasEnded(conn)} }
+
+func unacknowledgedBytes(net.Conn) int { return 0 }
