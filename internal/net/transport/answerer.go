@@ -49,7 +49,7 @@ func (e *Endpoint) greet(ctx context.Context, peer, candidate string, conn net.C
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if _, err := conn.Write(appendHead(nil, e.advertise, askName, nil)); err != nil {
+	if _, err := conn.Write(appendFlaggedHead(nil, e.advertise, askName, nil, 0)); err != nil {
 		return err
 	}
 	frame, err := readFrame(bufio.NewReader(io.LimitReader(conn, maxWriteBytes)))
@@ -76,6 +76,6 @@ func asksName(frame, payload []byte) bool {
 
 func (e *Endpoint) sayName(conn net.Conn) error {
 	_ = conn.SetWriteDeadline(time.Now().Add(stallTimeout)) // If this fails, so does the write.
-	_, err := conn.Write(appendHead(nil, e.advertise, nextSerial(), nil))
+	_, err := conn.Write(appendFlaggedHead(nil, e.advertise, nextSerial(), nil, 0))
 	return err
 }
