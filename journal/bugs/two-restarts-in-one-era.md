@@ -10,8 +10,8 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   still collided after a lead of minutes. So did two restarts at one reading of a clock that had been set back.
 - **Fix.** Only under `--trust-clocks` can two restarts share nothing but one old disk. There an era now names two
   members: one proposes it, another seconds it, and each saves it before anybody hears of it. Nobody is elected in an
-  era that lacks its second. Two restarts in one era would need both to have forgotten it. See `core/store/eras.go` and
-  `spec/eras.pml`.
+  era that lacks its second. Two restarts in one era would need both to have forgotten it. That rule and its model have since
+  [gone with the flag](../decisions/vacant-seat.md).
 - **Cost.** A restart under `--trust-clocks` takes up to two more syncs. The names take 7 bits of a term, so an era has
   room for 131,000 elections, and the era's number in a snapshot has changed.
 - **What stays.** If both members' disks go back, even one after the other, only the random step keeps eras apart.

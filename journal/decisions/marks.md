@@ -62,6 +62,7 @@ status and `tso member overrule` all apply. A member that halts by mistake joins
   servers took the new history's positions for their own, and never served again. A restart now skips every era that a
   server remembers. To rise above the marks' eras was not enough, since a running server shows its mark only once a
   second. Its renewals come sooner, but may lie, so they can only make a restart skip a number.
+  `spec/eras.pml` models this.
 - **A zero mark reached the log of a cluster at version 2,** and stopped the released build. It is a pointer now.
 
 ## The file
