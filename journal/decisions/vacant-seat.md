@@ -65,7 +65,8 @@ takes two old disks, and to wait would leave the seat vacant. The simulator decl
   more ports had lost their rule. Three members outvote one wrong clock, so no ported scenario needed the servers'
   clocks. Other stories left the fourth member unharmed.
 - A restart still waits for the lag of far members' clocks (`wallLag`), with a margin for its own rate (`surely`). Only
-  the deleted scenarios of disagreeing clocks were seen to fail without that wait or that margin.
+  the deleted scenarios of disagreeing clocks were seen to fail without that wait or that margin. Package `walltime`
+  now tests both figures directly. We built no scenario: an election seems to outlast the wait.
 - With named eras went the rule that seconded them. A member of 0.1.0 under `--trust-clocks` still began one, the others
   followed it there, and it voted for nobody. If every majority needed it, service stopped until another member was
   restarted: in a rollback of three, and with one of four dead. The others now lead it on to the next plain era.

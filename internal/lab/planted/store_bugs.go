@@ -54,6 +54,13 @@ var storeBugs = []bug{
 	plant("an even store waits for its clocks", "core/store/walltime/median.go",
 		"doubt == c.lag(now)", "true").
 		caughtBy(simulator+"restarts", "TestEvenStoreRestartsUnderAnyClocks"),
+	plant("a restart takes far members' clocks for fresh", "core/store/walltime/median.go",
+		"lag = max(lag, p.lag)", "lag = 0").
+		caughtBy("internal/core/store/walltime", "TestRestartAllowsForTheAgeOfFarMembersClocks"),
+	plant("a restart trusts the rate of its monotonic clock", "core/store/walltime/reading.go",
+		"return d - d/20", "return d").
+		caughtBy("internal/core/store/walltime", "TestFastMonotonicClockCutsNoWaitShort").
+		caughtBy("internal/core/store/walltime", "TestFastMonotonicClockCountsNoTimeThatHasNotPassed"),
 	plant("an even store restarts by its slowest clock", "core/store/walltime/median.go",
 		"len(walls) > 2 {", "false {").
 		caughtBy(simulator+"restarts", "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
