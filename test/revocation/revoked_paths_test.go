@@ -57,14 +57,20 @@ func TestMemberThatIsCutOffForwardsNothingForARevokedClient(t *testing.T) {
 // The thief has a revoked member's key, and answers at that member's
 // address for three seconds, in which a server restarts. It says that the honest members are revoked.
 func TestRevokedMemberCannotMisleadAServerThatStarts(t *testing.T) {
-	for name, copied := range map[string]bool{"with revoked.crt": true, "without it": false} {
+	for name, c := range map[string]struct{ copied, oldFile bool }{
+		"with revoked.crt": {copied: true}, "without it": {}, "with its own file from before the revocation": {oldFile: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			rig.LongTest(t)
 			t.Parallel()
-			r := &rig.Rig{Cluster: rig.StartCluster(t, rig.Secure), T: t}
+			r, copied := &rig.Rig{Cluster: rig.StartCluster(t, rig.Secure), T: t}, c.copied
 			r.Operate("init --groups 3 --tenants 6")
 			member, server := rig.Without(r.Members(), r.Leader())[0], r.Servers()[0]
 			honest, key := rig.Without(r.Members(), member), r.Steal(rig.CertificatesOf(member))
+			if c.oldFile {
+				r.AwaitMemories()
+				server.Kill()
+			}
 			member.Kill()
 			r.Operate("cert revoke %s", rig.CertificateIn(key.Dir()))
 			if !copied {
@@ -93,7 +99,7 @@ func TestRevokedMemberCannotMisleadAServerThatStarts(t *testing.T) {
 				}
 			}()
 			server.Kill()
-			if !copied {
+			if !copied && !c.oldFile {
 				r.Must(os.RemoveAll(rig.StateDirOf(server))) // Its own file may have the revocation too, and then it never hears the thief.
 			}
 			for _, p := range honest { // So the thief is heard first. It could also just be the nearest.
