@@ -26,7 +26,9 @@ lost a command, and two missed the 10 s. Two small changes to the cores have fol
 - **700196683168623.** The store restarted in 4 s. A client then had a backlog with calls for 65,536
   values, while operators moved and split its tenant several times a second. It got a few answers between the moves, and
   one call was late. The seed no longer misses, which shows nothing about a fix. A scenario with 400 such calls, and a
-  move every 20 ms, was served in 4.5 s.
+  move every 20 ms, was served in 4.5 s. It takes a far client, and a move about once in its round trip: at 200 ms, 300
+  calls take 5.2 s with no moves and over 15 s with them. `TestBacklogOfLargeCallsIsServedThoughItsTenantKeepsMoving` is
+  expected to fail.
 
 ## The last hunt
 
