@@ -4,6 +4,7 @@
 package codec
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -20,7 +21,7 @@ const (
 )
 
 var (
-	encoder      = assert.Must(cbor.CoreDetEncOptions().EncMode())
+	encoder      = assert.Must(cbor.CoreDetEncOptions().UserBufferEncMode())
 	decoder      = newDecoder(cbor.ExtraDecErrorNone, maxElements)
 	exactDecoder = newDecoder(cbor.ExtraDecErrorUnknownField, maxElements)
 )
@@ -41,11 +42,21 @@ func Encode(v any) []byte {
 	return append([]byte{version}, assert.Must(encoder.Marshal(v))...)
 }
 
+// EncodeLarge is Encode for a value of up to about some size. It makes one copy of the value, where Encode makes four.
+func EncodeLarge(v any, size int) []byte {
+	buffer := bytes.NewBuffer(append(make([]byte, 0, 1+size), version))
+	assert.NoError(encoder.MarshalToBuffer(v, buffer))
+	return buffer.Bytes()
+}
+
 // Part is a value that is already encoded. Encode copies it into any record that holds it.
 type Part = cbor.RawMessage
 
 // EncodePart returns v as a Part.
 func EncodePart(v any) Part { return assert.Must(encoder.Marshal(v)) }
+
+// DecodePart is the inverse of EncodePart.
+func DecodePart(part Part, v any) error { return decoder.Unmarshal(part, v) }
 
 // Decode fills v from data, and keeps no reference to data. It skips the fields that v lacks.
 func Decode(data []byte, v any) error { return decode(decoder, data, v) }

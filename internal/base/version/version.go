@@ -53,6 +53,16 @@ const (
 
 	// EarlyMilestones makes a change of members a milestone when it is committed, and not only when it has settled.
 	EarlyMilestones = Third
+
+	// PackedOwners stores and sends the tenants as an owners.Table, and so allows 20 million of them.
+	PackedOwners = Third
+
+	// Churn lets creations and deletions share a log entry, remembers more commands, and leaves a group to the balancer
+	// though its tenants come and go.
+	Churn = Third
+
+	// ExpiringOffsets frees a deleted tenant's place among the advanced ones, once real time has passed its last timestamp.
+	ExpiringOffsets = Third
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/owners"
 )
 
 const (
@@ -47,6 +48,9 @@ type Backup struct {
 	LastGroup      ids.GroupID  `cbor:"7,keyasint"`
 	Initial        Initial      `cbor:"8,keyasint"`
 	BalancerPaused bool         `cbor:"9,keyasint,omitempty"`
+
+	// Owners holds the tenants from version.PackedOwners on. Until then each SavedGroup lists its own.
+	Owners *owners.Encoded `cbor:"16,keyasint,omitempty" since:"3"`
 
 	// Offsets includes the offsets of deleted tenants, and offsets that were announced but not yet in use.
 	Offsets     map[ids.TenantID]stamp.Timestamp `cbor:"10,keyasint,omitempty"`
@@ -124,8 +128,15 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		index[s.Address] = uint16(i)
 		b.Servers = append(b.Servers, SavedServer{Address: s.Address, Drained: s.Draining})
 	}
-	for _, g := range c.GroupsWhere(nil) {
-		saved := SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned, SplitFrom: g.SplitFrom}
+	if c.Version >= version.PackedOwners {
+		b.Owners = c.Owners.Encoded()
+	}
+	b.Groups = make([]SavedGroup, 0, len(c.inOrder))
+	for _, g := range c.inOrder {
+		saved := SavedGroup{ID: g.ID, Pinned: g.Pinned, SplitFrom: g.SplitFrom}
+		if b.Owners == nil {
+			saved.Tenants = c.Tenants(g.ID)
+		}
 		if g.Pinned || c.BalancerPaused {
 			for _, member := range g.Members {
 				saved.Members = append(saved.Members, index[member])
@@ -141,11 +152,26 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 }
 
 // Tenants counts the backup's tenants.
-func (b *Backup) Tenants() (n int) {
+func (b *Backup) Tenants() int {
+	n := b.Owners.Table().Len()
 	for _, g := range b.Groups {
 		n += len(g.Tenants)
 	}
 	return n
+}
+
+// owners returns the backup's tenants as a table, and by group, in whichever form it holds them.
+func (b *Backup) owners() (owners.Table, map[ids.GroupID]owners.List) {
+	if b.Owners != nil {
+		return b.Owners.Table(), b.Owners.Lists(MaxGroups)
+	}
+	lists, all := make(map[ids.GroupID]owners.List, len(b.Groups)), make([]Owned, len(b.Groups))
+	for i, g := range b.Groups {
+		lists[g.ID], all[i] = owners.ListOf(g.Tenants), Owned{Group: g.ID, Tenants: g.Tenants}
+	}
+	var v View
+	v.own(all)
+	return v.Owners, lists
 }
 
 // Floor returns a value above every group value that the old cluster can have issued up to now, even if the old
@@ -224,7 +250,7 @@ func (b *Backup) CheckCoversClocks(advancedTo stamp.Timestamp) *Error {
 // Outline returns a backup that is quick to check. If b passes Check, a restore refuses the outline just if it refuses b.
 func (b *Backup) Outline() *Backup {
 	outline := *b
-	outline.Groups, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil
+	outline.Groups, outline.Owners, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil, nil
 	return &outline
 }
 
@@ -238,19 +264,21 @@ func (b *Backup) valid() bool {
 		return false
 	case len(b.Servers) > ids.MaxServers || slices.ContainsFunc(b.Servers, badAddress):
 		return false
+	case b.Owners != nil && b.Version < version.PackedOwners:
+		return false
 	}
-	var previous ids.GroupID
-	var tenants []ids.TenantID
+	table, lists := b.owners()
+	previous, listed := ids.GroupID(0), 0
 	for _, g := range b.Groups {
-		if g.ID <= previous || len(g.Tenants) > MaxGroupTenants || !slices.IsSorted(g.Tenants) {
+		if g.ID <= previous || lists[g.ID].Len() > MaxGroupTenants || !slices.IsSorted(g.Tenants) {
 			return false
 		}
 		if len(g.Members) > ids.GroupSize || len(g.Members) > 0 && int(slices.Max(g.Members)) >= len(b.Servers) {
 			return false
 		}
-		previous, tenants = g.ID, append(tenants, g.Tenants...)
+		previous, listed = g.ID, listed+lists[g.ID].Len()
 	}
-	return previous <= b.LastGroup && !slices.Contains(tenants, 0) && len(sortedSet(tenants)) == b.Tenants()
+	return previous <= b.LastGroup && table.Of(0) == 0 && listed == table.Len() && listed == b.Tenants()
 }
 
 func badAddress(s SavedServer) bool { return s.Address == "" || !ids.ValidName(s.Address) }
@@ -283,13 +311,15 @@ func (b *Backup) withoutContents() *Backup {
 func (c *Catalog) checkRestore(op Operation) *Error {
 	switch b := op.Backup; {
 	case b != nil && b.Version > c.Version:
-		return refuse("restore it into a new cluster of a newer build", "the backup is of cluster version %d, and this cluster is at version %d", b.Version, c.Version)
+		return c.CheckVersionOf(op)
 	case b == nil || c.Initial.Groups == 0 && !b.valid():
 		return b.Check()
 	case c.Origin == originOf(op):
 		return nil
 	case c.Initial.Groups != 0:
 		return refuse("restore into a new store, on empty disks, in place of `tso init`", "this cluster has groups already")
+	case b.Tenants() > c.maxTenants():
+		return c.tooManyTenants()
 	case op.Force && op.To < b.Time:
 		return refuse("give the timestamp that the old clocks would show now", "--advanced-to is before the backup's time, %d", b.Time)
 	case b.Time > c.stoppedAt(op)+RestoreSlack && !op.Force:
@@ -321,7 +351,10 @@ func (c *Catalog) restore(op Operation) {
 	c.revokeKeys(op)
 	c.drainAgain(b.Servers)
 	c.layOut(b.Groups, b.Servers)
+	table, lists := b.owners()
+	c.populate(table, func(id ids.GroupID) owners.List { return lists[id] })
 	c.LastGroup = b.LastGroup
+	c.renewPastOfAdvanced()
 	for tenant, rates := range b.Limits {
 		c.setLimits([]ids.TenantID{tenant}, rates)
 	}

@@ -11,8 +11,12 @@
 package catalog
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/owners"
 )
 
 // Catalog is the state at one position of the log. Only Apply changes it.
@@ -20,7 +24,10 @@ type Catalog struct {
 	View
 	Ledger
 
-	tenants   map[ids.GroupID][]ids.TenantID       // The inverse of Owners. Each slice is sorted, and is never changed in place.
+	tenants   map[ids.GroupID]owners.List          // The inverse of Owners.
+	inOrder   []*Group                             // The values of Groups, by ID.
+	bySize    sizeHeap                             // See room.go.
+	accepted  acceptedIndex                        // See accepted.go.
 	led       map[ids.Address]map[ids.GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
 	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
 	change    change                               // What the entry being applied has done so far.
@@ -56,7 +63,9 @@ type Ledger struct {
 	// Every new tenant starts above the watermark. See watermark.go.
 	Watermark    stamp.Timestamp                  `cbor:"11,keyasint"`
 	DeletedAhead map[ids.TenantID]stamp.Timestamp `cbor:"27,keyasint,omitempty" since:"3"`
-	Horizon      Horizon                          `cbor:"4,keyasint"`
+	// PastOfAdvanced has a bound on the group values of each tenant that has an offset and does not exist. See expiry.go.
+	PastOfAdvanced map[ids.TenantID]stamp.Timestamp `cbor:"28,keyasint,omitempty" since:"3"`
+	Horizon        Horizon                          `cbor:"4,keyasint"`
 
 	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool         `cbor:"13,keyasint"`
@@ -76,14 +85,51 @@ func New() *Catalog {
 	return &Catalog{
 		View:      NewView(),
 		Ledger:    Ledger{Boots: map[ids.Address]ids.Nonce{}},
-		tenants:   map[ids.GroupID][]ids.TenantID{},
+		tenants:   map[ids.GroupID]owners.List{},
 		led:       map[ids.Address]map[ids.GroupID]bool{},
 		announced: map[ids.TenantID]bool{},
 	}
 }
 
 // Tenants returns a group's tenants in order. The caller must not change the slice.
-func (c *Catalog) Tenants(group ids.GroupID) []ids.TenantID { return c.tenants[group] }
+func (c *Catalog) Tenants(group ids.GroupID) []ids.TenantID { return c.tenants[group].Slice() }
+
+// TenantList is Tenants for a caller that may need only their number, or needs them later. It takes no time.
+func (c *Catalog) TenantList(group ids.GroupID) owners.List { return c.tenants[group] }
+
+// GroupsWhere returns the groups that match, by ID. A nil match takes all.
+func (c *Catalog) GroupsWhere(match func(*Group) bool) (found []*Group) {
+	if match == nil {
+		return slices.Clone(c.inOrder)
+	}
+	for _, g := range c.inOrder {
+		if match(g) {
+			found = append(found, g)
+		}
+	}
+	return found
+}
+
+// addGroup takes in an empty group, whose ID must be above all others.
+func (c *Catalog) addGroup(g *Group) {
+	c.Groups[g.ID], c.inOrder = g, append(c.inOrder, g)
+	c.bySize.set(g.ID, 0)
+	c.indexPrimary(g)
+}
+
+func (c *Catalog) dropGroup(g *Group) {
+	c.unindexPrimary(g)
+	delete(c.Groups, g.ID)
+	delete(c.tenants, g.ID)
+	at, _ := slices.BinarySearchFunc(c.inOrder, g.ID, func(g *Group, id ids.GroupID) int { return cmp.Compare(g.ID, id) })
+	c.inOrder = slices.Delete(c.inOrder, at, at+1)
+	c.bySize.remove(g.ID)
+}
+
+func (c *Catalog) setTenants(group ids.GroupID, tenants owners.List) {
+	c.tenants[group] = tenants
+	c.bySize.set(group, tenants.Len())
+}
 
 // Restarting reports whether the log has entered an era that no Restart command has opened yet. Until then the catalog
 // may lack committed writes, so Apply ignores every other command.
@@ -134,6 +180,9 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.applyProposal(cmd.Proposal)
 	case cmd.Submit != nil:
 		c.submit(cmd.Submit)
+		for _, more := range cmd.Submit.More {
+			c.submit(&Submit{Request: more.Request, Operations: []Operation{more.Operation}})
+		}
 	}
 	c.advanceTransfers()
 	return c.finishChange()

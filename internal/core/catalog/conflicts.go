@@ -14,15 +14,15 @@ import (
 
 // checkConflicts returns a Busy error if op must wait for a transfer.
 func (c *Catalog) checkConflicts(op Operation) *Error {
-	owners := map[ids.GroupID]bool{} // The groups of op's tenants.
+	homes := map[ids.GroupID]bool{} // The groups of op's tenants.
 	for _, tenant := range op.Tenants {
-		owners[c.Owners[tenant]] = true
+		homes[c.Owners.Of(tenant)] = true
 	}
 	for _, t := range c.Transfers {
 		sameTenant := overlap(op.Tenants, t.Tenants)
 		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
 		sameServer := op.is(Drain, Undrain) && t.Server == op.Server
-		mergedAway := t.Kind == Merge && (owners[t.Source] || t.Source == op.Target)
+		mergedAway := t.Kind == Merge && (homes[t.Source] || t.Source == op.Target)
 		if sameTenant || sameGroup || sameServer || mergedAway {
 			return busy("an earlier %s from group %d has not ended", t.Kind, t.Source)
 		}

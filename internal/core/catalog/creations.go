@@ -23,7 +23,7 @@ type Creation struct {
 // deferCreations remembers those tenants in needs that op has yet to make.
 func (c *Catalog) deferCreations(op Operation, needs []need) {
 	for _, need := range needs {
-		if c.Owners[need.tenant] != 0 {
+		if c.Owners.Of(need.tenant) != 0 {
 			continue
 		}
 		if c.Creations == nil {
@@ -38,7 +38,7 @@ func (c *Catalog) deferCreations(op Operation, needs []need) {
 func (c *Catalog) homesToCome(op Operation, needs []need) int {
 	deferred := 0
 	for _, need := range needs {
-		if c.Owners[need.tenant] == 0 {
+		if c.Owners.Of(need.tenant) == 0 {
 			deferred++
 		}
 	}
@@ -63,7 +63,7 @@ func (c *Catalog) finishCreations() {
 			continue
 		}
 		delete(c.Creations, tenant)
-		if c.Owners[tenant] == 0 {
+		if c.Owners.Of(tenant) == 0 {
 			ready[creation] = append(ready[creation], tenant)
 		}
 	}

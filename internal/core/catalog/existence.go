@@ -30,7 +30,7 @@ type Absence struct {
 // AbsenceOf describes those of some tenants that do not exist.
 func (c *Catalog) AbsenceOf(tenants []ids.TenantID) (a Absence) {
 	if c.Version >= version.CommandOutcomes {
-		absent := sortedSet(slices.DeleteFunc(slices.Clone(tenants), func(t ids.TenantID) bool { return c.Owners[t] != 0 }))
+		absent := sortedSet(slices.DeleteFunc(slices.Clone(tenants), func(t ids.TenantID) bool { return c.Owners.Of(t) != 0 }))
 		found := map[ids.TenantID]bool{}
 		for i := len(c.Deletions) - 1; i >= 0 && len(found) < len(absent); i-- {
 			if d := c.Deletions[i]; contains(absent, d.Tenant) && !found[d.Tenant] {
@@ -65,7 +65,7 @@ func (c *Catalog) Unchanged(op Operation) (unchanged []ids.TenantID) {
 	own := c.changedBy(op.ID)
 	for _, tenant := range op.Tenants {
 		_, pending := c.Creations[tenant]
-		exists := c.Owners[tenant] != 0 || pending
+		exists := c.Owners.Of(tenant) != 0 || pending
 		if exists == (op.Kind == Create) && !contains(own, tenant) {
 			unchanged = append(unchanged, tenant)
 		}
@@ -80,8 +80,8 @@ func (c *Catalog) changedBy(id uint64) []ids.TenantID {
 		return nil
 	}
 	own := difference(earlier.Tenants, earlier.Unchanged)
-	for _, later := range c.Accepted {
-		if earlier.At.Before(later.At) && later.Kind == earlier.Kind && overlap(later.Tenants, own) {
+	for _, later := range c.acceptedAfter(id) {
+		if later.Kind == earlier.Kind && overlap(later.Tenants, own) {
 			own = slices.DeleteFunc(own, func(t ids.TenantID) bool { return contains(later.Tenants, t) && !contains(later.Unchanged, t) })
 		}
 	}
@@ -91,6 +91,9 @@ func (c *Catalog) changedBy(id uint64) []ids.TenantID {
 // CheckVersionOf refuses an operation that has a field which the cluster's version lacks. The leader must call it before it
 // proposes one, because a member of an older build would stop at the entry.
 func (c *Catalog) CheckVersionOf(op Operation) *Error {
+	if b := op.Backup; b != nil && b.Version > c.Version {
+		return refuse("restore it into a new cluster of a newer build", "the backup is of cluster version %d, and this cluster is at version %d", b.Version, c.Version)
+	}
 	if op.MustChange && c.Version < version.CommandOutcomes {
 		return refuse("run `tso upgrade finalize` first", "a cluster at version %d cannot demand that tenants be new, or exist", c.Version)
 	}

@@ -17,7 +17,7 @@ import (
 //	0           is full
 //	1           has room for MaxCommandTenants, and no more
 //	2           is empty
-//	all others  have 36 or 37 tenants
+//	all others  have 196 or 197 tenants
 const (
 	firstGroup  ids.GroupID  = 1 << 62
 	firstTenant ids.TenantID = 1 << 63
@@ -110,7 +110,7 @@ func Largest(t testing.TB) *Catalog {
 	s.do(advanced)
 	s.do(Operation{Kind: Limit, Tenants: span(firstTenant, MaxLimits), Rates: Rates{Requests: math.MaxUint32, Values: math.MaxUint32}})
 
-	s.refuses(create(0, newTenant), "4000000 tenants at most")
+	s.refuses(create(0, newTenant), "20000000 tenants at most")
 	s.refuses(split(fullGroup, firstTenant), "100000 groups at most")
 	s.refuses(move(fullGroup, s.Tenants(plainGroup)[0]), "over 250000 tenants")
 	s.refuses(forced(advance(firstTenant+MaxOffsets, dawn+hour)), "100000 different tenants at most")
@@ -164,11 +164,13 @@ func Restored(t testing.TB, b *Backup) *Catalog {
 // clone returns a fixture that shares nothing that Apply changes. It is faster than loading a snapshot.
 func (s *fixture) clone(t testing.TB) *fixture {
 	c, copied := *s.Catalog, *s
-	c.Owners, c.Offsets, c.tenants, c.announced = maps.Clone(c.Owners), maps.Clone(c.Offsets), maps.Clone(c.tenants), maps.Clone(c.announced)
+	c.Offsets, c.tenants, c.announced = maps.Clone(c.Offsets), maps.Clone(c.tenants), maps.Clone(c.announced)
 	c.Limits = maps.Clone(c.Limits)
 	c.Groups, c.Servers, c.led = maps.Clone(c.Groups), maps.Clone(c.Servers), maps.Clone(c.led)
-	for id, g := range c.Groups {
-		c.Groups[id] = new(*g)
+	c.inOrder, c.bySize = slices.Clone(c.inOrder), sizeHeap{slices.Clone(c.bySize.groups), maps.Clone(c.bySize.places)}
+	for i, g := range c.inOrder {
+		c.inOrder[i] = new(*g)
+		c.Groups[g.ID] = c.inOrder[i]
 	}
 	for address, server := range c.Servers {
 		c.Servers[address] = new(*server)
@@ -177,6 +179,7 @@ func (s *fixture) clone(t testing.TB) *fixture {
 		c.led[address] = maps.Clone(groups)
 	}
 	c.Accepted, c.Deletions = slices.Clone(c.Accepted), slices.Clone(c.Deletions)
+	c.indexAccepted()
 	for kind, list := range c.History.ByKind {
 		c.History.ByKind[kind] = slices.Clone(list)
 	}

@@ -1,5 +1,7 @@
 package catalog
 
+import "github.com/ledgerline/tso/internal/base/version"
+
 // The catalog limits both its own size and the work of one entry. A command that would exceed a limit is refused, and
 // changes nothing.
 
@@ -7,8 +9,8 @@ package catalog
 // TestLargestCatalogFitsAllThatCarriesIt reaches them all at once.
 const (
 	MaxGroups  = 100_000
-	MaxTenants = 4_000_000
-	MaxOffsets = 100_000 // Tenants that have ever been advanced.
+	MaxTenants = 20_000_000
+	MaxOffsets = 100_000 // Tenants that have been advanced; see expiry.go for deleted ones.
 	MaxLimits  = 100_000 // Tenants that an operator has limited.
 
 	// The queue of transfers has room for queuedCommands of the largest commands. One that finds it full must wait.
@@ -21,7 +23,7 @@ const (
 	// maxMerges is how many merges are remembered, so that a repeated merge is recognised.
 	maxMerges = MaxCommandGroups
 	// maxAccepted is how many commands are remembered, and maxAcceptedNames how many tenants and groups they may name in all.
-	maxAccepted      = 4096
+	maxAccepted      = 16_384
 	maxAcceptedNames = maxTransferTenants
 	// maxDeletions is how many deleted tenants are remembered, so that a repeated delete is told from one in the wrong cluster.
 	maxDeletions = maxTransferTenants
@@ -41,3 +43,26 @@ const (
 	groupWork     = 64
 	copiesPerWork = 16
 )
+
+// maxTenants returns the limit that is in force.
+func (c *Catalog) maxTenants() int {
+	if c.Version < version.PackedOwners {
+		return 4_000_000
+	}
+	return MaxTenants
+}
+
+// maxAccepted returns the limit that is in force.
+func (c *Catalog) maxAccepted() int {
+	if c.Version < version.Churn {
+		return 4096
+	}
+	return maxAccepted
+}
+
+func (c *Catalog) tooManyTenants() *Error {
+	if c.maxTenants() < MaxTenants {
+		return refuse("delete some, or run `tso upgrade finalize`", "a cluster at version %d has %d tenants at most", c.Version, c.maxTenants())
+	}
+	return refuse("delete some, or start another cluster", "a cluster has %d tenants at most", MaxTenants)
+}

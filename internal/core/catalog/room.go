@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -37,20 +36,31 @@ func (c *Catalog) forecast(more ...*Transfer) *forecast {
 	return f
 }
 
-func (f *forecast) size(id ids.GroupID) int { return len(f.catalog.tenants[id]) + f.arriving[id] }
+func (f *forecast) size(id ids.GroupID) int { return f.catalog.tenants[id].Len() + f.arriving[id] }
 
 // smallestGroups returns up to n groups that may be given new tenants, by size and then by ID.
 func (f *forecast) smallestGroups(n int) (smallest []ids.GroupID) {
-	bySize := map[int][]ids.GroupID{}
-	for id := range f.catalog.Groups {
-		if size := f.size(id); !f.merging[id] {
-			bySize[size] = append(bySize[size], id)
+	// Transfers only make a group larger, or rule it out. So the answer is among the n smallest that no transfer concerns, and
+	// those that are smaller still.
+	var found []sized
+	unconcerned := 0
+	for g := range f.catalog.bySize.ascending() {
+		if f.merging[g.id] {
+			continue
+		}
+		found = append(found, sized{g.size + f.arriving[g.id], g.id})
+		if f.arriving[g.id] == 0 {
+			unconcerned++
+		}
+		if unconcerned >= n {
+			break
 		}
 	}
-	for _, size := range slices.Sorted(maps.Keys(bySize)) {
-		smallest = append(smallest, sortedSet(bySize[size])...)
+	slices.SortFunc(found, sized.compare)
+	for _, g := range found[:min(n, len(found))] {
+		smallest = append(smallest, g.id)
 	}
-	return smallest[:min(n, len(smallest))]
+	return smallest
 }
 
 // checkRoom refuses one command's transfers if they could make a group too large, or the groups too many.

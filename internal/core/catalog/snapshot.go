@@ -1,11 +1,15 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 type snapshot struct {
@@ -13,9 +17,33 @@ type snapshot struct {
 	Ledger *Ledger `cbor:"2,keyasint"`
 }
 
-// Snapshot encodes the whole catalog. Equal catalogs give equal bytes.
-func (c *Catalog) Snapshot() []byte {
-	return codec.Encode(snapshot{View: *c.Whole(), Ledger: &c.Ledger})
+// These are the usual sizes in a snapshot: of a group or a server, of an offset or a command, and of a tenant in a list.
+const (
+	recordBytes = 128
+	offsetBytes = 32
+	listedBytes = 5
+)
+
+// Snapshot encodes the whole catalog. Catalogs that have applied the same log give equal bytes.
+func (c *Catalog) Snapshot() []byte { return c.Freeze()() }
+
+// Freeze returns a function that gives the catalog's present Snapshot, from any goroutine and however the catalog has changed
+// meanwhile. Freeze copies no tenant, so nearly all the work is the function's.
+func (c *Catalog) Freeze() func() []byte {
+	l := c.Ledger // Deletions, Merges and the trail's digests are only appended to, and other lists are replaced whole.
+	l.Boots, l.Creations = maps.Clone(l.Boots), maps.Clone(l.Creations)
+	l.DeletedAhead, l.PastOfAdvanced = maps.Clone(l.DeletedAhead), maps.Clone(l.PastOfAdvanced)
+	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
+	l.Outages, l.FormerMembers = slices.Clone(l.Outages), slices.Clone(l.FormerMembers)
+	for i, t := range l.Transfers {
+		l.Transfers[i] = new(*t)
+	}
+	for kind, events := range l.History.ByKind {
+		l.History.ByKind[kind] = slices.Clone(events)
+	}
+	s := snapshot{View: *c.Whole(), Ledger: &l}
+	size := s.View.ApproximateBytes() + offsetBytes*(2*len(l.Accepted)+len(l.Deletions))
+	return func() []byte { return codec.EncodeLarge(s, size) }
 }
 
 // Load is the inverse of Snapshot. It refuses a catalog whose version this build cannot run.
@@ -29,34 +57,72 @@ func Load(data []byte) (*Catalog, error) {
 		return nil, err
 	}
 	c.Follow(&s.View)
+	listed := s.View.Table.Table().Len()
 	for _, owned := range s.View.Owners {
-		c.tenants[owned.Group] = owned.Tenants
+		listed += len(owned.Tenants)
+	}
+	if listed != c.Owners.Len() || c.Owners.Of(0) != 0 {
+		return nil, errors.New("catalog snapshot: a tenant is in no group, or in two")
+	}
+	c.index()
+	if err := c.verifyRecords(); err != nil {
+		return nil, fmt.Errorf("catalog snapshot: %w", err)
+	}
+	return c, nil
+}
+
+// index works out all that a snapshot leaves out.
+func (c *Catalog) index() {
+	lists := c.Owners.Lists(MaxGroups)
+	c.inOrder = sortedWhere(c.Groups, nil, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
+	for _, g := range c.inOrder {
+		c.setTenants(g.ID, lists[g.ID])
+		if len(g.Members) > 0 { // Verify rejects a group with no members.
+			c.indexPrimary(g)
+		}
 	}
 	for tenant, record := range c.Offsets {
 		if record.Announced != 0 {
 			c.announced[tenant] = true
 		}
 	}
-	for _, g := range c.Groups {
-		if len(g.Members) > 0 { // Verify rejects a group with no members.
-			c.indexPrimary(g)
-		}
-	}
-	if err := c.Verify(); err != nil {
-		return nil, fmt.Errorf("catalog snapshot: %w", err)
-	}
-	return c, nil
+	c.indexAccepted()
 }
 
 // ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths.
-func (c *Catalog) ApproximateBytes() int { return 5*len(c.Owners) + 128*(len(c.Groups)+len(c.Servers)) }
+func (c *Catalog) ApproximateBytes() int {
+	tenants := c.Owners.Bytes()
+	if c.Version < version.PackedOwners {
+		tenants = listedBytes * c.Owners.Len()
+	}
+	return tenants + recordBytes*(len(c.Groups)+len(c.Servers))
+}
 
 // Verify checks the invariants that Apply keeps and relies on.
 func (c *Catalog) Verify() error {
+	for _, g := range c.inOrder {
+		tenants := c.Tenants(g.ID)
+		for i, tenant := range tenants {
+			if c.Owners.Of(tenant) != g.ID || i > 0 && tenant <= tenants[i-1] {
+				return fmt.Errorf("group %d: its tenants are out of order, or one is another's", g.ID)
+			}
+		}
+	}
+	return c.verifyRecords()
+}
+
+// verifyRecords is the part of Verify that reads no tenant.
+func (c *Catalog) verifyRecords() error {
+	if len(c.accepted.places) < len(c.Accepted) {
+		return errors.New("a command is remembered twice")
+	}
+	if len(c.inOrder) != len(c.Groups) || c.bySize.Len() != len(c.Groups) {
+		return errors.New("a group is missing from an index")
+	}
 	if c.Boots == nil {
 		return errors.New("a table is missing")
 	}
-	if len(c.Groups) > MaxGroups || len(c.Owners) > MaxTenants || len(c.Offsets) > MaxOffsets || len(c.Limits) > MaxLimits || len(c.Servers) > ids.MaxServers {
+	if len(c.Groups) > MaxGroups || c.Owners.Len() > MaxTenants || len(c.Offsets) > MaxOffsets || len(c.Limits) > MaxLimits || len(c.Servers) > ids.MaxServers {
 		return errors.New("a table is over its limit")
 	}
 	seals := map[ids.GroupID]ids.Revision{}
@@ -69,20 +135,20 @@ func (c *Catalog) Verify() error {
 		}
 	}
 	listed := 0
-	for _, g := range c.GroupsWhere(nil) {
+	for _, g := range c.inOrder {
 		if err := c.verifyGroup(g, seals[g.ID]); err != nil {
 			return fmt.Errorf("group %d: %w", g.ID, err)
 		}
-		listed += len(c.tenants[g.ID])
+		listed += c.tenants[g.ID].Len()
 	}
-	if listed != len(c.Owners) {
+	if listed != c.Owners.Len() {
 		return errors.New("a tenant is in no group, or in two")
 	}
 	return c.History.verify()
 }
 
 func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
-	tenants, primary := c.tenants[g.ID], c.Servers[g.Primary]
+	tenants, primary := c.tenants[g.ID].Len(), c.Servers[g.Primary]
 	switch {
 	case g.ID == 0 || g.ID > c.LastGroup:
 		return errors.New("its ID was never given out")
@@ -94,15 +160,10 @@ func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
 		return errors.New("its primary is dismissed, or is not its first member")
 	case !c.led[g.Members[0]][g.ID]:
 		return errors.New("its first member does not list it")
-	case len(tenants) > MaxGroupTenants:
-		return fmt.Errorf("it has %d tenants", len(tenants))
+	case tenants > MaxGroupTenants:
+		return fmt.Errorf("it has %d tenants", tenants)
 	case g.Seal.Revision != sealed:
 		return errors.New("its seal is not its transfer's")
-	}
-	for i, tenant := range tenants {
-		if c.Owners[tenant] != g.ID || i > 0 && tenant <= tenants[i-1] {
-			return errors.New("its tenants are out of order, or one is another's")
-		}
 	}
 	return nil
 }

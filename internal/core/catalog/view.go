@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/owners"
 )
 
 // View is the part of the catalog that says which group owns each tenant and which server leads each group. Every
@@ -19,7 +20,7 @@ type View struct {
 	Changed ids.Position    // The last entry that changed the view.
 	Servers map[ids.Address]*Server
 	Groups  map[ids.GroupID]*Group
-	Owners  map[ids.TenantID]ids.GroupID
+	Owners  owners.Table
 
 	Membership Membership // The store's members.
 
@@ -35,14 +36,13 @@ func NewView() View {
 	return View{
 		Servers: map[ids.Address]*Server{},
 		Groups:  map[ids.GroupID]*Group{},
-		Owners:  map[ids.TenantID]ids.GroupID{},
 		Offsets: map[ids.TenantID]Offset{},
 		Limits:  map[ids.TenantID]Rates{},
 	}
 }
 
 // GroupOf returns the group that owns a tenant, or nil.
-func (v *View) GroupOf(tenant ids.TenantID) *Group { return v.Groups[v.Owners[tenant]] }
+func (v *View) GroupOf(tenant ids.TenantID) *Group { return v.Groups[v.Owners.Of(tenant)] }
 
 // Incarnation returns the record of one incarnation, or nil if the address has no record or another incarnation's.
 func (v *View) Incarnation(address ids.Address, incarnation ids.Incarnation) *Server {
@@ -50,11 +50,6 @@ func (v *View) Incarnation(address ids.Address, incarnation ids.Incarnation) *Se
 		return s
 	}
 	return nil
-}
-
-// GroupsWhere returns the groups that match, by ID. A nil match takes all.
-func (v *View) GroupsWhere(match func(*Group) bool) []*Group {
-	return sortedWhere(v.Groups, match, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // ServersWhere returns the servers that match, by address. A nil match takes all.
@@ -90,6 +85,11 @@ type Delta struct {
 	RemovedGroups  []ids.GroupID `cbor:"10,keyasint,omitempty"`
 	Membership     *Membership   `cbor:"11,keyasint,omitempty"` // Nil if it has not been updated.
 
+	// Table replaces the view's owners, before Owners is applied. Only a whole view, an Init and a Restore have one.
+	Table *owners.Encoded `cbor:"17,keyasint,omitempty" since:"3"`
+
+	ExpiredOffsets []ids.TenantID `cbor:"18,keyasint,omitempty" since:"3"` // Removed before Offsets is applied.
+
 	Offsets     map[ids.TenantID]Offset `cbor:"12,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp         `cbor:"13,keyasint,omitempty"`
 	Limits      map[ids.TenantID]Rates  `cbor:"20,keyasint,omitempty"` // Zero Rates remove a limit.
@@ -109,6 +109,15 @@ type Resumed struct {
 	Epoch ids.Epoch
 	// Both are zero if they equal those of the group before, as they nearly always do. They would be most of the delta.
 	Floor, Ceiling stamp.Timestamp
+}
+
+// ApproximateBytes is about the size of the delta's encoding, if IDs and names are of usual lengths.
+func (d *Delta) ApproximateBytes() int {
+	bytes := d.Table.Table().Bytes() + recordBytes*(len(d.Groups)+len(d.Servers)) + offsetBytes*(len(d.Offsets)+len(d.Limits))
+	for _, owned := range d.Owners {
+		bytes += listedBytes * len(owned.Tenants)
+	}
+	return bytes
 }
 
 // ChangedGroups lists the groups that a delta names, other than those that it removes. A group may appear twice.
@@ -136,11 +145,7 @@ func (v *View) Follow(d *Delta) bool {
 	switch {
 	case d.Whole && v.Changed.Before(d.Position):
 		*v = NewView()
-		tenants := 0
-		for _, owned := range d.Owners {
-			tenants += len(owned.Tenants)
-		}
-		v.Owners = make(map[ids.TenantID]ids.GroupID, tenants) // Growing the map would double the time that this takes.
+		v.Groups = make(map[ids.GroupID]*Group, len(d.Groups))
 	case d.Whole || d.Previous != v.Changed:
 		return false
 	}
@@ -156,8 +161,12 @@ func (v *View) Follow(d *Delta) bool {
 		v.RevokedKeys = *d.RevokedKeys
 	}
 	v.followGroups(d)
-	for _, owned := range d.Owners {
-		v.own(owned)
+	if d.Table != nil {
+		v.Owners = d.Table.Table()
+	}
+	v.own(d.Owners)
+	for _, tenant := range d.ExpiredOffsets {
+		delete(v.Offsets, tenant)
 	}
 	maps.Copy(v.Offsets, d.Offsets)
 	for tenant, rates := range d.Limits {
@@ -195,12 +204,16 @@ func (v *View) followGroups(d *Delta) {
 	}
 }
 
-func (v *View) own(owned Owned) {
-	for _, tenant := range owned.Tenants {
-		if owned.Group == 0 {
-			delete(v.Owners, tenant)
-		} else {
-			v.Owners[tenant] = owned.Group
+func (v *View) own(changes []Owned) {
+	count := 0
+	for _, owned := range changes {
+		count += len(owned.Tenants)
+	}
+	rows := make([]owners.Row, 0, count)
+	for _, owned := range changes {
+		for _, tenant := range owned.Tenants {
+			rows = append(rows, owners.Row{Tenant: tenant, Group: owned.Group})
 		}
 	}
+	v.Owners = v.Owners.With(rows)
 }

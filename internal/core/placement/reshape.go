@@ -36,7 +36,7 @@ func (r *round) splitBusy() {
 			if g.hottestLoad.rate < busy || !g.hottestLoad.measured() || !r.movable(g) {
 				continue
 			}
-			if c.Owners[g.hottest] == g.ID && len(c.Tenants(g.ID)) > 1 && r.withinBudget(catalog.Split) {
+			if c.Owners[g.hottest] == g.ID && c.TenantList(g.ID).Len() > 1 && r.withinBudget(catalog.Split) {
 				// The group's rate is averaged over a longer time than the tenant's, so the two are not compared.
 				reason := fmt.Sprintf("the tenant had %.0f requests a second, and a tenant is busy from %.0f", g.hottestLoad.rate, busy)
 				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}, Reason: reason})
@@ -57,10 +57,10 @@ func (r *round) mergeSmall() {
 		if surplus <= 0 || !r.withinBudget(catalog.Merge) {
 			return
 		}
-		if g.taken || g.weight == 0 || !g.measured() || g.rate > heavy*r.level || r.Now.Apart(g.Touched) < stamp.Span(r.MergeAfter) {
+		if g.taken || g.weight == 0 || !g.measured() || g.rate > heavy*r.level || r.Now.Apart(max(g.Touched, g.Churned)) < stamp.Span(r.MergeAfter) {
 			continue
 		}
-		switch size := len(r.Catalog.Tenants(g.ID)); {
+		switch size := r.Catalog.TenantList(g.ID).Len(); {
 		case 2*size >= r.GroupSize, g.SplitFrom != 0 && size > 0:
 		case target == nil || tenants+size > r.GroupSize || rate+g.rate > heavy*r.level:
 			target, tenants, rate = g, size, g.rate

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/owners"
+)
+
+// Init and Restore both make a cluster's first groups, and then give them their tenants.
+
+func (c *Catalog) initialize(initial Initial) {
+	if c.Initial == initial {
+		return
+	}
+	c.Initial = initial
+	c.passLostCluster()
+	groups := make([]SavedGroup, initial.Groups)
+	for i := range groups {
+		groups[i].ID = ids.GroupID(i + 1)
+	}
+	c.layOut(groups, nil)
+	c.populate(owners.RoundRobin(initial.Tenants, initial.Groups), func(id ids.GroupID) owners.List {
+		count := (initial.Tenants + initial.Groups - uint64(id)) / initial.Groups
+		return owners.Spaced(ids.TenantID(id), ids.TenantID(initial.Groups), int(count))
+	})
+}
+
+// layOut makes a cluster's first groups, which must be in order of ID. A group keeps its saved members, among the former
+// servers, if its primary is here. The other groups get their primaries round robin.
+func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
+	usable := (*Server).Available
+	if len(c.ServersWhere(usable)) == 0 { // A restore has drained them all.
+		usable = func(s *Server) bool { return s != nil && s.State == Live }
+	}
+	spread, servers := NewSpread(&c.View, usable), c.ServersWhere(usable)
+	for i, saved := range groups {
+		members := []ids.Address{servers[i%len(servers)].Address}
+		if len(saved.Members) > 0 && usable(c.Servers[former[saved.Members[0]].Address]) {
+			members = nil
+			for _, index := range saved.Members {
+				member := former[index].Address
+				if usable(c.Servers[member]) && !slices.Contains(members, member) {
+					members = append(members, member)
+				}
+			}
+		}
+		c.LastGroup = saved.ID - 1
+		g := c.newGroup(spread.Fill(saved.ID, members), members[0])
+		g.Touched, g.Pinned, g.SplitFrom = c.Time, saved.Pinned, saved.SplitFrom
+		c.lift(g, c.Watermark)
+	}
+}
+
+// populate gives the groups that layOut has just made their tenants. The table and the lists must agree.
+func (c *Catalog) populate(table owners.Table, listOf func(ids.GroupID) owners.List) {
+	c.Owners = table
+	for _, g := range c.inOrder {
+		c.setTenants(g.ID, listOf(g.ID))
+	}
+	if c.Version >= version.PackedOwners {
+		c.change.Table = table.Encoded()
+	} else {
+		c.change.Owners = append(c.change.Owners, c.listOwners()...)
+	}
+}

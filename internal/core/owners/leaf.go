@@ -1,0 +1,151 @@
+package owners
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// A leaf is up to maxRows rows in order of tenant. It has the same bytes in memory, on a disk and in a message, and they never
+// change. Numbers are big-endian:
+//
+//	first tenant (8) | least group (8) | rows-1 (1) | tenant width (1) | group width (1) | group step (1) | rows
+//
+// A row is its tenant less the first, and its group less the least, each in as many bytes as the leaf's width for it. Tenants
+// of width zero are consecutive. Groups of width zero rise by the step, which is 0 or 1. So consecutive tenants take 2 bytes each
+// among 20,000 groups, or none as `tso init` lays them out, and 10 million random IDs take 9 bytes each.
+type leaf []byte
+
+const (
+	maxRows = 256
+
+	leastGroupAt  = 8
+	lastRowAt     = 16
+	tenantWidthAt = 17
+	groupWidthAt  = 18
+	groupStepAt   = 19
+	headerBytes   = 20
+)
+
+func (l leaf) first() ids.TenantID { return ids.TenantID(binary.BigEndian.Uint64(l)) }
+func (l leaf) last() ids.TenantID  { return l.tenant(l.rows() - 1) }
+func (l leaf) rows() int           { return int(l[lastRowAt]) + 1 }
+func (l leaf) rowBytes() int       { return int(l[tenantWidthAt]) + int(l[groupWidthAt]) }
+
+// number reads the number of some width that ends at a place. The header makes room for a whole word before any row.
+func (l leaf) number(end int, width byte) uint64 {
+	return binary.BigEndian.Uint64(l[end-8:end]) & (math.MaxUint64 >> ((64 - 8*width) & 63))
+}
+
+func (l leaf) tenant(row int) ids.TenantID {
+	width := l[tenantWidthAt]
+	if width == 0 {
+		return l.first() + ids.TenantID(row)
+	}
+	return l.first() + ids.TenantID(l.number(headerBytes+row*l.rowBytes()+int(width), width))
+}
+
+func (l leaf) group(row int) ids.GroupID {
+	least, width := binary.BigEndian.Uint64(l[leastGroupAt:]), l[groupWidthAt]
+	if width == 0 {
+		return ids.GroupID(least + uint64(row)*uint64(l[groupStepAt]))
+	}
+	return ids.GroupID(least + l.number(headerBytes+(row+1)*l.rowBytes(), width))
+}
+
+// search returns the row that a tenant has, or would have. The tenant must not be before the first.
+func (l leaf) search(tenant ids.TenantID) (row int, found bool) {
+	rows, distance := l.rows(), uint64(tenant-l.first())
+	if l[tenantWidthAt] == 0 {
+		return int(min(distance, uint64(rows))), distance < uint64(rows)
+	}
+	span := uint64(l.last() - l.first())
+	if distance > span {
+		return rows, false
+	}
+	// A guess by proportion is a few rows out if the IDs are random, and so touches fewer cache lines than bisection.
+	row = int(float64(distance) / float64(max(span, 1)) * float64(rows-1))
+	for l.tenant(row) > tenant {
+		row--
+	}
+	for l.tenant(row) < tenant {
+		row++
+	}
+	return row, l.tenant(row) == tenant
+}
+
+// unpack appends the leaf's rows to a list.
+func (l leaf) unpack(to []Row) []Row {
+	first, least := uint64(l.first()), binary.BigEndian.Uint64(l[leastGroupAt:])
+	tenantWidth, groupWidth, step := l[tenantWidthAt], l[groupWidthAt], uint64(l[groupStepAt])
+	at := headerBytes
+	for i := range uint64(l.rows()) {
+		tenant, group := i, i*step
+		if tenantWidth != 0 {
+			at += int(tenantWidth)
+			tenant = l.number(at, tenantWidth)
+		}
+		if groupWidth != 0 {
+			at += int(groupWidth)
+			group = l.number(at, groupWidth)
+		}
+		to = append(to, Row{ids.TenantID(first + tenant), ids.GroupID(least + group)})
+	}
+	return to
+}
+
+// header returns a leaf that has yet to be given its rows, with room for a word beyond them.
+func header(first ids.TenantID, least ids.GroupID, rows int, tenantWidth, groupWidth, step byte) leaf {
+	size := headerBytes + rows*int(tenantWidth+groupWidth)
+	l := make(leaf, size, size+8)
+	binary.BigEndian.PutUint64(l, uint64(first))
+	binary.BigEndian.PutUint64(l[leastGroupAt:], uint64(least))
+	l[lastRowAt], l[tenantWidthAt], l[groupWidthAt], l[groupStepAt] = byte(rows-1), tenantWidth, groupWidth, step
+	return l
+}
+
+// pack returns the leaf of 1 to maxRows sorted rows.
+func pack(rows []Row) leaf {
+	first, least, most, rising := rows[0].Tenant, rows[0].Group, rows[0].Group, true
+	for i, row := range rows {
+		least, most = min(least, row.Group), max(most, row.Group)
+		rising = rising && row.Group == rows[0].Group+ids.GroupID(i)
+	}
+	span := uint64(rows[len(rows)-1].Tenant - first)
+	tenantWidth, groupWidth, step := widthOf(span), widthOf(uint64(most-least)), byte(0)
+	if span == uint64(len(rows)-1) {
+		tenantWidth = 0
+	}
+	if rising {
+		groupWidth, step = 0, 1
+	}
+	l := header(first, least, len(rows), tenantWidth, groupWidth, step)
+	// Each number is written as the front of a whole word, whose rest the next one overwrites.
+	room, at := l[:cap(l)], headerBytes
+	for _, row := range rows {
+		binary.BigEndian.PutUint64(room[at:], uint64(row.Tenant-first)<<((64-8*tenantWidth)&63))
+		at += int(tenantWidth)
+		binary.BigEndian.PutUint64(room[at:], uint64(row.Group-least)<<((64-8*groupWidth)&63))
+		at += int(groupWidth)
+	}
+	return l
+}
+
+func widthOf(n uint64) byte { return byte(bits.Len64(n)+7) / 8 }
+
+// valid reports whether some bytes are a leaf of tenants that come after another, each of which has a group.
+func (l leaf) valid(after ids.TenantID) bool {
+	if len(l) < headerBytes || l[tenantWidthAt] > 8 || l[groupWidthAt] > 8 || len(l) != headerBytes+l.rows()*l.rowBytes() || l.tenant(0) != l.first() {
+		return false
+	}
+	var room [maxRows]Row
+	for _, row := range l.unpack(room[:0]) {
+		if row.Tenant <= after || row.Group == 0 {
+			return false
+		}
+		after = row.Tenant
+	}
+	return true
+}
