@@ -54,7 +54,7 @@ func TestReleasedBackupRestoresEveryTenantAboveItsPast(t *testing.T) {
 		apply(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Version: version.Newest}})
 		apply(catalog.Command{Proposal: &catalog.Proposal{Server: "s", Incarnation: 1, Register: &catalog.Register{Build: version.Named("")}}})
 		apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{{Kind: catalog.Restore, Backup: b}}}})
-		for tenant := range old.Owners {
+		for tenant := range old.Owners.All() {
 			was, is := old.GroupOf(tenant), restored.GroupOf(tenant)
 			oldOffset, _ := old.OffsetOf(tenant)
 			offset, _ := restored.OffsetOf(tenant)

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-
-	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // acceptedIndex finds records in Ledger.Accepted, so that a command costs the same however many are remembered.

@@ -51,7 +51,7 @@ func TestARestoreStartsAboveAllThatFollowedTheBackup(t *testing.T) {
 
 			s := old.successor()
 			s.do(Operation{Kind: Restore, Backup: b, To: c.advancedTo})
-			for tenant := range old.Owners {
+			for tenant := range old.Owners.All() {
 				offset, _ := old.OffsetOf(tenant)
 				if past := old.highest() + offset; s.least(tenant) < past || s.Watermark < old.highest() {
 					t.Fatalf("tenant %d starts at %d, and new tenants at %d; it can have reached %d", tenant, s.least(tenant), s.Watermark, past)
@@ -126,7 +126,7 @@ func TestARestoreRefusesToGuess(t *testing.T) {
 	for mention, spoil := range map[string]func(s *fixture, b *Backup){
 		"groups already": func(s *fixture, _ *Backup) { s.do(Operation{Kind: Init, Initial: Initial{Groups: 1}}) },
 		"set the clocks": func(_ *fixture, b *Backup) { b.Time += stamp.Second },
-		"makes no sense": func(_ *fixture, b *Backup) { b.Groups[1].Tenants = b.Groups[0].Tenants },
+		"makes no sense": func(_ *fixture, b *Backup) { b.Groups[1].Tenants = []ids.TenantID{1} },
 		"use another":    func(_ *fixture, b *Backup) { b.Limit = stamp.Max },
 		"no server":      func(s *fixture, _ *Backup) { s.kill("s1", "s2") },
 	} {

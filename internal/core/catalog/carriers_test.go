@@ -3,7 +3,6 @@ package catalog_test
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -72,7 +71,7 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		restored := catalog.Restored(t, read)
-		if len(restored.Groups) != len(c.Groups) || len(restored.Offsets) != len(c.Offsets) || !maps.Equal(restored.Owners, c.Owners) {
+		if len(restored.Groups) != len(c.Groups) || len(restored.Offsets) != len(c.Offsets) || !bytes.Equal(codec.Encode(restored.Owners.Repacked().Encoded()), codec.Encode(c.Owners.Repacked().Encoded())) {
 			t.Error("the restored catalog has other groups, offsets or tenants")
 		}
 	})

@@ -7,16 +7,16 @@ import (
 )
 
 func TestConfirmedCommandIsNotUndoneByAnEarlierOne(t *testing.T) {
-	inGroup := func(id ids.GroupID) func(*fixture) bool { return func(s *fixture) bool { return s.Owners[1] == id } }
+	inGroup := func(id ids.GroupID) func(*fixture) bool { return func(s *fixture) bool { return s.Owners.Of(1) == id } }
 	for _, c := range []struct {
 		earlier, confirmed Operation
 		holds              func(*fixture) bool
 	}{
-		{remove(1), create(0, 1), func(s *fixture) bool { return s.Owners[1] != 0 }},
+		{remove(1), create(0, 1), func(s *fixture) bool { return s.Owners.Of(1) != 0 }},
 		{move(2, 1), move(1, 1), inGroup(1)},
 		{split(1, 1), create(1, 1), inGroup(1)},
 		{merge(2, 1), move(1, 1), inGroup(1)},
-		{merge(2, 1), create(1, 50), func(s *fixture) bool { return s.Owners[50] == 1 }},
+		{merge(2, 1), create(1, 50), func(s *fixture) bool { return s.Owners.Of(50) == 1 }},
 		{merge(2, 1), Operation{Kind: Pin, Groups: []ids.GroupID{1}}, func(s *fixture) bool { return s.Groups[1] != nil }},
 		{handover("s2", 1), handover("s1", 1), func(s *fixture) bool { return s.Groups[1].Primary == "s1" }},
 		{Operation{Kind: Drain, Server: "s1"}, handover("s1", 1), func(s *fixture) bool { return s.Groups[1].Primary == "s1" }},

@@ -31,11 +31,11 @@ func TestInterruptedCreateAboveFinishesOrIsUndone(t *testing.T) {
 			s.abandonCreate()
 			c.meanwhile(s)
 			s.allSave()
-			if offset, _ := s.OffsetOf(99); s.Owners[99] == 0 {
+			if offset, _ := s.OffsetOf(99); s.Owners.Of(99) == 0 {
 				t.Fatalf("tenant 99 does not exist, and has an offset of %d hours for good", offset/hour)
 			}
-			if s.least(99) < distantTarget || (s.Owners[99] == 2) != c.inTarget {
-				t.Errorf("tenant 99 starts at %d, in group %d", s.least(99), s.Owners[99])
+			if s.least(99) < distantTarget || (s.Owners.Of(99) == 2) != c.inTarget {
+				t.Errorf("tenant 99 starts at %d, in group %d", s.least(99), s.Owners.Of(99))
 			}
 		})
 	}
@@ -46,7 +46,7 @@ func TestInterruptedCreateAboveUndoesNoLaterDelete(t *testing.T) {
 	s.abandonCreate()
 	s.succeeded(s.ask(remove(99)))
 	s.settle()
-	if s.Owners[99] != 0 {
+	if s.Owners.Of(99) != 0 {
 		t.Error("tenant 99 was deleted, and exists")
 	}
 }
@@ -63,7 +63,7 @@ func TestCreateAboveThatWouldChangeTooManyGroupsChangesNothing(t *testing.T) {
 		s.ask(create)
 		s.allSave()
 		_, err := s.Plan(create, "")
-		if changed := len(s.Offsets) > 0 || len(s.Owners) > 1; (err != nil) != refused || changed == refused {
+		if changed := len(s.Offsets) > 0 || s.Owners.Len() > 1; (err != nil) != refused || changed == refused {
 			t.Errorf("with %d new tenants, a retry gets %v, and %d tenants have been advanced", fresh, err, len(s.Offsets))
 		}
 	}

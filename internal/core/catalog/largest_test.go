@@ -129,7 +129,7 @@ func Largest(t testing.TB) *Catalog {
 	for _, transfer := range s.Transfers {
 		queued += len(transfer.Tenants)
 	}
-	got := []int{len(s.Groups), len(s.Owners), len(s.announced), len(s.Servers), len(s.Transfers), queued, len(s.Merges), len(s.Accepted)}
+	got := []int{len(s.Groups), s.Owners.Len(), len(s.announced), len(s.Servers), len(s.Transfers), queued, len(s.Merges), len(s.Accepted)}
 	want := []int{MaxGroups, MaxTenants, MaxOffsets, ids.MaxServers, maxTransfers + maxClaims, maxTransferTenants, maxMerges, maxAccepted}
 	if !slices.Equal(got, want) {
 		t.Fatalf("the catalog's tables have %v entries; want %v", got, want)

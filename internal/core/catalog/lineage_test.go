@@ -141,7 +141,7 @@ func (l *lineage) check(result Result) {
 			continue
 		}
 		for _, tenant := range op.Tenants {
-			if _, suspended := l.OffsetOf(tenant); l.Owners[tenant] != 0 && !suspended && l.least(tenant) < op.To {
+			if _, suspended := l.OffsetOf(tenant); l.Owners.Of(tenant) != 0 && !suspended && l.least(tenant) < op.To {
 				l.t.Fatalf("%s was confirmed, and tenant %d is %d ms short", show(op), tenant, (op.To-l.least(tenant))/stamp.Millisecond)
 			}
 		}

@@ -81,8 +81,8 @@ func TestOnlyTheLeaderThatAnnouncedAnOffsetWithdrawsIt(t *testing.T) {
 		t.Errorf("an earlier term's announcement, since raised, is now %s", show(s.Offsets[1]))
 	}
 	s.allSave()
-	if s.Offsets[2] != (Offset{Withdrawn: true}) || s.Owners[50] != 0 {
-		t.Errorf("after the withdrawal, tenant 2 has %s, and tenant 50 is in group %d", show(s.Offsets[2]), s.Owners[50])
+	if s.Offsets[2] != (Offset{Withdrawn: true}) || s.Owners.Of(50) != 0 {
+		t.Errorf("after the withdrawal, tenant 2 has %s, and tenant 50 is in group %d", show(s.Offsets[2]), s.Owners.Of(50))
 	}
 }
 

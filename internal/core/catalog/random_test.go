@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -161,7 +162,7 @@ func (a *adversary) operation() Operation {
 		op.Rates = pick(a, []Rates{{}, {Requests: 10}, {Requests: 1000, Values: 50_000}})
 	}
 	if op.Kind == Split && len(op.Tenants) > 0 {
-		op.Groups = []ids.GroupID{a.Owners[op.Tenants[0]]}
+		op.Groups = []ids.GroupID{a.Owners.Of(op.Tenants[0])}
 	}
 	if op.is(Create, Drain) && a.IntN(2) == 0 {
 		op.Target, op.Groups = 0, nil
@@ -266,7 +267,7 @@ func (w *checker) fenceThenCarry() {
 			delete(w.issuers, tenant)
 		}
 	}
-	for tenant := range w.Owners {
+	for tenant := range w.Owners.All() {
 		g := w.GroupOf(tenant)
 		if g.Primary == "" || g.Seal.Covers(tenant) {
 			continue
@@ -291,7 +292,8 @@ func (w *checker) followerAgrees(d *Delta) {
 			current.Ceiling = g.Ceiling // Routine raises are not sent.
 		}
 	}
-	w.demand(bytes.Equal(codec.Encode(w.follower), codec.Encode(whole)), "following deltas gave a view other than the whole")
+	sameOwners := maps.Equal(maps.Collect(w.follower.Owners.All()), maps.Collect(whole.Owners.All()))
+	w.demand(sameOwners && bytes.Equal(codec.Encode(w.follower), codec.Encode(whole)), "following deltas gave a view other than the whole")
 }
 
 func (w *checker) everySubmissionEnds() {

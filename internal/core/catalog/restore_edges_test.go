@@ -29,7 +29,7 @@ func TestLateDeleteUndoesNoInitOrRestore(t *testing.T) {
 		late.ID, late.Basis = 1, new(s.Applied)
 		s.do(op)
 		s.insist(late)
-		if s.Owners[1] == 0 {
+		if s.Owners.Of(1) == 0 {
 			t.Errorf("a delete from before the %s has removed a tenant that it made", op.Kind)
 		}
 	}

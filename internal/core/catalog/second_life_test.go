@@ -29,7 +29,7 @@ func (s *fixture) runFlatOut() {
 
 func (s *fixture) startsAbove(old *fixture) {
 	s.t.Helper()
-	for tenant := range old.Owners {
+	for tenant := range old.Owners.All() {
 		offset, _ := old.OffsetOf(tenant)
 		if past := old.GroupOf(tenant).Ceiling + offset; s.least(tenant) < past {
 			s.t.Fatalf("tenant %d goes back by %d ms", tenant, (past-s.least(tenant))/stamp.Millisecond)

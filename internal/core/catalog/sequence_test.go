@@ -58,6 +58,9 @@ func (a *adversary) careless(backup *Backup) (cmd Command) {
 	for range pick(a, []int{0, 0, 1, 1, 2, 4}) {
 		distort.Field(a.Rand, &cmd)
 	}
+	if codec.Decode(codec.Encode(cmd), new(Command)) != nil { // A damaged table of tenants is refused before it can enter a log.
+		return a.careless(backup)
+	}
 	a.now = cmd.Time
 	return cmd
 }

@@ -112,7 +112,7 @@ func TestRestartFromOldDisksClearsAllThatTheyMayHaveLost(t *testing.T) {
 		s.register(server.Address, "")
 	}
 	s.do(Operation{Kind: Create, Tenants: []ids.TenantID{50}, Target: 4})
-	for tenant, group := range s.Owners {
+	for tenant, group := range s.Owners.All() {
 		s.servedAbove(tenant, group, past)
 	}
 }

@@ -34,7 +34,6 @@ func (c *Catalog) Freeze() func() []byte {
 	l.Boots, l.Creations = maps.Clone(l.Boots), maps.Clone(l.Creations)
 	l.DeletedAhead, l.PastOfAdvanced = maps.Clone(l.DeletedAhead), maps.Clone(l.PastOfAdvanced)
 	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
-	l.Outages, l.FormerMembers = slices.Clone(l.Outages), slices.Clone(l.FormerMembers)
 	for i, t := range l.Transfers {
 		l.Transfers[i] = new(*t)
 	}

@@ -65,7 +65,7 @@ func TestTransferSurvivesTheLossOfEveryServer(t *testing.T) {
 		}
 		s.settle()
 		s.outcome(request)
-		s.servedAbove(1, s.Owners[1], past)
+		s.servedAbove(1, s.Owners.Of(1), past)
 	})
 }
 
@@ -124,7 +124,7 @@ func TestOverlappingTransfersQueueAndEachCarriesTheLastCeiling(t *testing.T) {
 	for _, request := range requests {
 		s.outcome(request)
 	}
-	s.servedAbove(1, s.Owners[1], past)
+	s.servedAbove(1, s.Owners.Of(1), past)
 }
 
 func TestMergesIntoEachOtherLeaveOneGroup(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 // evenlyBusy has nine servers, each with twenty groups and 2,000 requests a second.
 func evenlyBusy(t *testing.T) *fixture {
 	s := begin(t, 9, 3, 180, 3600)
-	for tenant := range s.Owners {
+	for tenant := range s.Owners.All() {
 		s.rates[tenant] = 5
 	}
 	s.pass(30)
@@ -52,7 +52,7 @@ func TestOverloadedFleetUsesEveryServerInFull(t *testing.T) {
 func TestServersWithQueuesGiveWayToServersWithNone(t *testing.T) {
 	s := evenlyBusy(t)
 	s.limits = map[ids.Address]float64{"s1": 2150, "s2": 2150, "s3": 2150, "s4": 2150}
-	for tenant, group := range s.Owners {
+	for tenant, group := range s.Owners.All() {
 		if _, limited := s.limits[s.Groups[group].Primary]; limited {
 			s.rates[tenant] = 5.65
 		}
@@ -68,7 +68,7 @@ func TestServerThatIsSwampedByARiseInLoadKeepsWhatItCanCarry(t *testing.T) {
 	s := begin(t, 9, 3, 180, 3600)
 	s.pass(30)
 	s.limits = map[ids.Address]float64{"s1": 1800}
-	for tenant := range s.Owners {
+	for tenant := range s.Owners.All() {
 		s.rates[tenant] = 5
 	}
 	s.pass(30)

@@ -140,10 +140,10 @@ func (s *fixture) report() {
 // zipf spreads a rate over the tenants in a random order, with exponent 1.
 func (s *fixture) zipf(total float64) {
 	var sum float64
-	for rank := range len(s.Owners) {
+	for rank := range s.Owners.Len() {
 		sum += 1 / float64(rank+1)
 	}
-	for i, rank := range s.rand.Perm(len(s.Owners)) {
+	for i, rank := range s.rand.Perm(s.Owners.Len()) {
 		s.rates[ids.TenantID(i+1)] = total / sum / float64(rank+1)
 	}
 }

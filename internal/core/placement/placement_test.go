@@ -186,14 +186,14 @@ func TestBusyTenantIsSplitAwayAndNeverMergedBack(t *testing.T) {
 	s := begin(t, 3, 1, 60, 120)
 	s.rates[7] = 5000
 	s.pass(30)
-	if len(s.Groups) != 61 || len(s.Tenants(s.Owners[7])) != 1 {
-		t.Fatalf("there are %d groups, and tenant 7 is among %v", len(s.Groups), s.Tenants(s.Owners[7]))
+	if len(s.Groups) != 61 || len(s.Tenants(s.Owners.Of(7))) != 1 {
+		t.Fatalf("there are %d groups, and tenant 7 is among %v", len(s.Groups), s.Tenants(s.Owners.Of(7)))
 	}
 	clear(s.rates)
 	s.wantStill(5, "one quiet moment proves nothing")
 	s.pass(700)
-	if len(s.Groups) != 3*minGroupsPerServer || len(s.Tenants(s.Owners[7])) != 1 {
-		t.Fatalf("there are %d groups, and tenant 7 is among %v", len(s.Groups), s.Tenants(s.Owners[7]))
+	if len(s.Groups) != 3*minGroupsPerServer || len(s.Tenants(s.Owners.Of(7))) != 1 {
+		t.Fatalf("there are %d groups, and tenant 7 is among %v", len(s.Groups), s.Tenants(s.Owners.Of(7)))
 	}
 }
 

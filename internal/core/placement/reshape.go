@@ -30,13 +30,13 @@ func (r *round) splitBusy() {
 		}
 		rate += g.rate
 	}
-	busy := max(busyShare*rate/float64(len(r.donors)), busyTenants*rate/float64(len(c.Owners)), minBusyRate)
+	busy := max(busyShare*rate/float64(len(r.donors)), busyTenants*rate/float64(c.Owners.Len()), minBusyRate)
 	for _, s := range r.weighed {
 		for _, g := range s.leads {
 			if g.hottestLoad.rate < busy || !g.hottestLoad.measured() || !r.movable(g) {
 				continue
 			}
-			if c.Owners[g.hottest] == g.ID && c.TenantList(g.ID).Len() > 1 && r.withinBudget(catalog.Split) {
+			if c.Owners.Of(g.hottest) == g.ID && c.TenantList(g.ID).Len() > 1 && r.withinBudget(catalog.Split) {
 				// The group's rate is averaged over a longer time than the tenant's, so the two are not compared.
 				reason := fmt.Sprintf("the tenant had %.0f requests a second, and a tenant is busy from %.0f", g.hottestLoad.rate, busy)
 				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}, Reason: reason})

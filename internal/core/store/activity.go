@@ -68,7 +68,7 @@ func (m *Member) Activity(run Runner, of report.Subject) (a report.Activity) {
 		m.now = at
 		watch := m.catalog.Tenants(of.Group)
 		if of.Tenant != 0 {
-			of.Group, watch = m.catalog.Owners[of.Tenant], []ids.TenantID{of.Tenant}
+			of.Group, watch = m.catalog.Owners.Of(of.Tenant), []ids.TenantID{of.Tenant}
 		}
 		if g := m.catalog.Groups[of.Group]; g != nil && g.Primary != "" && len(watch) > 0 {
 			m.send(g.Primary, &msg.Message{Watch: watch[:min(len(watch), msg.BusiestTenants)]})

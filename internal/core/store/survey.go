@@ -87,6 +87,7 @@ func (s *survey) catchUp(c *catalog.Catalog) bool {
 		for _, owned := range d.Owners {
 			s.groups.reread(owned.Group)
 		}
+		s.offsets.reread(d.ExpiredOffsets...)
 		for tenant := range d.Offsets {
 			s.offsets.reread(tenant)
 		}

@@ -38,7 +38,7 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 	m, random := sized(t, catalog.Initial{Groups: groups, Tenants: tenants}), rand.New(rand.NewPCG(1, 2))
 	change := func() {
 		some, target := []ids.TenantID{1 + ids.TenantID(random.IntN(tenants))}, 1+ids.GroupID(random.IntN(groups))
-		source := []ids.GroupID{m.catalog.Owners[some[0]]}
+		source := []ids.GroupID{m.catalog.Owners.Of(some[0])}
 		ops := []catalog.Operation{
 			{Kind: catalog.Move, Tenants: some, Target: target},
 			{Kind: catalog.Merge, Groups: source, Target: target},
@@ -58,8 +58,8 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 			}
 			event(1)
 		})
-		if want := m.Status(runAtOnce); !reflect.DeepEqual(got, want) || got.Totals().Tenants != len(m.catalog.Owners) {
-			t.Fatalf("in round %d the status has %+v; want %+v, and %d tenants", round, got.Totals().Tenants, want.Totals().Tenants, len(m.catalog.Owners))
+		if want := m.Status(runAtOnce); !reflect.DeepEqual(got, want) || got.Totals().Tenants != m.catalog.Owners.Len() {
+			t.Fatalf("in round %d the status has %+v; want %+v, and %d tenants", round, got.Totals().Tenants, want.Totals().Tenants, m.catalog.Owners.Len())
 		}
 	}
 	if c := m.catalog; len(c.Merges) < 20 || c.LastGroup < groups+20 || len(c.Transfers) > 0 || len(m.stats.surveys) > 0 {

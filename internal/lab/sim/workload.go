@@ -176,10 +176,10 @@ func (r *SeededRun) newTenant() ids.TenantID {
 func (r *SeededRun) drawOperation(kind catalog.Kind) catalog.Operation {
 	c, tenant := r.Catalog(), r.DrawTenant()
 	group := func(t ids.TenantID) ids.GroupID {
-		if c.Owners[t] == 0 || r.Chance(0.2) {
+		if c.Owners.Of(t) == 0 || r.Chance(0.2) {
 			return ids.GroupID(1 + r.Rand.IntN(int(c.LastGroup)))
 		}
-		return c.Owners[t]
+		return c.Owners.Of(t)
 	}
 	op := catalog.Operation{Kind: kind}
 	tenants, groups, server := []ids.TenantID{tenant}, []ids.GroupID{group(tenant)}, Pick(r.Rand, r.Servers...).Address

@@ -71,7 +71,7 @@ func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *t
 	leader, survivor := s.Leader(), s.Follower()
 	scene.Each(sim.Where(s.Members, func(m *sim.Machine) bool { return m != survivor }), func(m *sim.Machine) { m.SlowDisk(20 * sim.Milli) })
 	s.Begin(scene.Create(99))
-	s.Until("the survivor has saved the entry", func() bool { return survivor.Drive.Catalog().Owners[99] != 0 })
+	s.Until("the survivor has saved the entry", func() bool { return survivor.Drive.Catalog().Owners.Of(99) != 0 })
 	heal := s.Disturb(s.Others(survivor), []*sim.Machine{survivor}, sim.Noise{Loss: 1})
 	s.Perform(scene.Create(99))
 	leader.PowerOff()

@@ -114,7 +114,7 @@ func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 	s.Run(4 * time.Second)
 	heal()
 	s.Run(20 * time.Second)
-	if current.Drive.Catalog().Owners[99] == 0 {
+	if current.Drive.Catalog().Owners.Of(99) == 0 {
 		t.Errorf("%v never failed, and its disk has lost a confirmed create", current)
 	}
 	if successor.Member().Outsider() {
@@ -239,7 +239,7 @@ func TestRestartLosesNothingThatAReachableMemberHolds(t *testing.T) {
 	holder.SlowDisk(time.Second)
 	scene.Each(all, (*sim.Machine).Start)
 	s.Run(10 * time.Second)
-	s.Expect(s.Catalog().Owners[99] != 0, "a confirmed create is undone")
+	s.Expect(s.Catalog().Owners.Of(99) != 0, "a confirmed create is undone")
 }
 
 // A removal is in the logs of the leader and of the member that it removes, and is not committed. That member wins the
@@ -310,7 +310,7 @@ func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
 	s := scene.NewScenario(t)
 	members, server, heal := secondStore(s)
 	heal()
-	s.Until("the old disk has been replaced", func() bool { return members[1].Drive.Catalog().Owners[99] != 0 })
+	s.Until("the old disk has been replaced", func() bool { return members[1].Drive.Catalog().Owners.Of(99) != 0 })
 	server.Resume()
 	s.Until("the server registers with the real store", func() bool { return s.Catalog().Servers[server.Address].State == catalog.Live })
 	s.Expect(members[0].Member().Outsider(), "the removed member still counts itself a member")
@@ -328,7 +328,7 @@ func TestMemberThatHasLeftASecondStoreTakesPartInFailovers(t *testing.T) {
 	members, _, heal := secondStore(s)
 	returned := members[1]
 	heal()
-	s.Until("the old disk has been replaced", func() bool { return returned.Drive.Catalog().Owners[99] != 0 })
+	s.Until("the old disk has been replaced", func() bool { return returned.Drive.Catalog().Owners.Of(99) != 0 })
 	s.Run(5 * time.Second)
 	scene.Each(sim.Where(s.Followers(), func(m *sim.Machine) bool { return m != returned })[:2], (*sim.Machine).Kill)
 	s.Primary(1).Kill()
@@ -364,7 +364,7 @@ func TestDeafServerOfASecondStoreIsNoWitnessAgainstTheRealOne(t *testing.T) {
 	s.Disturb(s.Others(server), []*sim.Machine{server}, sim.Noise{Loss: 1})
 	heal()
 	s.Cut([]*sim.Machine{server}, s.Clients)
-	s.Until("the old disk has been replaced", func() bool { return members[1].Drive.Catalog().Owners[99] != 0 })
+	s.Until("the old disk has been replaced", func() bool { return members[1].Drive.Catalog().Owners.Of(99) != 0 })
 	server.Resume()
 	scene.Each(s.Members, (*sim.Machine).Kill)
 	s.Run(time.Second) // The leases run out.
@@ -473,7 +473,7 @@ func TestRivalStoresBothStopUntilOneIsSwitchedOff(t *testing.T) {
 	server.Kill() // It remembers the second store, and so would be a witness in the next restart.
 	server.Start()
 	s.Served()
-	s.Expect(absent.Drive.Catalog().Owners[99] != 0, "the real store has lost a confirmed create")
+	s.Expect(absent.Drive.Catalog().Owners.Of(99) != 0, "the real store has lost a confirmed create")
 }
 
 // Only the servers can lead an old disk to the present members, and a thief testifies far more often than they do.

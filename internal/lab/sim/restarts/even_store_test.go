@@ -78,7 +78,7 @@ func TestCommandIsConfirmedThoughOneDiskIsSlow(t *testing.T) {
 		s.B.SlowDisk(map[bool]time.Duration{true: 2500 * sim.Milli, false: 200 * sim.Milli}[fault])
 		s.Run(5 * time.Second)
 		if !confirmedWithin(s, 5*time.Minute, scene.Create(99)) {
-			t.Errorf("not confirmed in 5 minutes; the slow disk has the tenant: %t", s.B.Drive.Catalog().Owners[99] != 0)
+			t.Errorf("not confirmed in 5 minutes; the slow disk has the tenant: %t", s.B.Drive.Catalog().Owners.Of(99) != 0)
 		}
 	})
 }

@@ -36,7 +36,7 @@ func TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost(t *testing.T) {
 			}
 			s.Run(time.Second)
 			restarted := s.Catalog().Applied
-			differ := s.Catalog().Owners[100] == 0 && s.A.Member().Catalog().Owners[100] != 0
+			differ := s.Catalog().Owners.Of(100) == 0 && s.A.Member().Catalog().Owners.Of(100) != 0
 			s.Expect(differ && overtaken == (restarted.Revision > lost.Revision),
 				"A is at %v and the store at %v, so this test proves nothing", lost, restarted)
 
@@ -46,7 +46,7 @@ func TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost(t *testing.T) {
 			// The wait is short, because a leader and a member whose logs never match trade ever more messages.
 			hasNewLog := func() bool { return !s.A.Member().Catalog().Applied.Before(restarted) }
 			s.Expect(s.Await(time.Second, hasNewLog), "A has not taken the new log")
-			s.Expect(s.A.Member().Catalog().Owners[100] == 0, "A still has a tenant that the restart lost")
+			s.Expect(s.A.Member().Catalog().Owners.Of(100) == 0, "A still has a tenant that the restart lost")
 			s.Perform(scene.Create(99))
 			s.Expect(s.Catalog().Applied.Term == restarted.Term, "A's return cost the store its leader")
 		})

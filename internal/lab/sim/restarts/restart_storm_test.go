@@ -285,7 +285,7 @@ func (s *storeStorm) healAndJudge() {
 		}
 	}
 	for _, tenant := range s.confirmed {
-		if s.Catalog().Owners[tenant] == 0 {
+		if s.Catalog().Owners.Of(tenant) == 0 {
 			s.Failf("undone create: tenant %d", tenant)
 		}
 	}

@@ -68,7 +68,7 @@ func (s tenantless) Step(now clock.Instant, from ids.Address, message *msg.Messa
 	if message.Deltas != nil {
 		message = &msg.Message{Cluster: message.Cluster, Deltas: slices.Clone(message.Deltas)}
 		for i := range message.Deltas {
-			message.Deltas[i].Owners = nil
+			message.Deltas[i].Owners, message.Deltas[i].Table = nil, nil
 		}
 	}
 	s.Server.Step(now, from, message)
