@@ -55,25 +55,32 @@ func (l leaf) group(row int) ids.GroupID {
 	return ids.GroupID(least + l.number(headerBytes+(row+1)*l.rowBytes(), width))
 }
 
-// search returns the row that a tenant has, or would have. The tenant must not be before the first.
-func (l leaf) search(tenant ids.TenantID) (row int, found bool) {
+// search returns a tenant's row. The tenant must not be before the first. The argument next is the first tenant of the next leaf,
+// or zero if there is none.
+func (l leaf) search(tenant, next ids.TenantID) (row int, found bool) {
 	rows, distance := l.rows(), uint64(tenant-l.first())
 	if l[tenantWidthAt] == 0 {
-		return int(min(distance, uint64(rows))), distance < uint64(rows)
+		return int(distance), distance < uint64(rows)
 	}
-	span := uint64(l.last() - l.first())
-	if distance > span {
-		return rows, false
+	if next == 0 {
+		next = l.last()
 	}
-	// A guess by proportion is a few rows out if the IDs are random, and so touches fewer cache lines than bisection.
-	row = int(float64(distance) / float64(max(span, 1)) * float64(rows-1))
-	for l.tenant(row) > tenant {
-		row--
+	// If the IDs are at all even, a guess by proportion is a few rows out, and touches fewer cache lines than bisection.
+	low, high := 0, rows-1
+	row = int(min(float64(distance)/float64(max(next-l.first(), 1))*float64(rows), float64(high)))
+	for stride := 1; low <= high; stride *= 2 {
+		switch at := l.tenant(row); {
+		case at == tenant:
+			return row, true
+		case at < tenant:
+			low = row + 1
+			row = min(row+stride, (low+high)/2)
+		default:
+			high = row - 1
+			row = max(row-stride, (low+high)/2)
+		}
 	}
-	for l.tenant(row) < tenant {
-		row++
-	}
-	return row, l.tenant(row) == tenant
+	return 0, false
 }
 
 // unpack appends the leaf's rows to a list.

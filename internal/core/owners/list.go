@@ -1,7 +1,7 @@
 package owners
 
 import (
-	"slices"
+	"math/bits"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -39,86 +39,81 @@ func (l List) Slice() []ids.TenantID {
 	return tenants
 }
 
-// Has reports whether the list has a tenant.
-func (l List) Has(tenant ids.TenantID) bool {
-	if l.listed != nil || l.count == 0 {
-		_, found := slices.BinarySearch(l.listed, tenant)
-		return found
-	}
-	distance, step := tenant-l.first, max(l.step, 1)
-	return tenant >= l.first && distance%step == 0 && distance/step < ids.TenantID(l.count)
-}
-
 // Lists returns the tenants of each group that has any. It gives up, and returns nil, at more than so many groups.
 func (t Table) Lists(maxGroups int) map[ids.GroupID]List {
-	type building struct {
-		List
-		uneven bool
+	var room [maxRows]Row
+	leaves, groups := t.root.appendLeaves(nil), tallies{places: make([]tally, 16)}
+	for _, l := range leaves {
+		for _, row := range l.unpack(room[:0]) {
+			groups.add(row)
+		}
+		if groups.used > maxGroups {
+			return nil
+		}
 	}
-	var groups byGroup[building]
-	for tenant, group := range t.All() {
-		b := groups.at(group)
-		switch b.count {
-		case 0:
-			b.first = tenant
-			groups.ids = append(groups.ids, group)
-			if len(groups.ids) > maxGroups {
-				return nil
+	lists, filling, anyUneven := make(map[ids.GroupID]List, groups.used), make([][]ids.TenantID, len(groups.places)), false
+	for at, g := range groups.places {
+		if g.uneven {
+			tenants := make([]ids.TenantID, g.count)
+			lists[g.id], filling[at], anyUneven = ListOf(tenants), tenants[:0], true
+		} else if g.id != 0 {
+			lists[g.id] = Spaced(g.last-g.step*ids.TenantID(g.count-1), g.step, int(g.count))
+		}
+	}
+	if !anyUneven {
+		return lists
+	}
+	for _, l := range leaves {
+		for _, row := range l.unpack(room[:0]) {
+			if list := &filling[groups.placeOf(row.Group)]; *list != nil {
+				*list = append(*list, row.Tenant)
 			}
-		case 1:
-			b.step = tenant - b.first
-		default:
-			b.uneven = b.uneven || tenant != b.first+ids.TenantID(b.count)*b.step
 		}
-		b.count++
-	}
-	anyUneven := false
-	for _, id := range groups.ids {
-		if b := groups.at(id); b.uneven {
-			b.listed, anyUneven = make([]ids.TenantID, 0, b.count), true
-		}
-	}
-	for tenant, group := range t.All() {
-		if !anyUneven {
-			break
-		}
-		if b := groups.at(group); b.uneven {
-			b.listed = append(b.listed, tenant)
-		}
-	}
-	lists := make(map[ids.GroupID]List, len(groups.ids))
-	for _, id := range groups.ids {
-		lists[id] = groups.at(id).List
 	}
 	return lists
 }
 
-// byGroup is a map with a cache in front, since Lists looks in it twice for each tenant. Groups' IDs are given out in order,
-// so few share a place in the cache.
-type byGroup[V any] struct {
-	ids    []ids.GroupID
-	values map[ids.GroupID]*V
-	cache  []cached[V]
+// tally sums up the tenants of one group that have been read so far.
+type tally struct {
+	id         ids.GroupID
+	last, step ids.TenantID
+	count      uint32
+	uneven     bool
 }
 
-type cached[V any] struct {
-	id    ids.GroupID
-	value *V
+// tallies is a hash table with linear probing. Lists looks in it twice for each tenant, and a map of pointers would double its cache misses.
+type tallies struct {
+	places []tally // A power of two, and at most half full.
+	used   int
 }
 
-func (m *byGroup[V]) at(id ids.GroupID) *V {
-	if len(m.values) >= len(m.cache)/2 {
-		m.cache = make([]cached[V], max(4*len(m.cache), 16))
+func (t *tallies) placeOf(id ids.GroupID) int {
+	at := int(uint64(id) * 0x9e3779b97f4a7c15 >> bits.LeadingZeros64(uint64(len(t.places)-1))) // Fibonacci hashing.
+	for t.places[at].id != id && t.places[at].id != 0 {
+		at = (at + 1) & (len(t.places) - 1)
 	}
-	place := &m.cache[id&ids.GroupID(len(m.cache)-1)]
-	if place.id != id {
-		if m.values == nil {
-			m.values = map[ids.GroupID]*V{}
-		}
-		if m.values[id] == nil {
-			m.values[id] = new(V)
-		}
-		*place = cached[V]{id, m.values[id]}
+	return at
+}
+
+func (t *tallies) add(row Row) {
+	g := &t.places[t.placeOf(row.Group)]
+	step := row.Tenant - g.last
+	*g = tally{id: row.Group, last: row.Tenant, step: step, count: g.count + 1, uneven: g.uneven || g.count > 1 && step != g.step}
+	if g.count == 1 {
+		t.used++
+		t.makeRoom()
 	}
-	return place.value
+}
+
+func (t *tallies) makeRoom() {
+	if 2*t.used <= len(t.places) {
+		return
+	}
+	old := t.places
+	t.places = make([]tally, 2*len(old))
+	for _, g := range old {
+		if g.id != 0 {
+			t.places[t.placeOf(g.id)] = g
+		}
+	}
 }

@@ -32,8 +32,15 @@ type node struct {
 }
 
 type branch struct {
-	firsts   []ids.TenantID // The first tenant under each child.
-	children []node
+	count    int
+	firsts   [maxChildren]ids.TenantID // The first tenant under each child.
+	children [maxChildren]node
+}
+
+// siblings are some nodes of one height, in order, that have yet to be given a branch.
+type siblings struct {
+	firsts []ids.TenantID
+	nodes  []node
 }
 
 const (
@@ -50,14 +57,18 @@ func (t Table) Bytes() int { return t.bytes }
 
 // Of returns the group that owns a tenant, or zero.
 func (t Table) Of(tenant ids.TenantID) ids.GroupID {
-	n := t.root
-	for n.branch != nil {
-		n = n.branch.children[n.branch.childFor(tenant)]
+	n, next := t.root, ids.TenantID(0)
+	for b := n.branch; b != nil; b = n.branch {
+		at := b.childFor(tenant)
+		if at+1 < b.count {
+			next = b.firsts[at+1]
+		}
+		n = b.children[at]
 	}
 	if n.leaf == nil || tenant < n.leaf.first() {
 		return 0
 	}
-	if row, found := n.leaf.search(tenant); found {
+	if row, found := n.leaf.search(tenant, next); found {
 		return n.leaf.group(row)
 	}
 	return 0
@@ -66,7 +77,7 @@ func (t Table) Of(tenant ids.TenantID) ids.GroupID {
 // childFor returns the last child that begins at or before a tenant, or else the first. Tenants come in no order, so the search
 // has no jump that could be mispredicted.
 func (b *branch) childFor(tenant ids.TenantID) (at int) {
-	for n := len(b.firsts); n > 1; n -= n / 2 {
+	for n := b.count; n > 1; n -= n / 2 {
 		var passed int
 		if b.firsts[at+n/2] <= tenant {
 			passed = 1
@@ -95,7 +106,7 @@ func (n node) appendLeaves(to []leaf) []leaf {
 		return append(to, n.leaf)
 	}
 	if n.branch != nil {
-		for _, child := range n.branch.children {
+		for _, child := range n.branch.children[:n.branch.count] {
 			to = child.appendLeaves(to)
 		}
 	}
@@ -124,23 +135,23 @@ func (e *editor) edit(to []node, n node, changes []Row) []node {
 		return e.editLeaf(to, n.leaf, changes)
 	}
 	b, done := n.branch, 0
-	edited := branch{make([]ids.TenantID, 0, len(b.firsts)+1), make([]node, 0, len(b.firsts)+1)}
+	edited := siblings{make([]ids.TenantID, 0, b.count+1), make([]node, 0, b.count+1)}
 	keep := func(upTo int) {
-		edited.firsts, edited.children = append(edited.firsts, b.firsts[done:upTo]...), append(edited.children, b.children[done:upTo]...)
+		edited.firsts, edited.nodes = append(edited.firsts, b.firsts[done:upTo]...), append(edited.nodes, b.children[done:upTo]...)
 	}
 	for len(changes) > 0 {
 		at, own := b.childFor(changes[0].Tenant), len(changes)
-		if at+1 < len(b.firsts) {
+		if at+1 < b.count {
 			own, _ = slices.BinarySearchFunc(changes, b.firsts[at+1], func(r Row, next ids.TenantID) int { return cmp.Compare(r.Tenant, next) })
 		}
 		keep(at)
-		before := max(len(edited.children)-1, 0) // A small leaf may replace the one before it too.
-		edited.children = e.edit(edited.children, b.children[at], changes[:own])
-		edited.firsts = appendFirsts(edited.firsts[:before], edited.children[before:])
+		before := max(len(edited.nodes)-1, 0) // A small leaf may replace the one before it too.
+		edited.nodes = e.edit(edited.nodes, b.children[at], changes[:own])
+		edited.firsts = appendFirsts(edited.firsts[:before], edited.nodes[before:])
 		changes, done = changes[own:], at+1
 	}
-	keep(len(b.children))
-	return edited.split(to)
+	keep(b.count)
+	return edited.appendBranches(to)
 }
 
 func (e *editor) editLeaf(to []node, l leaf, changes []Row) []node {
@@ -199,14 +210,13 @@ func appendFirsts(to []ids.TenantID, nodes []node) []ids.TenantID {
 	return to
 }
 
-// split appends to a list as many branches as b's children need.
-func (b branch) split(to []node) []node {
-	if n := len(b.children); n > 0 && n <= maxChildren {
-		return append(to, node{branch: &b})
-	}
-	for from, upTo := range evenParts(len(b.children), maxChildren) {
-		// The parts are copied, or each would keep in memory the leaves that the others have since replaced.
-		to = append(to, node{branch: &branch{slices.Clone(b.firsts[from:upTo]), slices.Clone(b.children[from:upTo])}})
+// appendBranches appends to a list as many branches as the siblings need.
+func (s siblings) appendBranches(to []node) []node {
+	for from, upTo := range evenParts(len(s.nodes), maxChildren) {
+		b := &branch{count: upTo - from}
+		copy(b.firsts[:], s.firsts[from:upTo])
+		copy(b.children[:], s.nodes[from:upTo])
+		to = append(to, node{branch: b})
 	}
 	return to
 }
@@ -214,13 +224,13 @@ func (b branch) split(to []node) []node {
 // rootOf puts branches above some nodes of one height, until there is one.
 func rootOf(nodes []node) node {
 	for len(nodes) > 1 {
-		nodes = branch{appendFirsts(nil, nodes), nodes}.split(nil)
+		nodes = siblings{appendFirsts(nil, nodes), nodes}.appendBranches(nil)
 	}
 	if len(nodes) == 0 {
 		return node{}
 	}
 	root := nodes[0]
-	for root.branch != nil && len(root.branch.children) == 1 {
+	for root.branch != nil && root.branch.count == 1 {
 		root = root.branch.children[0]
 	}
 	return root

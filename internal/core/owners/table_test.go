@@ -27,10 +27,10 @@ func expectRows(t *testing.T, table Table, want map[ids.TenantID]ids.GroupID) {
 		t.Fatalf("the table counts %d rows and yields %d, which are not the %d wanted", table.Len(), len(got), len(want))
 	}
 	lists, listed := table.Lists(math.MaxInt), 0
-	for tenant, group := range want {
+	for tenant := range want {
 		for _, near := range []ids.TenantID{tenant - 1, tenant, tenant + 1} {
-			if got := table.Of(near); got != want[near] || lists[group].Has(near) != (got == group) {
-				t.Fatalf("tenant %d is in group %d, and group %d lists it: %t; want group %d", near, got, group, lists[group].Has(near), want[near])
+			if got := table.Of(near); got != want[near] {
+				t.Fatalf("tenant %d is in group %d; want group %d", near, got, want[near])
 			}
 		}
 	}
@@ -119,6 +119,24 @@ func FuzzDecode(f *testing.F) {
 			expectRows(t, decoded.Table(), maps.Collect(decoded.Table().All()))
 		}
 	})
+}
+
+// BenchmarkFind compares a table, as `tso init` makes it, with a map.
+func BenchmarkFind(b *testing.B) {
+	for name, tenants := range map[string]uint64{"40000": 40_000, "10000000": 10_000_000} {
+		table, asked := RoundRobin(tenants, 2000), make([]ids.TenantID, 1<<20)
+		for i := range asked {
+			asked[i] = ids.TenantID(1 + rand.Uint64N(tenants))
+		}
+		plain := maps.Collect(table.All())
+		for way, find := range map[string]func(ids.TenantID) ids.GroupID{"table": table.Of, "map": func(t ids.TenantID) ids.GroupID { return plain[t] }} {
+			b.Run(name+"/"+way, func(b *testing.B) {
+				for i := 0; b.Loop(); i++ {
+					i += int(find(asked[i%len(asked)]) & 1) // Each search waits for the last, as a request's does.
+				}
+			})
+		}
+	}
 }
 
 // BenchmarkTenMillion has its tenants in 20,000 groups, at random.
