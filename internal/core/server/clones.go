@@ -59,7 +59,7 @@ func (s *Server) followExclusive() {
 }
 
 func (s *Server) hasSealAfter(position ids.Position) bool {
-	for id := range s.current.primaries {
+	for id := range s.current.sealed {
 		if s.view.Groups[id].Seal.Revision > position.Revision {
 			return true
 		}

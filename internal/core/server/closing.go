@@ -18,13 +18,13 @@ type closing struct {
 	final        *catalog.Closing // Of every group that the incarnation led when it stopped.
 }
 
-// reportOn returns what has been taken in those of this server's groups that match. It is nil if the cluster takes no reports.
-func (s *Server) reportOn(match func(ids.GroupID) bool) *catalog.Closing {
+// reportOn returns what has been taken in those of some groups that match. It is nil if the cluster takes no reports.
+func (s *Server) reportOn(groups map[ids.GroupID]*primary, match func(ids.GroupID) bool) *catalog.Closing {
 	if s.view.Version < version.ClosingCeilings {
 		return nil
 	}
 	report := &catalog.Closing{Taken: map[ids.GroupID]stamp.Timestamp{}}
-	for id, p := range s.current.primaries {
+	for id, p := range groups {
 		if match(id) {
 			report.Taken[id] = p.Last()
 		}
@@ -36,7 +36,7 @@ func (s *Server) reportOn(match func(ids.GroupID) bool) *catalog.Closing {
 func (s *Server) confirmSeals() {
 	s.current.closing.sealsChecked = s.now
 	upTo := s.current.fenced.Revision
-	report := s.reportOn(func(id ids.GroupID) bool {
+	report := s.reportOn(s.current.sealed, func(id ids.GroupID) bool {
 		sealed := s.view.Groups[id].Seal.Revision
 		return sealed != 0 && sealed <= upTo
 	})
@@ -55,6 +55,6 @@ func (s *Server) confirmSealsAgain() {
 // keepFinalReport must be called before the incarnation stops, and drops its allocators.
 func (s *Server) keepFinalReport() {
 	if !s.current.stopped {
-		s.current.closing.final = s.reportOn(func(ids.GroupID) bool { return true })
+		s.current.closing.final = s.reportOn(s.current.primaries, func(ids.GroupID) bool { return true })
 	}
 }
