@@ -43,7 +43,7 @@ var (
 // Encode returns w's record, and its padding. A file is the record of a Write with a Snapshot, followed by those of later
 // Writes. Only the last keeps its padding.
 func Encode(w Write) []byte {
-	body := &pb.Message{Snapshot: w.Snapshot, Entries: w.Entries}
+	body := &pb.Message{Snapshot: w.WithData().Snapshot, Entries: w.Entries}
 	if state := w.HardState; state != nil {
 		body.Term, body.Vote, body.Commit = new(state.GetTerm()), new(state.GetVote()), new(state.GetCommit())
 	}

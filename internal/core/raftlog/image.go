@@ -17,6 +17,21 @@ type Write struct {
 	// Padding is a number of zeros to put after this write. They test that the disk has room, and keep that room for later
 	// writes, which overwrite them.
 	Padding int
+
+	// Data, if set, encodes the Snapshot's data, which the core has left out since that would take too long. It may be called from
+	// any goroutine.
+	Data func() []byte
+	// Compacts says that the write leaves the log as it was, apart from the entries that its Snapshot replaces. So nothing need wait
+	// until it is saved.
+	Compacts bool
+}
+
+// WithData returns the write with its Snapshot's data in place.
+func (w Write) WithData() Write {
+	if w.Data != nil {
+		w.Snapshot, w.Data = &pb.Snapshot{Data: w.Data(), Metadata: w.Snapshot.Metadata}, nil
+	}
+	return w
 }
 
 // Image is what a disk holds: the Sum of its writes. Entries are consecutive, from the index after the snapshot's.
@@ -36,7 +51,7 @@ func Sum(writes ...Write) (sum Write) {
 func (w *Write) absorb(next Write) {
 	w.Padding += next.Padding
 	if next.Snapshot != nil {
-		w.Snapshot, w.Entries = next.Snapshot, nil
+		w.Snapshot, w.Data, w.Entries = next.Snapshot, next.Data, nil
 	}
 	if len(next.Entries) > 0 {
 		kept := len(w.Entries)

@@ -163,7 +163,7 @@ var bugs = []bug{
 		"c.settleAnnounced()", "for tenant := range c.announced { c.setOffset(tenant, Offset{InUse: c.Offsets[tenant].InUse}) }").
 		caughtBy(simulator+"restarts", "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
-		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(t.Tenants[0], Offset{})"),
+		"c.reassign(source.ID, Owned{Tenants: t.Tenants})", "c.reassign(source.ID, Owned{Tenants: t.Tenants}); c.setOffset(t.Tenants[0], Offset{})"),
 	plant("an advance lifts no floor", "core/catalog/transfer.go",
 		"c.liftAbove(source, t.Tenants, t.To)", ""),
 

@@ -310,7 +310,7 @@ var testedBugs = []bug{
 		" || contains(op.Groups, a.Target)", "").
 		caughtBy("internal/core/catalog", "TestLateCommandUndoesNoLaterOneEvenIfThatChangedNothing"),
 	plant("of several forgotten commands, the oldest is noted", "core/catalog/accepted.go",
-		"c.LastDropped, c.Accepted = a.At,", "c.LastDropped = c.Accepted[0].At; c.Accepted =").
+		"c.LastDropped = c.Accepted[0].At", "if c.LastDropped.Revision == 0 { c.LastDropped = c.Accepted[0].At }").
 		caughtBy(simulator+"commands", "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
 	plant("a majority of the listed servers' clocks is enough", "core/store/walltime/servers.go",
 		" + len(unlisted)", "").caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),
