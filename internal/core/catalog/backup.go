@@ -160,6 +160,11 @@ func (b *Backup) Tenants() int {
 	return n
 }
 
+// ApproximateBytes is about the size of the backup's encoding, unless its groups list their tenants.
+func (b *Backup) ApproximateBytes() int {
+	return b.Owners.Table().Bytes() + offsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits))
+}
+
 // owners returns the backup's tenants as a table, and by group, in whichever form it holds them.
 func (b *Backup) owners() (owners.Table, map[ids.GroupID]owners.List) {
 	if b.Owners != nil {

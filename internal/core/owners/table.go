@@ -47,6 +47,8 @@ const (
 	maxChildren = 32
 	// A leaf with fewer than minRows takes in the one before it, or deletions could leave a leaf for each tenant.
 	minRows = maxRows / 4
+	// framingBytes is the most that CBOR puts before a leaf.
+	framingBytes = 3
 )
 
 // Len returns the number of tenants.
@@ -189,13 +191,13 @@ func (t *Table) drop(to []Row, l leaf) []Row {
 	if l == nil {
 		return to
 	}
-	t.rows, t.bytes = t.rows-l.rows(), t.bytes-len(l)
+	t.rows, t.bytes = t.rows-l.rows(), t.bytes-len(l)-framingBytes
 	return l.unpack(to)
 }
 
 // add counts a leaf in the totals, and appends it to a list.
 func (t *Table) add(to []node, l leaf) []node {
-	t.rows, t.bytes = t.rows+l.rows(), t.bytes+len(l)
+	t.rows, t.bytes = t.rows+l.rows(), t.bytes+len(l)+framingBytes
 	return append(to, node{leaf: l})
 }
 

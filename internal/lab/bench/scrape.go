@@ -18,7 +18,11 @@ func scrape(address string) (f footprint, allocations float64) {
 
 // metricsOf returns a process's Prometheus metrics, or none if it does not answer.
 func metricsOf(address string) map[string]float64 {
-	response, err := (&http.Client{Timeout: scrapeTimeout}).Get("http://" + address + "/metrics")
+	return metricsAt(nil, "http://"+address)
+}
+
+func metricsAt(transport http.RoundTripper, origin string) map[string]float64 {
+	response, err := (&http.Client{Transport: transport, Timeout: scrapeTimeout}).Get(origin + "/metrics")
 	if err != nil {
 		return nil
 	}

@@ -27,6 +27,11 @@ func (c *Cluster) InitAhead(ctx context.Context, groups, tenants int) error {
 		g := &b.Groups[i%groups]
 		g.Tenants = append(g.Tenants, ids.TenantID(i+1))
 	}
+	return c.RestoreMadeUp(ctx, b)
+}
+
+// RestoreMadeUp restores a backup of a cluster that never ran.
+func (c *Cluster) RestoreMadeUp(ctx context.Context, b *catalog.Backup) error {
 	dir, err := os.MkdirTemp("", "tso-ahead-")
 	if err != nil {
 		return err
