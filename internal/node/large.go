@@ -3,7 +3,6 @@ package node
 import (
 	"maps"
 	"sync"
-	"unsafe"
 	"weak"
 
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -13,27 +12,20 @@ import (
 // its bytes. But those are as large as the catalog, and are kept only while some link is using them.
 type largeEncoder struct {
 	mu      sync.Mutex
-	encoded map[weak.Pointer[msg.Message]]weakBytes
+	encoded map[weak.Pointer[msg.Message]]weak.Pointer[[]byte]
 }
 
-// weakBytes is a slice that does not keep its memory from the collector.
-type weakBytes struct {
-	first weak.Pointer[byte]
-	size  int
-}
-
-func (e *largeEncoder) encode(m *msg.Message) []byte {
+func (e *largeEncoder) encode(m *msg.Message) *[]byte {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	maps.DeleteFunc(e.encoded, func(_ weak.Pointer[msg.Message], b weakBytes) bool { return b.first.Value() == nil })
-	known := e.encoded[weak.Make(m)]
-	if first := known.first.Value(); first != nil {
-		return unsafe.Slice(first, known.size)
+	maps.DeleteFunc(e.encoded, func(_ weak.Pointer[msg.Message], payload weak.Pointer[[]byte]) bool { return payload.Value() == nil })
+	if payload := e.encoded[weak.Make(m)].Value(); payload != nil {
+		return payload
 	}
 	if e.encoded == nil {
-		e.encoded = map[weak.Pointer[msg.Message]]weakBytes{}
+		e.encoded = map[weak.Pointer[msg.Message]]weak.Pointer[[]byte]{}
 	}
-	payload := m.Encode()
-	e.encoded[weak.Make(m)] = weakBytes{weak.Make(&payload[0]), len(payload)}
+	payload := new(m.Encode())
+	e.encoded[weak.Make(m)] = weak.Make(payload)
 	return payload
 }
