@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 )
 
 type snapshot struct {
@@ -88,13 +87,10 @@ func (c *Catalog) index() {
 	c.indexAccepted()
 }
 
-// ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths.
+// ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths. Callers allow time by it,
+// so a tenant counts for no less than in a list: however well it is packed, a member that loads it must index it.
 func (c *Catalog) ApproximateBytes() int {
-	tenants := c.Owners.Bytes()
-	if c.Version < version.PackedOwners {
-		tenants = listedBytes * c.Owners.Len()
-	}
-	return tenants + recordBytes*(len(c.Groups)+len(c.Servers))
+	return max(c.Owners.Bytes(), listedBytes*c.Owners.Len()) + recordBytes*(len(c.Groups)+len(c.Servers))
 }
 
 // Verify checks the invariants that Apply keeps and relies on.
