@@ -96,7 +96,9 @@ func (s *fixture) fillQueue(first ids.GroupID) {
 // Largest returns a catalog that has reached every limit at once. On the way it checks that each limit holds.
 func Largest(t testing.TB) *Catalog {
 	s := large(t, 0, 0)
-	s.do(merge(plainGroup, span(plainGroup+1, maxMerges)...))
+	for i, sources := range slices.Collect(slices.Chunk(span(plainGroup+1, maxMerges), maxMerges/4)) { // No one group has room for all.
+		s.do(merge(plainGroup+ids.GroupID(i)*3*maxMerges, sources...))
+	}
 	var splits []Operation
 	for _, id := range span(plainGroup+1+maxMerges, maxMerges) {
 		splits = append(splits, split(id, s.Tenants(id)[0]))
