@@ -24,6 +24,9 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
+// scatteredBytes is the most that the tenants can add if their IDs are random: 7 bytes of ID, 3 of group, and a share of a header.
+const scatteredBytes = catalog.MaxTenants * 104 / 10
+
 func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 	t.Parallel()
 	c := catalog.Largest(t)
@@ -47,7 +50,7 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 			Entries:   []*pb.Entry{{Term: &term, Index: new(index + 1), Data: codec.Encode(restore)}},
 			HardState: &pb.HardState{Term: &term, Commit: &index},
 		})
-		t.Logf("the snapshot has %d bytes", len(snapshot))
+		fits(t, len(snapshot)+scatteredBytes, transport.MaxPayloadBytes)
 		admit := carry(t, &msg.Message{Detour: &msg.Detour{Message: &msg.Message{JoinReply: file}}}, transport.MaxPayloadBytes)
 		image, _, err := raftlog.Decode(admit.Detour.Message.JoinReply)
 		if err != nil {
@@ -65,7 +68,7 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 
 	check("a backup", func(t *testing.T) {
 		file := backup.Encode(saved)
-		fits(t, len(file), min(backup.MaxBytes, admin.MaxResponseBytes))
+		fits(t, len(file)+scatteredBytes, min(backup.MaxBytes, admin.MaxResponseBytes))
 		read, err := backup.Decode(file)
 		if err != nil {
 			t.Fatal(err)
