@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
+	"github.com/ledgerline/tso/internal/base/socket"
 	"github.com/ledgerline/tso/internal/net/async"
 	"github.com/ledgerline/tso/internal/net/frame"
 	"github.com/ledgerline/tso/internal/net/patience"
@@ -90,15 +91,15 @@ func greet(conn net.Conn, opening []byte) (frame.Hello, bool) {
 
 // read begins the connection's calls, until it ends.
 func (s *session) read() {
-	in, held := make([]byte, maxBatch*frame.Size), 0
+	reader, in, held := socket.NewReader(s.raw), make([]byte, maxBatch*frame.Size), 0
 	var begun []*async.Call
 	for {
 		room := s.awaitRoom()
 		if room == 0 {
 			return
 		}
-		n, err := read(s.raw, in[held:room*frame.Size])
-		if err != nil {
+		n, err := reader.Read(in[held : room*frame.Size])
+		if err != nil || n == 0 {
 			return
 		}
 		held += n
@@ -224,7 +225,7 @@ func (s *session) write() {
 	if len(s.out) == 0 || s.draining {
 		return
 	}
-	n := tryWrite(s.raw, s.out)
+	n := socket.TryWrite(s.raw, s.out)
 	if n < len(s.out) {
 		s.draining = true
 		go s.drain(s.out, n)

@@ -1,13 +1,10 @@
-package agent
+package socket
 
 import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// The sockets never block, so these calls need not tell Go's scheduler. In an idle process that would wake its monitor
-// thread, which costs more than the call.
 
 func readNow(fd uintptr, b []byte) (int, error) { return transfer(unix.SYS_READ, fd, b) }
 
