@@ -43,6 +43,8 @@ type Client interface {
 	Begin(calls ...*Call)
 	// Cancel ends those of some calls that are waiting in the core, with an error that wraps why.
 	Cancel(why error, calls ...*Call)
+	// Shed ends those of some calls that would be refused if they began now, and were Impatient.
+	Shed(calls ...*Call)
 }
 
 // Of returns the Client of a *tso.Client. Package tso sets it, and so keeps these types out of its public API.

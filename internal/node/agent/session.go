@@ -30,6 +30,9 @@ const (
 	refusalBurst = 10 * time.Millisecond
 	// sweepGap is the least time between two searches of a session's calls for those that have timed out.
 	sweepGap = time.Millisecond
+	// shedGap is how often a crowded session looks for calls of tenants that have come to be held back since the calls
+	// began. A burst for one such tenant would otherwise fill the connection until its calls timed out.
+	shedGap = 20 * time.Millisecond
 	// helloTimeout is how long a caller may take over the rest of its hello.
 	helloTimeout = 10 * time.Second
 )
@@ -70,7 +73,7 @@ func (a *agent) serveFrames(ctx context.Context, conn net.Conn, opening []byte) 
 	s.sweeper = time.AfterFunc(frame.MaxTimeout, s.sweep)
 	s.read()
 	end()
-	a.calls.Cancel(context.Canceled, s.dueBy(clock.Never)...)
+	a.calls.Cancel(context.Canceled, s.find(func(*call) bool { return true })...)
 	s.sweeper.Stop()
 }
 
@@ -149,6 +152,9 @@ func (s *session) admit(frames []byte, begun []*async.Call) []*async.Call {
 		s.waiting, begun = append(s.waiting, c), append(begun, &c.call)
 		s.sweepBy(now, c.deadline)
 	}
+	if len(s.waiting) > patience.Crowd {
+		s.sweepBy(now, now.Add(shedGap))
+	}
 	s.agent.framed.Add(int64(len(begun)))
 	s.write()
 	return begun
@@ -175,29 +181,39 @@ func (s *session) sweepBy(now, at clock.Instant) {
 	}
 }
 
-// sweep cancels the calls that have timed out. One that has yet to reach the client is found again by the next sweep.
+// sweep cancels the calls that have timed out, and sheds those beyond the crowd. One that has yet to reach the client is
+// found again by the next sweep.
 func (s *session) sweep() {
-	s.agent.calls.Cancel(context.DeadlineExceeded, s.dueBy(clock.Now())...)
+	now := clock.Now()
+	if late := s.find(func(c *call) bool { return c.deadline <= now }); len(late) > 0 {
+		s.agent.calls.Cancel(context.DeadlineExceeded, late...)
+	}
+	if crowd := s.find(func(c *call) bool { return c.call.Impatient && !c.arrived().Within(shedGap, now) }); len(crowd) > 0 {
+		s.agent.calls.Shed(crowd...)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, earliest := clock.Now(), clock.Never
+	now, next := clock.Now(), clock.Never
+	if len(s.waiting) > patience.Crowd {
+		next = now.Add(shedGap)
+	}
 	for _, c := range s.waiting {
-		earliest = min(earliest, c.deadline)
+		next = min(next, c.deadline)
 	}
 	s.sweepAt = clock.Never
-	s.sweepBy(now, max(earliest, now.Add(sweepGap)))
+	s.sweepBy(now, max(next, now.Add(sweepGap)))
 }
 
-// dueBy returns the waiting calls whose deadlines are no later than an instant.
-func (s *session) dueBy(at clock.Instant) (due []*async.Call) {
+// find returns some of the waiting calls.
+func (s *session) find(wanted func(*call) bool) (found []*async.Call) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.waiting {
-		if c.deadline <= at {
-			due = append(due, &c.call)
+		if wanted(c) {
+			found = append(found, &c.call)
 		}
 	}
-	return due
+	return found
 }
 
 // finish queues the answer to a call.
@@ -209,8 +225,8 @@ func (s *session) finish(c *call, answer frame.Answer) {
 	s.waiting[c.index], s.waiting[last].index = s.waiting[last], c.index
 	s.waiting[last], s.waiting = nil, s.waiting[:last]
 	s.out = answer.Append(s.out)
-	if c.call.Impatient && c.call.Relayed { // It was refused at once.
-		s.refusals.Spend(c.deadline.Add(-c.call.Patience), rate.Cost(1, refusalRate))
+	if c.call.Impatient && c.call.Relayed { // It was refused without a request.
+		s.refusals.Spend(c.arrived(), rate.Cost(1, refusalRate))
 	}
 }
 
