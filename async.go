@@ -29,13 +29,12 @@ func (c asyncClient) Cancel(why error, calls ...*async.Call) {
 		}
 	}
 	c.endEvent(now)
+	var ended async.Flushers
 	for _, call := range all {
 		call.First, call.Err = 0, c.timeoutError(why, TenantID(call.Tenant), call.refused)
-		call.Owner.(async.Receiver).End()
+		ended.End(call.Owner.(async.Receiver))
 	}
-	for _, call := range all {
-		call.Owner.(async.Receiver).Flush()
-	}
+	ended.Flush()
 }
 
 func (c asyncClient) Shed(calls ...*async.Call) {
@@ -63,6 +62,7 @@ func (c *Client) concludeFor(owner async.Receiver, from clientconn.Source, known
 	if err == nil {
 		call.Cluster = w.call.Cluster
 	}
-	owner.End()
-	owner.Flush()
+	var ended async.Flushers
+	ended.End(owner)
+	ended.Flush()
 }

@@ -70,19 +70,18 @@ func (p *pendingReceiver) Call() *async.Call { return &p.call }
 
 func (p *pendingReceiver) Context() (context.Context, context.CancelFunc) { return p.ctx, func() {} }
 
-func (p *pendingReceiver) End() {
+func (p *pendingReceiver) End() async.Flusher {
 	if p.stop != nil {
 		p.stop()
 	}
 	if p.client.observe == nil {
 		close(p.done)
-		return
+		return nil
 	}
 	wait := time.Since(p.began)
 	go func() { // The program's code must not hold up the goroutine that reads every caller's replies.
 		p.client.observe(p.ctx, Call{Tenant: TenantID(p.call.Tenant), Count: p.count, Wait: wait, Err: p.call.Err})
 		close(p.done)
 	}()
+	return nil
 }
-
-func (*pendingReceiver) Flush() {}

@@ -4,6 +4,7 @@ package async
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -31,10 +32,39 @@ type Receiver interface {
 	// Context returns a context that ends when the call should. It is needed only for the rare call that must go on
 	// waiting after the core has ended it, as for a revocation check.
 	Context() (context.Context, context.CancelFunc)
-	// End says that the call has ended. It is called exactly once.
-	End()
-	// Flush follows End, once all the calls that ended together have had theirs.
-	Flush()
+	// End says that the call has ended. It is called exactly once. What it returns, unless that is nil, is flushed once
+	// all the calls that ended together have had their End.
+	End() Flusher
+}
+
+// Flusher passes on the outcomes of calls that have ended. Flush may make a system call, but must not wait.
+type Flusher interface{ Flush() }
+
+// flushesInTurn is how many flushes one goroutine makes. Each may take 10 µs, and the first goroutine has replies to read.
+const flushesInTurn = 32
+
+// Flushers collects what End has returned.
+type Flushers []Flusher
+
+// End ends a receiver's call.
+func (f *Flushers) End(r Receiver) {
+	if flusher := r.End(); flusher != nil {
+		*f = append(*f, flusher)
+	}
+}
+
+// Flush flushes them all, or has that done, and empties the list.
+func (f *Flushers) Flush() {
+	rest := *f
+	for ; len(rest) > flushesInTurn; rest = rest[flushesInTurn:] {
+		part := slices.Clone(rest[:flushesInTurn])
+		go part.Flush()
+	}
+	for _, flusher := range rest {
+		flusher.Flush()
+	}
+	clear(*f)
+	*f = (*f)[:0]
 }
 
 // Client is a tso.Client.

@@ -30,7 +30,7 @@ func (c *call) Context() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.session.life, c.deadline.Sub(clock.Now()))
 }
 
-func (c *call) End() {
+func (c *call) End() async.Flusher {
 	s, err := c.session, c.call.Err
 	answer := frame.Answer{Kind: frame.Reserve, Count: c.call.Count, ID: c.id, Cluster: c.call.Cluster}
 	answer.Status, answer.Reason = statusOf(err)
@@ -44,10 +44,8 @@ func (c *call) End() {
 		s.agent.probes.Raise() // The caller chose the timeout, so only a probe can tell whether the agent is in trouble.
 	}
 	s.agent.metrics.observe(tso.Call{Wait: time.Since(c.began), Err: err})
-	s.finish(c, answer)
+	return s.finish(c, answer)
 }
-
-func (c *call) Flush() { c.session.flush() }
 
 // statusOf translates the outcome of a call of the client.
 func statusOf(err error) (frame.Status, wire.Reason) {

@@ -216,8 +216,8 @@ func (s *session) find(wanted func(*call) bool) (found []*async.Call) {
 	return found
 }
 
-// finish queues the answer to a call.
-func (s *session) finish(c *call, answer frame.Answer) {
+// finish queues the answer to a call. It returns the session, unless an earlier answer is queued, and so will be written.
+func (s *session) finish(c *call, answer frame.Answer) async.Flusher {
 	s.agent.framed.Add(-1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -228,9 +228,13 @@ func (s *session) finish(c *call, answer frame.Answer) {
 	if c.call.Impatient && c.call.Relayed { // It was refused without a request.
 		s.refusals.Spend(c.arrived(), rate.Cost(1, refusalRate))
 	}
+	if len(s.out) > frame.Size {
+		return nil
+	}
+	return s
 }
 
-func (s *session) flush() {
+func (s *session) Flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.write()
