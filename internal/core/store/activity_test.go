@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/stats"
 )
 
 func TestUsageAveragesRecentReportsAndFollowsAGroupThatMoves(t *testing.T) {
@@ -19,7 +20,7 @@ func TestUsageAveragesRecentReportsAndFollowsAGroupThatMoves(t *testing.T) {
 	}
 	group := func(rate uint32) []msg.Usage { return []msg.Usage{{Group: 1, Rate: rate}} }
 	second(msg.Load{Server: "s:0", Groups: group(9000)}) // Too old to count by the end.
-	now = now.Add(usageWindow)
+	now = now.Add(stats.UsageWindow)
 	second(msg.Load{Server: "s:0", Groups: group(100)})
 	burst := msg.Usage{Tenant: 2001, Group: 1, Rate: 90, Waits: msg.Waits{LongestMicros: 5000}}
 	second(msg.Load{Server: "s:1", Groups: group(200), Tenants: []msg.Usage{burst}})
@@ -67,31 +68,5 @@ func TestAnIdleTenantHasAUsageWhereTheReportsProveIt(t *testing.T) {
 		if test.proven != (got != nil) || test.proven && *got != want {
 			t.Errorf("%s: the tenant's usage is %+v", name, got)
 		}
-	}
-}
-
-func TestLoadReportsTakeBoundedMemory(t *testing.T) {
-	var kept loadReports
-	for second := range clock.Instant(1000) {
-		kept.add(loadReport{arrived: 1 + second*clock.Instant(time.Second)})
-	}
-	if len(kept.list) != maxSamples {
-		t.Errorf("%d small reports are kept; want %d", len(kept.list), maxSamples)
-	}
-	huge := loadReport{arrived: kept.list[maxSamples-1].arrived, Load: msg.Load{Groups: make([]msg.Usage, 100_000)}}
-	for range 10 {
-		kept.add(huge)
-	}
-	if len(kept.list) != 2 {
-		t.Errorf("%d reports are kept, with %d records; want %d at most", len(kept.list), kept.records, maxRecords)
-	}
-}
-
-// The tenants beyond the limit are not counted, so a server's key could otherwise fill a member's memory with them.
-func TestAMemberKeepsNoMoreOfALoadReportThanItCounts(t *testing.T) {
-	m := fullSized(t)
-	m.Step(1, "s:0", &msg.Message{Load: &msg.Load{Server: "s:0", Tenants: make([]msg.Usage, 100_000)}})
-	if kept := m.stats.reports; cap(kept.list[0].Tenants) > 2*kept.records {
-		t.Errorf("%d records are counted, and the memory of %d is kept", kept.records, cap(kept.list[0].Tenants))
 	}
 }

@@ -24,7 +24,7 @@ func (m *Member) publish(d *catalog.Delta) {
 	m.Grants.UpdateServers(m.standing(), d.Servers)
 	m.recordServerChanges(d)
 	m.logOffsets(d)
-	m.stats.surveys.note(d)
+	m.surveys.Note(d)
 	concerned := feed.ConcernedBy(d)
 	for _, server := range m.detector.All() {
 		c := m.contacts.byIncarnation[server.Incarnation]

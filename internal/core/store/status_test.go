@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/stats"
 )
 
 // fullSized returns a member that knows of 60 servers, 2,000 groups and 40,000 tenants.
@@ -53,7 +54,7 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 		}
 		m.sample()
 	}
-	for range 2 * maxSamples {
+	for range 2 * stats.MaxSamples {
 		second("s:0", "s:1")
 	}
 	second("s:0")
@@ -61,10 +62,10 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 
 	run := func(event func(clock.Instant)) { event(now) }
 	status, samples := m.Status(run), m.Activity(run, report.Subject{}).Samples
-	if len(samples) != maxSamples {
-		t.Fatalf("%d samples are kept; want %d", len(samples), maxSamples)
+	if len(samples) != stats.MaxSamples {
+		t.Fatalf("%d samples are kept; want %d", len(samples), stats.MaxSamples)
 	}
-	if first, last := samples[0], samples[maxSamples-1]; first.Rate != 200 || first.Refused != 2 || last.Rate != 100 || last.Refused != 1 {
+	if first, last := samples[0], samples[stats.MaxSamples-1]; first.Rate != 200 || first.Refused != 2 || last.Rate != 100 || last.Refused != 1 {
 		t.Errorf("the samples run from %+v to %+v; want two servers' load, and then one's", first, last)
 	}
 	if rate := status.Groups[0].Rate; rate != 100 {

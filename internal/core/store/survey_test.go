@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/survey"
 )
 
 func runAtOnce(event func(clock.Instant)) { event(1) }
@@ -34,7 +35,7 @@ func complete(m *Member, op catalog.Operation) {
 }
 
 func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T) {
-	const groups, tenants = 4 * rowsPerEvent, 40 * rowsPerEvent
+	const groups, tenants = 4 * survey.RowsPerEvent, 40 * survey.RowsPerEvent
 	m, random := sized(t, catalog.Initial{Groups: groups, Tenants: tenants}), rand.New(rand.NewPCG(1, 2))
 	change := func() {
 		some, target := []ids.TenantID{1 + ids.TenantID(random.IntN(tenants))}, 1+ids.GroupID(random.IntN(groups))
@@ -62,18 +63,18 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 			t.Fatalf("in round %d the status has %+v; want %+v, and %d tenants", round, got.Totals().Tenants, want.Totals().Tenants, m.catalog.Owners.Len())
 		}
 	}
-	if c := m.catalog; len(c.Merges) < 20 || c.LastGroup < groups+20 || len(c.Transfers) > 0 || len(m.stats.surveys) > 0 {
-		t.Errorf("%d merges and %d splits were made; %d transfers and %d surveys are left", len(c.Merges), c.LastGroup-groups, len(c.Transfers), len(m.stats.surveys))
+	if c := m.catalog; len(c.Merges) < 20 || c.LastGroup < groups+20 || len(c.Transfers) > 0 || len(m.surveys) > 0 {
+		t.Errorf("%d merges and %d splits were made; %d transfers and %d surveys are left", len(c.Merges), c.LastGroup-groups, len(c.Transfers), len(m.surveys))
 	}
 }
 
 func TestNoEventOfASurveyReadsManyGroups(t *testing.T) {
 	m, read := fullSized(t), 0
-	s := newSurvey(m.catalog, func(ids.GroupID) uint64 { read++; return 0 })
-	s.copyTables(func(event func(clock.Instant)) {
+	s := survey.New(m.catalog, func(ids.GroupID) uint64 { read++; return 0 })
+	s.CopyTables(func(event func(clock.Instant)) {
 		before := read
 		event(1)
-		if read-before > rowsPerEvent {
+		if read-before > survey.RowsPerEvent {
 			t.Errorf("one event read %d groups", read-before)
 		}
 	})

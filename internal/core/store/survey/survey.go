@@ -1,4 +1,9 @@
-package store
+// Package survey copies the catalog's long tables in many short events, so that no log entry waits long for it. Entries are
+// applied in between, so the last event copies again the rows that their deltas name. The result is the catalog at that event, with
+// each tenant in exactly one group. Only a ceiling or a rate may be as old as the survey, since those are in no delta.
+//
+// No tenant is copied: the catalog never changes a group's list in place.
+package survey
 
 import (
 	"cmp"
@@ -12,18 +17,14 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// rowsPerEvent is how many rows of a table one event of a survey reads. That takes about a tenth of a millisecond.
-const rowsPerEvent = 512
+// RowsPerEvent is how many rows of a table one event of a survey reads. That takes about a tenth of a millisecond.
+const RowsPerEvent = 512
 
 // Runner executes a function as one of the member's events. It lets a method that is called outside any event read the member.
 type Runner = func(event func(now clock.Instant))
 
-// survey copies the catalog's long tables in many short events, so that no log entry waits long for it. Entries are applied
-// in between, so the last event copies again the rows that their deltas name. The result is the catalog at that event, with
-// each tenant in exactly one group. Only a ceiling or a rate may be as old as the survey, since those are in no delta.
-//
-// No tenant is copied: the catalog never changes a group's list in place.
-type survey struct {
+// Survey is one such copy.
+type Survey struct {
 	catalog *catalog.Catalog
 	reached ids.Position     // The catalog's last change, as far as the survey has been told.
 	deltas  []*catalog.Delta // Since the survey began.
@@ -33,11 +34,11 @@ type survey struct {
 	limits  tableCopy[ids.TenantID, report.Limit]
 }
 
-// surveys are those under way.
-type surveys []*survey
+// Surveys are those under way.
+type Surveys []*Survey
 
-// note tells the surveys of a change to the catalog.
-func (all surveys) note(d *catalog.Delta) {
+// Note tells the surveys of a change to the catalog.
+func (all Surveys) Note(d *catalog.Delta) {
 	for _, s := range all {
 		if d.Previous == s.reached && d.RestartFloor == 0 { // A restart changes every group, and names none.
 			s.reached, s.deltas = d.Position, append(s.deltas, d)
@@ -45,8 +46,9 @@ func (all surveys) note(d *catalog.Delta) {
 	}
 }
 
-func newSurvey(c *catalog.Catalog, rate func(ids.GroupID) uint64) *survey {
-	s := &survey{catalog: c, reached: c.Changed}
+// New begins a survey, which has copied nothing yet. Rate gives the requests a second of a group.
+func New(c *catalog.Catalog, rate func(ids.GroupID) uint64) *Survey {
+	s := &Survey{catalog: c, reached: c.Changed}
 	s.groups.keyOf = func(g *report.Group) ids.GroupID { return g.ID }
 	s.groups.read = func(id ids.GroupID) (report.Group, bool) {
 		g := c.Groups[id]
@@ -69,15 +71,15 @@ func newSurvey(c *catalog.Catalog, rate func(ids.GroupID) uint64) *survey {
 	return s
 }
 
-// copyTables is called outside any event.
-func (s *survey) copyTables(run Runner) {
+// CopyTables copies every row. It is called outside any event.
+func (s *Survey) CopyTables(run Runner) {
 	s.groups.copyInEvents(run, sortedKeys(run, &s.catalog.Groups))
 	s.offsets.copyInEvents(run, sortedKeys(run, &s.catalog.Offsets))
 	s.limits.copyInEvents(run, sortedKeys(run, &s.catalog.Limits))
 }
 
-// catchUp reads the rows that have changed since the survey began. It fails if the survey does not know which those are.
-func (s *survey) catchUp(c *catalog.Catalog) bool {
+// CatchUp reads the rows that have changed since the survey began. It fails if the survey does not know which those are.
+func (s *Survey) CatchUp(c *catalog.Catalog) bool {
 	if c != s.catalog || c.Changed != s.reached {
 		return false
 	}
@@ -96,6 +98,20 @@ func (s *survey) catchUp(c *catalog.Catalog) bool {
 		}
 	}
 	return true
+}
+
+// CopyOne copies one group and one tenant's offset, in place of CopyTables. It is called during an event.
+func (s *Survey) CopyOne(group ids.GroupID, tenant ids.TenantID) {
+	s.groups.copy(group)
+	s.offsets.copy(tenant)
+}
+
+// CopyLimits copies some tenants' limits, in place of CopyTables. It is called outside any event.
+func (s *Survey) CopyLimits(run Runner, tenants []ids.TenantID) { s.limits.copyInEvents(run, tenants) }
+
+// Finish returns the rows, in no order. It needs no event.
+func (s *Survey) Finish() ([]report.Group, []report.Offset, []report.Limit) {
+	return s.groups.finish(), s.offsets.finish(), s.limits.finish()
 }
 
 // tableCopy is a copy of some rows of one of the catalog's tables.
@@ -118,7 +134,7 @@ func (t *tableCopy[Key, Row]) copy(keys ...Key) {
 
 func (t *tableCopy[Key, Row]) copyInEvents(run Runner, keys []Key) {
 	t.rows = make([]Row, 0, len(keys))
-	for some := range slices.Chunk(keys, rowsPerEvent) {
+	for some := range slices.Chunk(keys, RowsPerEvent) {
 		run(func(clock.Instant) { t.copy(some...) })
 	}
 }
@@ -152,7 +168,7 @@ func sortedKeys[Key cmp.Ordered, Value any](run Runner, table *map[Key]Value) (k
 		keys = make([]Key, 0, len(*table))
 		for key := range *table {
 			keys = append(keys, key)
-			if len(keys)%rowsPerEvent == 0 && !pause(struct{}{}) {
+			if len(keys)%RowsPerEvent == 0 && !pause(struct{}{}) {
 				return
 			}
 		}
