@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // BackupOf returns a backup of everything in a stopped member's log.
@@ -16,12 +17,12 @@ import (
 // committed: each operation is one that an operator or the balancer asked for, and no entry lowers an offset or brings a
 // revoked key back.
 func BackupOf(image raftlog.Image) (*catalog.Backup, error) {
-	committed, err := Replay(image)
+	committed, err := storage.Replay(image)
 	if err != nil {
 		return nil, err
 	}
-	image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}
-	whole, err := Replay(image)
+	image.HardState = &pb.HardState{Commit: new(uint64(storage.LastOf(image).Revision))}
+	whole, err := storage.Replay(image)
 	if err != nil {
 		return nil, err
 	}
@@ -33,3 +34,6 @@ func BackupOf(image raftlog.Image) (*catalog.Backup, error) {
 	b.Limit = max(b.Limit, committed.Horizon.Limit+b.Time.Past(committed.Time))
 	return b, nil
 }
+
+// Replay returns the catalog as of an image's commit index.
+func Replay(image raftlog.Image) (*catalog.Catalog, error) { return storage.Replay(image) }

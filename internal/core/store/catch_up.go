@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // A member that is far behind needs a snapshot, and Raft has only the leader send one. If the leader's snapshots are lost
@@ -17,7 +18,7 @@ import (
 // tickCatchUp asks the other followers in turn for their logs, while this member is behind and the leader commits nothing.
 func (m *Member) tickCatchUp() {
 	leader := m.role.leader
-	ahead := func(p *peer) bool { return m.log.last.Revision < p.heartbeat.Committed.Revision }
+	ahead := func(p *peer) bool { return m.log.Last().Revision < p.heartbeat.Committed.Revision }
 	if leader == nil || leader == m.self || !ahead(leader) {
 		m.role.behindSince = 0
 		return
@@ -41,17 +42,17 @@ func (m *Member) tickCatchUp() {
 // applied by p in the leader's term, since a later leader may have committed entries that this one lacks. And it must be
 // of the leader's era, since a restart may have lost committed entries of an earlier one.
 func (m *Member) vouchesFor(p *peer, entry ids.Position) bool {
-	term := m.log.hard.GetTerm()
+	term := m.log.Term()
 	return p.heartbeat.Term == term && !p.heartbeat.Committed.Before(entry) && ids.EraOf(entry.Term) == ids.EraOf(term)
 }
 
 // takeSnapshot gives Raft the snapshot in another member's log, as if the leader had sent it. Raft then tells the leader.
 func (m *Member) takeSnapshot(from *peer, image raftlog.Image) {
-	leader, applied := m.role.leader, positionOf(image.Snapshot.GetMetadata())
+	leader, applied := m.role.leader, storage.PositionOf(image.Snapshot.GetMetadata())
 	if leader == nil || leader == m.self || !m.vouchesFor(from, applied) {
 		return
 	}
-	if m.log.idle() && m.log.last.Revision < applied.Revision && !m.role.wantsLog {
-		m.stepNode(&pb.Message{Type: pb.MsgSnap.Enum(), From: &leader.id, To: &m.self.id, Term: m.log.hard.Term, Snapshot: image.Snapshot})
+	if m.log.Idle() && m.log.Last().Revision < applied.Revision && !m.role.wantsLog {
+		m.stepNode(&pb.Message{Type: pb.MsgSnap.Enum(), From: &leader.id, To: &m.self.id, Term: m.log.Hard().Term, Snapshot: image.Snapshot})
 	}
 }

@@ -65,7 +65,7 @@ func (m *Member) reserve(data []byte) bool {
 		return false
 	}
 	if u.reserved == nil {
-		u.latest.Entry, u.reserved = m.log.last, map[ids.Address]ids.Revision{}
+		u.latest.Entry, u.reserved = m.log.Last(), map[ids.Address]ids.Revision{}
 	}
 	hash := sha256.New()
 	hash.Write(binary.BigEndian.AppendUint64(nil, u.latest.Digest))
@@ -109,11 +109,11 @@ func (m *Member) handleReserve(leader *peer, request *msg.Reserve) {
 		return
 	}
 	last, held := request.Places[len(request.Places)-1], m.start.reserved
-	if last.Entry.Term != m.log.hard.GetTerm() {
+	if last.Entry.Term != m.log.Term() {
 		return
 	}
-	if held.Entry.Before(m.log.last) {
-		held = msg.Reservation{Entry: m.log.last}
+	if held.Entry.Before(m.log.Last()) {
+		held = msg.Reservation{Entry: m.log.Last()}
 	}
 	appended := ids.Position{Term: last.Entry.Term, Revision: request.Appended}
 	if !appended.Before(held.Entry) || slices.Contains(request.Places, held) {
@@ -126,7 +126,7 @@ func (m *Member) handleReserve(leader *peer, request *msg.Reserve) {
 func (m *Member) handleReserved(p *peer, held msg.Reservation) {
 	u := &m.role.duties.unreserved
 	switch {
-	case !m.Leading() || held.Entry.Term != m.log.hard.GetTerm() || !m.log.last.Before(held.Entry):
+	case !m.Leading() || held.Entry.Term != m.log.Term() || !m.log.Last().Before(held.Entry):
 	case slices.Contains(u.places, held):
 		u.reserved[p.address] = max(u.reserved[p.address], held.Entry.Revision)
 		m.appendReserved()
@@ -171,7 +171,7 @@ func (m *Member) subjectOf(message *pb.Message) (subject ids.Position) {
 				subject.Revision = ids.Revision(progress.Match)
 			}
 		})
-		term, err := m.log.storage.Term(uint64(subject.Revision))
+		term, err := m.log.Storage().Term(uint64(subject.Revision))
 		if errors.Is(err, raft.ErrCompacted) {
 			return ids.Position{} // A member that lacks the entry will be sent a snapshot.
 		}
@@ -188,10 +188,10 @@ func (m *Member) stepUnlessCopied(message *pb.Message, subject ids.Position) {
 	term := message.GetTerm()
 	named := ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}
 	switch kind := message.GetType(); {
-	case term < m.log.hard.GetTerm():
-	case kind == pb.MsgVote && term == m.log.hard.GetTerm() && message.GetFrom() == m.log.hard.GetVote():
+	case term < m.log.Term():
+	case kind == pb.MsgVote && term == m.log.Term() && message.GetFrom() == m.log.Hard().GetVote():
 		return
-	case kind == pb.MsgVoteResp && !message.GetReject() && subject != m.log.last:
+	case kind == pb.MsgVoteResp && !message.GetReject() && subject != m.log.Last():
 		return
 	case kind == pb.MsgAppResp && m.leadsWithout(ids.Position{Term: term, Revision: named.Revision}):
 		m.startAfresh("another member has acknowledged an entry that this leader did not write")
@@ -199,7 +199,7 @@ func (m *Member) stepUnlessCopied(message *pb.Message, subject ids.Position) {
 	case (kind == pb.MsgHeartbeat || kind == pb.MsgApp) && m.lacksAcknowledged(subject):
 		m.startAfresh("this member lacks an entry that it has acknowledged")
 		return
-	case kind == pb.MsgHeartbeat && (m.log.last.Term != term || message.GetCommit() > uint64(m.log.last.Revision)):
+	case kind == pb.MsgHeartbeat && (m.log.Last().Term != term || message.GetCommit() > uint64(m.log.Last().Revision)):
 		message.Commit = nil // Raft would not check that this log is the leader's up to there.
 	}
 	m.stepNode(message)
@@ -215,12 +215,12 @@ func (m *Member) stepUnlessCopied(message *pb.Message, subject ids.Position) {
 // index without comparing entries, so the last applied entry is checked too: it may be a second store's, in a term of the same number.
 func (m *Member) lacksAcknowledged(entry ids.Position) bool {
 	applied := m.catalog.Applied
-	return entry.Revision >= applied.Revision && entry != applied && !m.log.holds(entry)
+	return entry.Revision >= applied.Revision && entry != applied && !m.log.Holds(entry)
 }
 
 // leadsWithout reports whether this member leads the term of an entry that it has not written.
 func (m *Member) leadsWithout(entry ids.Position) bool {
-	return m.Leading() && entry.Term == m.log.hard.GetTerm() && m.log.last.Before(entry)
+	return m.Leading() && entry.Term == m.log.Term() && m.log.Last().Before(entry)
 }
 
 // startAfresh makes a member that has been cloned count as one that has just started, with a disk that may be old.

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // The store's timeouts suit members that are close together. With timeouts shorter than a round trip, no heartbeat would be
@@ -75,4 +76,4 @@ func (m *Member) ofUse(p *peer) bool {
 	return p.heartbeat.SyncTime < stallLimit && !restHave(proven) && !restHave(hasLog)
 }
 
-func hasLog(p *peer) bool { return p.heartbeat.Last != genesis }
+func hasLog(p *peer) bool { return p.heartbeat.Last != storage.Genesis }

@@ -3,7 +3,6 @@ package store
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -41,7 +40,7 @@ func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
 	// Lost entries may have had terms that no reachable member has seen. A number taken from the clock is above those
 	// terms too.
 	byClock := uint64(latest / eraGrain)
-	number := max(byClock, numberOf(ids.EraOf(m.log.hard.GetTerm()))+1)
+	number := max(byClock, numberOf(ids.EraOf(m.log.Term()))+1)
 	for _, p := range m.peers {
 		number = max(number, numberOf(ids.EraOf(p.heartbeat.Term))+1)
 	}
@@ -74,7 +73,7 @@ func (m *Member) followIntoEra() {
 	if m.node == nil {
 		return
 	}
-	own := ids.EraOf(m.log.hard.GetTerm())
+	own := ids.EraOf(m.log.Term())
 	era := own
 	for _, p := range m.members {
 		if m.reachable(p) && inRaft(p) && m.agrees(p) {
@@ -91,12 +90,11 @@ func (m *Member) followIntoEra() {
 // announcedTerm is the term for this member's heartbeats. They keep back an era until it is saved, if
 // the others would stop granting for it (see room.go).
 func (m *Member) announcedTerm() uint64 {
-	term := m.log.hard.GetTerm()
+	term := m.log.Term()
 	if !m.start.installing || !m.start.room.hidesEra {
 		return term
 	}
-	saved, _, err := m.log.storage.InitialState()
-	assert.NoError(err)
+	saved := m.log.SavedHard()
 	if ids.EraOf(saved.GetTerm()) != ids.EraOf(term) {
 		return saved.GetTerm()
 	}

@@ -43,11 +43,11 @@ func (g *granting) renew(length time.Duration) (granted bool) {
 
 func (g *granting) commit(command catalog.Command) {
 	command.Time = stamp.Second
-	g.apply(&pb.Entry{Term: g.log.hard.Term, Index: new(uint64(g.catalog.Applied.Revision + 1)), Data: codec.Encode(command)})
+	g.apply(&pb.Entry{Term: g.log.Hard().Term, Index: new(uint64(g.catalog.Applied.Revision + 1)), Data: codec.Encode(command)})
 }
 
 func (g *granting) enterNewEra() {
-	g.log.hard = &pb.HardState{Term: new((g.catalog.Era + 1).FirstTerm())}
+	g.log.SetHard(&pb.HardState{Term: new((g.catalog.Era + 1).FirstTerm())})
 }
 
 // interrupter is a lock that runs a function when it has been released a given number of times.

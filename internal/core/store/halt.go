@@ -93,7 +93,7 @@ func (m *Member) checkProofs() {
 		}
 		for witness, shown := range before {
 			entry := shown.mark.Position
-			unapplied := entry.Revision > m.catalog.Applied.Revision && m.log.holds(entry)
+			unapplied := entry.Revision > m.catalog.Applied.Revision && m.log.Holds(entry)
 			if !unapplied {
 				m.handleLoss(msg.Loss{Witness: witness, Mark: shown.mark})
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // While disks are full, a member that starts can neither join nor restart the store. If it then did nothing, the start of a
@@ -69,7 +70,7 @@ func (m *Member) isLeftBehind() bool {
 	commits := func(p *peer) bool {
 		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.servers().ServersToCover()
 	}
-	return m.start.proven && m.saveIsStuck() && !m.log.savingSince.Within(fullAfter+2*min(m.log.saveTime, fullAfter), m.now) &&
+	return m.start.proven && m.saveIsStuck() && m.log.SavingFor(fullAfter+2*min(m.log.LastSaveTime(), fullAfter), m.now) &&
 		m.servers().HearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
 }
 
@@ -160,7 +161,7 @@ func (m *Member) learnFromReply(from *peer, reply *msg.ReadReply) {
 // fetchAppliedEntries looks for a log with the last entry that is known to have been applied: its own, or else another's.
 func (m *Member) fetchAppliedEntries() {
 	applied := m.start.provisional.learned.Applied
-	if m.log.holds(applied) {
+	if m.log.Holds(applied) {
 		m.becomeProvisional(m.image())
 		return
 	}
@@ -191,10 +192,10 @@ func (m *Member) awaitsAppliedEntries() bool {
 func (m *Member) becomeProvisional(image raftlog.Image) {
 	p := &m.start.provisional
 	applied := p.learned.Applied
-	if slices.ContainsFunc(image.Entries, func(e *pb.Entry) bool { return positionOf(e) == applied }) {
+	if slices.ContainsFunc(image.Entries, func(e *pb.Entry) bool { return storage.PositionOf(e) == applied }) {
 		image.HardState = &pb.HardState{Commit: new(max(image.HardState.GetCommit(), uint64(applied.Revision)))}
 	}
-	c, err := Replay(image)
+	c, err := storage.Replay(image)
 	if err != nil || c.Applied.Before(applied) || p.catalog != nil && c.Applied.Before(p.catalog.Applied) {
 		return
 	}
@@ -213,7 +214,7 @@ func (m *Member) becomeProvisional(image raftlog.Image) {
 // dismissedInOwnLog returns the incarnations whose revocation begins in an entry that this member has saved, and not applied.
 func (m *Member) dismissedInOwnLog() (dismissed []ids.Incarnation) {
 	for _, e := range m.unapplied() {
-		if command, _ := commandOf(e); command.Dismissing != nil {
+		if command, _ := storage.CommandOf(e); command.Dismissing != nil {
 			dismissed = append(dismissed, command.Dismissing.Incarnations...)
 		}
 	}

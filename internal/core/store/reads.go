@@ -1,16 +1,15 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 const (
@@ -141,7 +140,7 @@ func (m *Member) readReply(token uint64) msg.ReadReply {
 		reply.Token = token
 		return reply
 	}
-	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved(), Applied: m.catalog.Applied}
+	reply := msg.ReadReply{Token: token, Saved: m.log.LastSaved(), Applied: m.catalog.Applied}
 	if s := m.scanFor(revokedKeys); !s.passed.Before(reply.Saved) && len(s.doubtful) == 0 {
 		reply.KeysAt = max(m.catalog.RevokedKeys.Revision, m.catalog.Membership.Updated.Revision)
 	}
@@ -167,28 +166,27 @@ func (m *Member) handleReadReply(p *peer, reply *msg.ReadReply) {
 // scanFor searches the unapplied entries, up to the first that is of some concern.
 func (m *Member) scanFor(c concern) scan {
 	s, applied := &m.reads.scans[c], m.catalog.Applied
-	if !m.log.holds(applied) || c == wholeCatalog && len(m.catalog.Transfers) > 0 { // Any entry can end a transfer.
+	if !m.log.Holds(applied) || c == wholeCatalog && len(m.catalog.Transfers) > 0 { // Any entry can end a transfer.
 		return scan{passed: applied}
 	}
-	if s.passed.Revision < applied.Revision || !m.log.holds(s.passed) {
+	if s.passed.Revision < applied.Revision || !m.log.Holds(s.passed) {
 		s.passed, s.doubtful = applied, nil
 	}
 	s.doubtful = slices.DeleteFunc(s.doubtful, func(d doubtful) bool { return d.revision <= applied.Revision })
-	for last := m.log.lastSaved(); s.passed.Revision < last.Revision; {
-		next := uint64(s.passed.Revision) + 1
-		e := assert.Must(m.log.storage.Entries(next, next+1, math.MaxUint64))[0]
-		if positionOf(e) == s.found || len(e.Data) > maxScannedBytes && len(m.catalog.Groups) == 0 {
+	for last := m.log.LastSaved(); s.passed.Revision < last.Revision; {
+		e := m.log.Entry(s.passed.Revision + 1)
+		if storage.PositionOf(e) == s.found || len(e.Data) > maxScannedBytes && len(m.catalog.Groups) == 0 {
 			break
 		}
-		command, err := commandOf(e)
+		command, err := storage.CommandOf(e)
 		if err != nil || c.affectedBy(command) {
-			s.found = positionOf(e)
+			s.found = storage.PositionOf(e)
 			break
 		}
 		if next := command.Membership; next != nil && m.catalog.Membership.Since.Before(next.Since) {
 			break // It follows a change that is not applied here, so its members may be two changes from the catalog's.
 		}
-		s.pass(positionOf(e), command)
+		s.pass(storage.PositionOf(e), command)
 	}
 	return *s
 }
@@ -209,7 +207,7 @@ func (m *Member) isCurrent(r *read, passed ids.Revision) bool {
 	return quorum.Among(m.voters(), func(address ids.Address) bool {
 		reply, known := r.replies[address]
 		saved, sameKeys := reply.Saved, r.concern == revokedKeys && reply.KeysAt != 0 && reply.KeysAt <= m.catalog.Applied.Revision
-		return known && (!m.catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && m.log.holds(saved))
+		return known && (!m.catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && m.log.Holds(saved))
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -41,6 +40,12 @@ type room struct {
 	hidesEra     bool          // This member has begun such a restart, so its heartbeats show only the term that it has saved.
 }
 
+// diskTests are those of this member's disk.
+type diskTests struct {
+	running bool     // The next batch, or the one being saved, tests that the disk has room.
+	passed  diskTest // The latest.
+}
+
 // diskTest is a test that has passed.
 type diskTest struct {
 	at    clock.Instant
@@ -62,17 +67,17 @@ func (m *Member) tickRoom() {
 		return
 	}
 	r.awaitedSince = cmp.Or(r.awaitedSince, m.now)
-	if l := &m.log; !l.testing && !r.awaitedSince.Within(listenTime, m.now) {
+	if tests := &m.diskTests; !tests.running && !r.awaitedSince.Within(listenTime, m.now) {
 		size := m.roomNeeded() * 5 / 4 // The others' logs grow meanwhile.
-		l.testing = true
-		l.enqueue(&raftlog.Write{HardState: l.hard, Padding: size}, func() { l.testing, l.tested = false, diskTest{m.now, size, m.catalog.Era} })
+		tests.running = true
+		m.log.Enqueue(&raftlog.Write{HardState: m.log.Hard(), Padding: size}, func() { tests.running, tests.passed = false, diskTest{m.now, size, m.catalog.Era} })
 	}
 }
 
 // catchUpBytes returns the most that any unproven member would have to save, to get this member's log. It may be sent the entries
 // that it lacks and then compact them, or be sent a snapshot.
-func (m *Member) catchUpBytes() (bytes int) {
-	last, from := m.log.lastSaved(), uint64(math.MaxUint64)
+func (m *Member) catchUpBytes() int {
+	last, from := m.log.LastSaved(), uint64(math.MaxUint64)
 	for _, p := range m.members {
 		if heartbeat := &p.heartbeat; m.reachable(p) && !heartbeat.Proven && (heartbeat.Last.Before(last) || heartbeat.Membership.Stale) {
 			from = min(from, uint64(heartbeat.Committed.Revision))
@@ -81,15 +86,11 @@ func (m *Member) catchUpBytes() (bytes int) {
 	if from == math.MaxUint64 {
 		return 0
 	}
-	from = max(from+1, assert.Must(m.log.storage.FirstIndex()))
-	if from <= uint64(last.Revision) {
-		bytes = sizeOf(assert.Must(m.log.storage.Entries(from, uint64(last.Revision)+1, math.MaxUint64)))
-	}
-	return bytes + m.nextSnapshotBytes()
+	return m.log.BytesAfter(ids.Revision(from)) + m.nextSnapshotBytes()
 }
 
 // nextSnapshotBytes errs high. The catalog's estimate leaves out its history, and the last snapshot what has been added since.
-func (m *Member) nextSnapshotBytes() int { return m.catalog.ApproximateBytes() + m.log.snapshotBytes }
+func (m *Member) nextSnapshotBytes() int { return m.catalog.ApproximateBytes() + m.log.SnapshotBytes() }
 
 // roomNeeded returns how many bytes a restart would have this member save.
 func (m *Member) roomNeeded() int {
@@ -99,7 +100,7 @@ func (m *Member) roomNeeded() int {
 			fetched = max(fetched, min(p.heartbeat.CatchUpBytes, maxCatchUpBytes))
 		}
 	}
-	if fetched == 0 && m.log.grownBytes+own > m.compactionBytes() {
+	if fetched == 0 && m.log.Outgrows(own) {
 		return own + m.nextSnapshotBytes()
 	}
 	return own + fetched
@@ -115,7 +116,7 @@ func (m *Member) diskNeedsTest() bool {
 	if !m.grantingMajorityHasNewcomer() || !m.restartAwaited() || m.start.installing || m.blank() {
 		return false
 	}
-	test := m.log.tested
+	test := m.diskTests.passed
 	return !test.at.Within(roomTime, m.now) || test.bytes < m.roomNeeded() || test.era != m.catalog.Era
 }
 
@@ -123,7 +124,7 @@ func (m *Member) diskNeedsTest() bool {
 func (m *Member) diskInDoubt() bool { return m.diskNeedsTest() || m.saveIsStuck() }
 
 func (m *Member) saveIsStuck() bool {
-	return len(m.log.saving) > 0 && !m.log.savingSince.Within(stallLimit, m.now)
+	return m.log.SavingFor(stallLimit, m.now)
 }
 
 // restartAwaitsDisks reports whether a majority is in reach, but too few of its disks are beyond doubt. This member's own test

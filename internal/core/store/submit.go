@@ -115,7 +115,7 @@ func (m *Member) keepsRenewing(op catalog.Operation) bool {
 
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
 func (m *Member) caughtUp() bool {
-	return m.Leading() && m.serving() && m.catalog.Applied.Term == m.log.hard.GetTerm()
+	return m.Leading() && m.serving() && m.catalog.Applied.Term == m.log.Term()
 }
 
 // Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
@@ -159,7 +159,7 @@ func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) 
 		return
 	}
 	m.read(onlyEra, func(current bool) {
-		if current && m.log.holds(m.catalog.Applied) {
+		if current && m.log.Holds(m.catalog.Applied) {
 			done(m.image(), nil)
 		} else {
 			done(raftlog.Image{}, m.NotLeader())

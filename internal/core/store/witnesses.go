@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // Disks can forget, but a running process does not. A witness is a member or a server, heard lately, that remembers
@@ -228,7 +229,7 @@ func (m *Member) overruled(address ids.Address) bool {
 // refuseIfRemembered refuses to start a cluster's life beside processes that remember an earlier one. Members that cannot
 // form for that reason refuse too, so that the operator is told at once.
 func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
-	empty := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last == genesis }) >= m.majority()
+	empty := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last == storage.Genesis }) >= m.majority()
 	if op.Kind != catalog.Init && op.Kind != catalog.Restore || len(m.catalog.Groups) > 0 || !empty && !m.Leading() {
 		return nil
 	}

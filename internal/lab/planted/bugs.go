@@ -150,7 +150,7 @@ var bugs = []bug{
 	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
 		"if !d.sawEveryLog {", "if false {").caughtBy(simulator+"recovery", lengthenedLease),
 	plant("a restart counts votes by members that it knows to be replaced", "core/store/restart.go",
-		"m.log.idle() && m.log.holds(m.latest.Since) &&", "false &&").
+		"m.log.Idle() && m.log.Holds(m.latest.Since) &&", "false &&").
 		caughtBy(simulator+"recovery", "TestRestartThatARemovedMemberLeadsEnds"),
 
 	// Offsets.

@@ -40,11 +40,11 @@ var copyBugs = []bug{
 		"case kind == pb.MsgVote && term", "case false && term").
 		caughtBy(simulator+"clones", "TestRestoredCandidateWinsNoTermWithAnotherLog"),
 	plant("a restored candidate counts its original's votes", "core/store/clones.go",
-		"&& subject != m.log.last:", "&& false:").
+		"&& subject != m.log.Last():", "&& false:").
 		caughtBy(simulator+"clones", "TestRestoredCandidateWinsNoTermWithAnotherLog"),
 	plant("a restored follower commits whatever it holds", "core/store/clones.go",
-		"&& !m.log.holds(entry)", "&& entry.Revision > m.log.last.Revision").
-		and("core/store/clones.go", "m.log.last.Term != term || ", "").
+		"&& !m.log.Holds(entry)", "&& entry.Revision > m.log.Last().Revision").
+		and("core/store/clones.go", "m.log.Last().Term != term || ", "").
 		caughtBy(simulator+"clones", "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
 	plant("a restored member is ignored until its clock has caught up", "core/store/health.go",
 		"overtaken := m.reachable(p) && ", "overtaken := ").

@@ -318,8 +318,8 @@ var testedBugs = []bug{
 		"if wall := c.servers[", "if listed[s.Address] == nil { continue }; if wall := c.servers[").
 		caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
 	plant("a backup of a disk skips the last entries of an earlier term", "core/store/backup.go",
-		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",
-		"if last := lastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").
+		"image.HardState = &pb.HardState{Commit: new(uint64(storage.LastOf(image).Revision))}",
+		"if last := storage.LastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").
 		caughtBy(simulator+"recovery", "TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince"),
 	plant("a backup of a disk takes its limit from entries that were never committed", "core/store/backup.go",
 		"max(b.Limit, committed.Horizon.Limit+b.Time.Past(committed.Time))", "max(b.Limit, 0*committed.Time)").

@@ -1,0 +1,165 @@
+// Package storage is a store member's Raft log on its way to the disk. Saving never blocks the core, so a slow or hung disk
+// delays commits but no lease.
+//
+// A write is queued together with what must wait for it. The shell takes the queue as one batch, and says when that is saved.
+// Package raftlog has the format on the disk.
+package storage
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+const (
+	// The log is compacted once it outgrows both CompactBytes and a multiple of its snapshot.
+	defaultCompactBytes = 2 << 20
+	compactRatio        = 4
+	entryOverheadBytes  = 128
+
+	// keptEntries is how many entries stay in memory behind a snapshot, so that a slightly slow member needs no
+	// snapshot.
+	keptEntries = 256
+	// maxQueuedSteps bounds what a hung disk can pile up. Beyond it, appends are dropped.
+	maxQueuedSteps = 1024
+)
+
+// Genesis is where the log of an empty disk ends.
+var Genesis = ids.Position{Term: 1, Revision: 1}
+
+// Log is the queue of writes, and a copy in memory of what the disk holds. Call Load before anything else.
+type Log struct {
+	// CompactBytes is about the least that the log grows by between snapshots. Zero means defaultCompactBytes.
+	CompactBytes int
+
+	saved *raft.MemoryStorage // What the disk holds.
+	hard  *pb.HardState       // The latest term, vote and commit index, saved or not.
+	last  ids.Position        // The position of the latest entry, saved or not.
+
+	queued, saving []step // The steps that wait for the next batch, and the batch being saved.
+	savingSince    clock.Instant
+	saveTime       time.Duration // How long the last batch took to save.
+
+	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
+}
+
+// Load makes an image, which the disk holds, the whole log.
+func (l *Log) Load(image raftlog.Image) {
+	l.saved, l.hard, l.last = raft.NewMemoryStorage(), image.HardState, LastOf(image)
+	l.Store(raftlog.Write(image))
+}
+
+// Storage returns the saved log, for Raft to read.
+func (l *Log) Storage() raft.Storage { return l.saved }
+
+// Hard returns the latest term, vote and commit index, saved or not.
+func (l *Log) Hard() *pb.HardState { return l.hard }
+
+// SetHard records a new commit index, which is not worth a write of its own.
+func (l *Log) SetHard(hard *pb.HardState) { l.hard = hard }
+
+// Term returns the latest term, saved or not.
+func (l *Log) Term() uint64 { return l.hard.GetTerm() }
+
+// Last returns the position of the latest entry, saved or not.
+func (l *Log) Last() ids.Position { return l.last }
+
+// SavedHard returns the term, vote and commit index that the disk holds.
+func (l *Log) SavedHard() *pb.HardState {
+	hard, _, err := l.saved.InitialState()
+	assert.NoError(err)
+	return hard
+}
+
+// Entry returns a saved entry that has not been compacted.
+func (l *Log) Entry(revision ids.Revision) *pb.Entry {
+	return assert.Must(l.saved.Entries(uint64(revision), uint64(revision)+1, math.MaxUint64))[0]
+}
+
+// After returns the saved entries that follow a revision. None of them may have been compacted.
+func (l *Log) After(revision ids.Revision) []*pb.Entry {
+	last := l.LastSaved().Revision
+	if revision >= last {
+		return nil
+	}
+	return assert.Must(l.saved.Entries(uint64(revision)+1, uint64(last)+1, math.MaxUint64))
+}
+
+// BytesAfter returns the size of the saved entries that follow a revision, and have not been compacted.
+func (l *Log) BytesAfter(revision ids.Revision) int {
+	return sizeOf(l.After(max(revision, ids.Revision(assert.Must(l.saved.FirstIndex())-1))))
+}
+
+// SnapshotBytes returns the size of the last snapshot.
+func (l *Log) SnapshotBytes() int { return l.snapshotBytes }
+
+// Outgrows reports whether the log is due to be compacted, once it has grown by so many more bytes.
+func (l *Log) Outgrows(more int) bool {
+	return l.grownBytes+more > max(cmp.Or(l.CompactBytes, defaultCompactBytes), compactRatio*l.snapshotBytes)
+}
+
+// SnapshotRevision returns the last revision that the last snapshot covers.
+func (l *Log) SnapshotRevision() ids.Revision {
+	return PositionOf(assert.Must(l.saved.Snapshot()).GetMetadata()).Revision
+}
+
+// Image returns the saved log as a snapshot and the entries after it.
+func (l *Log) Image(snapshot *pb.Snapshot) raftlog.Image {
+	applied, saved := snapshot.GetMetadata().GetIndex(), l.SavedHard()
+	return raftlog.Image{
+		Snapshot: snapshot, Entries: l.After(ids.Revision(applied)),
+		HardState: &pb.HardState{Term: saved.Term, Vote: saved.Vote, Commit: &applied},
+	}
+}
+
+// Compact drops the entries that a snapshot covers from memory, and returns the write that drops them from the disk.
+func (l *Log) Compact(snapshot *pb.Snapshot) raftlog.Write {
+	image, applied := l.Image(snapshot), snapshot.GetMetadata().GetIndex()
+	assert.Must(l.saved.CreateSnapshot(applied, snapshot.Metadata.ConfState, snapshot.Data))
+	if applied > assert.Must(l.saved.FirstIndex())+keptEntries {
+		assert.NoError(l.saved.Compact(applied - keptEntries))
+	}
+	l.grownBytes, l.snapshotBytes = 0, len(snapshot.Data)
+	return raftlog.Write(image)
+}
+
+// MatchesDisk reports whether memory holds the same log as the disk. An empty disk lacks the genesis snapshot.
+func (l *Log) MatchesDisk() bool { return l.Idle() && l.last != Genesis }
+
+// LastSaved returns the position of the last entry on the disk.
+func (l *Log) LastSaved() ids.Position {
+	last := assert.Must(l.saved.LastIndex())
+	return ids.Position{Term: assert.Must(l.saved.Term(last)), Revision: ids.Revision(last)}
+}
+
+// Holds reports whether the saved log has an entry, and has not compacted it.
+func (l *Log) Holds(entry ids.Position) bool {
+	term, err := l.saved.Term(uint64(entry.Revision))
+	return err == nil && term == entry.Term
+}
+
+// Store mirrors a saved write in memory.
+func (l *Log) Store(w raftlog.Write) {
+	if w.Snapshot != nil {
+		assert.NoError(l.saved.ApplySnapshot(w.Snapshot))
+		l.grownBytes, l.snapshotBytes = 0, len(w.Snapshot.Data)
+	}
+	assert.NoError(l.saved.Append(w.Entries))
+	assert.NoError(l.saved.SetHardState(w.HardState))
+	l.grownBytes += sizeOf(w.Entries)
+}
+
+func sizeOf(entries []*pb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Data) + entryOverheadBytes
+	}
+	return bytes
+}

@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+// step is a write, if there is anything to save, and what must wait until it is saved.
+type step struct {
+	write *raftlog.Write
+	then  func()
+}
+
+// Idle reports whether nothing is queued or being saved.
+func (l *Log) Idle() bool { return len(l.queued)+len(l.saving) == 0 }
+
+// SyncTime is how long the last batch took to save, or the present one has taken if that is longer.
+func (l *Log) SyncTime(now clock.Instant) time.Duration {
+	if len(l.saving) == 0 {
+		return l.saveTime
+	}
+	return max(l.saveTime, now.Sub(l.savingSince))
+}
+
+// Enqueue queues a write, which may be nil, and a function to call once it and all earlier writes are saved.
+func (l *Log) Enqueue(w *raftlog.Write, then func()) {
+	l.queued = append(l.queued, step{w, then})
+	if w == nil {
+		return
+	}
+	l.hard = w.HardState
+	if w.Snapshot != nil || len(w.Entries) > 0 {
+		l.last = LastOf(raftlog.Image(*w))
+	}
+}
+
+// Saving reports whether the shell is saving a batch.
+func (l *Log) Saving() bool { return len(l.saving) > 0 }
+
+// SavingFor reports whether the shell has been saving one batch for at least so long.
+func (l *Log) SavingFor(d time.Duration, now clock.Instant) bool {
+	return l.Saving() && !l.savingSince.Within(d, now)
+}
+
+// LastSaveTime returns how long the last batch took to save.
+func (l *Log) LastSaveTime() time.Duration { return l.saveTime }
+
+// Full reports whether so many steps are queued that appends must be dropped.
+func (l *Log) Full() bool { return len(l.queued) >= maxQueuedSteps }
+
+// HasBatch reports whether the shell can take a batch.
+func (l *Log) HasBatch() bool { return !l.Saving() && len(l.queued) > 0 }
+
+// TakeBatch appends the queued writes to a list, and counts them as being saved.
+func (l *Log) TakeBatch(now clock.Instant, writes []raftlog.Write) []raftlog.Write {
+	l.saving, l.queued, l.savingSince = l.queued, nil, now
+	for _, s := range l.saving {
+		if s.write != nil {
+			writes = append(writes, *s.write)
+		}
+	}
+	return writes
+}
+
+// Saved says that the batch is on the disk, and runs all that waited for it.
+func (l *Log) Saved(now clock.Instant) {
+	saved := l.saving
+	l.saving, l.saveTime = nil, now.Sub(l.savingSince)
+	for _, s := range saved {
+		s.then()
+	}
+}
+
+// RunStep runs the next step if it has nothing to save and nothing to wait for, and reports whether it did.
+func (l *Log) RunStep() bool {
+	if !l.HasBatch() || l.queued[0].write != nil {
+		return false
+	}
+	then := l.queued[0].then
+	l.queued = l.queued[1:]
+	then()
+	return true
+}
