@@ -27,7 +27,7 @@ func (m *Member) Activity(run Runner, of report.Subject) report.Activity {
 	var now clock.Instant
 	var wall time.Time
 	run(func(at clock.Instant) {
-		m.now = at
+		m.begin(at)
 		watch := m.catalog.Tenants(of.Group)
 		if of.Tenant != 0 {
 			of.Group, watch = m.catalog.Owners.Of(of.Tenant), []ids.TenantID{of.Tenant}

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 )
 
 // A member's machine may be restored from a snapshot of its memory, and the original may still run. Such a clone cannot tell
@@ -81,7 +82,7 @@ func (m *Member) askToReserve(places []msg.Reservation) {
 	u := &m.role.duties.unreserved
 	request := &msg.Reserve{Appended: u.appended(), Places: slices.Clone(places)}
 	for _, address := range m.voters() {
-		if p := m.peerAt(address); p != nil && p != m.self && u.reserved[address] < u.latest.Entry.Revision {
+		if p := m.peers.At(address); p != nil && p != m.peers.Self && u.reserved[address] < u.latest.Entry.Revision {
 			m.sendPeer(p, &msg.Message{Reserve: request})
 		}
 	}
@@ -104,7 +105,7 @@ func (m *Member) tickReservations() {
 }
 
 // handleReserve reserves places for a leader, unless another clone of that leader may still use one of them.
-func (m *Member) handleReserve(leader *peer, request *msg.Reserve) {
+func (m *Member) handleReserve(leader *peers.Peer, request *msg.Reserve) {
 	if m.node == nil || len(request.Places) == 0 {
 		return
 	}
@@ -123,12 +124,12 @@ func (m *Member) handleReserve(leader *peer, request *msg.Reserve) {
 }
 
 // handleReserved takes in the last place that a member has reserved or filled.
-func (m *Member) handleReserved(p *peer, held msg.Reservation) {
+func (m *Member) handleReserved(p *peers.Peer, held msg.Reservation) {
 	u := &m.role.duties.unreserved
 	switch {
 	case !m.Leading() || held.Entry.Term != m.log.Term() || !m.log.Last().Before(held.Entry):
 	case slices.Contains(u.places, held):
-		u.reserved[p.address] = max(u.reserved[p.address], held.Entry.Revision)
+		u.reserved[p.Address] = max(u.reserved[p.Address], held.Entry.Revision)
 		m.appendReserved()
 	default:
 		m.startAfresh("another member has reserved a place for an entry that this leader did not propose")
@@ -142,7 +143,7 @@ func (m *Member) appendReserved() {
 	for len(u.places) > 0 {
 		reservations := 0
 		for _, address := range voters {
-			if address == m.self.address || u.reserved[address] >= u.places[0].Entry.Revision {
+			if address == m.peers.Self.Address || u.reserved[address] >= u.places[0].Entry.Revision {
 				reservations++
 			}
 		}

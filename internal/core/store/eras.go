@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 )
 
 // Raft takes two entries with one term and index for the same entry, so no two restarts may take the same era. Two restarts
@@ -41,8 +42,8 @@ func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
 	// terms too.
 	byClock := uint64(latest / eraGrain)
 	number := max(byClock, numberOf(ids.EraOf(m.log.Term()))+1)
-	for _, p := range m.peers {
-		number = max(number, numberOf(ids.EraOf(p.heartbeat.Term))+1)
+	for _, p := range m.peers.All {
+		number = max(number, numberOf(ids.EraOf(p.Heartbeat.Term))+1)
 	}
 	if lead := number - byClock; lead > uint64(2*catalog.ClockSkew/eraGrain) {
 		// The clocks were once ahead, so they no longer number eras. If two disks are old, counting would give a lost era
@@ -75,14 +76,14 @@ func (m *Member) followIntoEra() {
 	}
 	own := ids.EraOf(m.log.Term())
 	era := own
-	for _, p := range m.members {
-		if m.reachable(p) && inRaft(p) && m.agrees(p) {
-			era = max(era, usableEra(ids.EraOf(p.heartbeat.Term)))
+	for _, p := range m.peers.Members {
+		if m.peers.Reachable(p) && peers.InRaft(p) && m.agrees(p) {
+			era = max(era, usableEra(ids.EraOf(p.Heartbeat.Term)))
 		}
 	}
 	if era > own && !m.worksWithoutLaterEra() {
 		// Raft learns terms only from messages. It does nothing else with this one.
-		_ = m.node.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &m.self.id, To: &m.self.id, Term: new(era.FirstTerm())})
+		_ = m.node.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &m.peers.Self.ID, To: &m.peers.Self.ID, Term: new(era.FirstTerm())})
 		m.settle()
 	}
 }

@@ -80,7 +80,7 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 				g.commit(catalog.Command{Dismissing: &catalog.Dismissal{Incarnations: []ids.Incarnation{renewerIncarnation}}})
 				g.Tick(g.at, stamp.Second)
 			},
-			func(g *granting) bool { return slices.Contains(g.self.heartbeat.Released, renewerIncarnation) },
+			func(g *granting) bool { return slices.Contains(g.peers.Self.Heartbeat.Released, renewerIncarnation) },
 		},
 		"the member enters a new era": {
 			func(*granting) {},
@@ -88,7 +88,7 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 				g.enterNewEra()
 				g.Tick(g.at, stamp.Second)
 			},
-			func(g *granting) bool { return g.self.heartbeat.SinceGrantsEnded > 0 },
+			func(g *granting) bool { return g.peers.Self.Heartbeat.SinceGrantsEnded > 0 },
 		},
 		"the new era opens": {
 			func(g *granting) {

@@ -71,8 +71,8 @@ func (m *Member) tickProofs() {
 	})
 	m.checkProofs()
 	if loss := p.loss(m.catalog); loss != nil && p.shared.TryReset(joinInterval, m.now) {
-		for _, other := range m.peers {
-			if other != m.self {
+		for _, other := range m.peers.All {
+			if other != m.peers.Self {
 				m.sendPeer(other, &msg.Message{Loss: loss})
 			}
 		}

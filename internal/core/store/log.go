@@ -64,7 +64,7 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 
 // Saved says that the last batch from TakeWrites is on the disk.
 func (m *Member) Saved(now clock.Instant) {
-	m.now = now
+	m.begin(now)
 	m.log.Saved(now)
 	m.settle()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
@@ -49,13 +50,10 @@ func (m *Member) isProvisional() bool {
 	return p.catalog != nil && m.failure == nil && p.catalog.Membership.Updated == m.latest.Updated && ids.EraOf(m.announcedTerm()) <= ids.EraOf(p.learned.Saved.Term)
 }
 
-// grants reports whether p is reachable, and proven or provisional.
-func (m *Member) grants(p *peer) bool { return m.voter(p) || m.reachable(p) && p.heartbeat.Provisional }
-
 // mayBecomeProvisional reports whether only full disks keep this member from serving. One that is proven, and has left Raft to
 // save the log of a later era, need not withdraw first.
 func (m *Member) mayBecomeProvisional() bool {
-	starting := (!m.start.proven || m.start.installing && m.saveIsStuck() && !m.serving()) && m.node == nil && m.latest.Has(m.self.address)
+	starting := (!m.start.proven || m.start.installing && m.saveIsStuck() && !m.serving()) && m.node == nil && m.latest.Has(m.peers.Self.Address)
 	return starting && m.cluster != 0 && !m.blank() && !m.stale() && (m.start.installing && m.saveIsStuck() || m.restartIsPutOff())
 }
 
@@ -67,23 +65,17 @@ const fullAfter = 4 * time.Second
 // many servers as it does, since one that they miss needs its grants. A disk that is only slow will catch up, so the wait grows
 // with the time of the last save. It grows only so far, since that save may have waited hours for room.
 func (m *Member) isLeftBehind() bool {
-	commits := func(p *peer) bool {
-		return p != m.self && m.voter(p) && m.connected(p) && p.heartbeat.CanCommit && !p.heartbeat.DiskInDoubt && p.heartbeat.ServersHeard >= m.servers().ServersToCover()
+	commits := func(p *peers.Peer) bool {
+		return p != m.peers.Self && m.peers.Voter(p) && m.peers.Connected(p) && p.Heartbeat.CanCommit && !p.Heartbeat.DiskInDoubt && p.Heartbeat.ServersHeard >= m.servers().ServersToCover()
 	}
 	return m.start.proven && m.saveIsStuck() && m.log.SavingFor(fullAfter+2*min(m.log.LastSaveTime(), fullAfter), m.now) &&
-		m.servers().HearsServerMissingFrom(m.catalog) && m.count(commits) >= m.majority()
+		m.servers().HearsServerMissingFrom(m.catalog) && m.peers.Count(commits) >= m.peers.Majority()
 }
 
 // secondedSuspects returns the servers that another member which matches suspects, and that this one does not find ready either.
 // Its catalog is too old for a judgement of its own, but a dismissal may need its word. No lease depends on a suspicion.
-func (m *Member) secondedSuspects(match func(*peer) bool) (suspects []ids.Incarnation) {
-	for _, p := range m.members {
-		if p != m.self && m.heardLately(p) && match(p) {
-			suspects = append(suspects, p.heartbeat.Suspects...)
-		}
-	}
-	slices.Sort(suspects)
-	return slices.DeleteFunc(slices.Compact(suspects), m.detector.At(m.now, m.servedCatalog()).IsReady)
+func (m *Member) secondedSuspects(match func(*peers.Peer) bool) []ids.Incarnation {
+	return slices.DeleteFunc(m.peers.Suspects(match), m.detector.At(m.now, m.servedCatalog()).IsReady)
 }
 
 // unknownSuspects returns the suspects that a serving member seconds because they registered after its save got stuck. It heeds
@@ -92,7 +84,7 @@ func (m *Member) unknownSuspects() []ids.Incarnation {
 	if !m.saveIsStuck() {
 		return nil
 	}
-	saves := func(p *peer) bool { return !p.heartbeat.Provisional && !p.heartbeat.DiskInDoubt }
+	saves := func(p *peers.Peer) bool { return !p.Heartbeat.Provisional && !p.Heartbeat.DiskInDoubt }
 	return slices.DeleteFunc(m.secondedSuspects(saves), func(incarnation ids.Incarnation) bool {
 		return len(m.catalog.ServersWhere(func(s *catalog.Server) bool { return s.Incarnation == incarnation })) > 0
 	})
@@ -100,17 +92,17 @@ func (m *Member) unknownSuspects() []ids.Incarnation {
 
 func (m *Member) tickProvisional() {
 	p := &m.start.provisional
-	inLaterEra := func(q *peer) bool {
-		return m.voter(q) && ids.EraOf(q.heartbeat.Committed.Term) > ids.EraOf(p.learned.Saved.Term)
+	inLaterEra := func(q *peers.Peer) bool {
+		return m.peers.Voter(q) && ids.EraOf(q.Heartbeat.Committed.Term) > ids.EraOf(p.learned.Saved.Term)
 	}
 	switch {
-	case p.learned.Token != 0 && (m.count(inLaterEra) > 0 || p.catalog != nil && !m.isProvisional()):
+	case p.learned.Token != 0 && (m.peers.Count(inLaterEra) > 0 || p.catalog != nil && !m.isProvisional()):
 		m.endProvisional()
 	case m.lacksRenewingServer():
 		if p.asked.TryReset(absentWait, m.now) {
-			m.askForLog(func(q *peer) bool { return m.voter(q) && p.catalog.Changed.Before(q.heartbeat.Committed) })
+			m.askForLog(func(q *peers.Peer) bool { return m.peers.Voter(q) && p.catalog.Changed.Before(q.Heartbeat.Committed) })
 		}
-	case p.catalog != nil || !m.mayBecomeProvisional() || m.count(m.grants) < m.majority():
+	case p.catalog != nil || !m.mayBecomeProvisional() || m.peers.Count(m.peers.Grants) < m.peers.Majority():
 	case !p.asked.TryReset(joinInterval, m.now):
 	case p.learned.Token == 0:
 		m.askWhatOthersKnow()
@@ -124,8 +116,8 @@ func (m *Member) askWhatOthersKnow() {
 	if p.token == 0 {
 		p.token, p.replies = m.config.Rand.Uint64()|1, map[ids.Address]msg.ReadReply{}
 	}
-	for _, q := range m.members {
-		if q != m.self {
+	for _, q := range m.peers.Members {
+		if q != m.peers.Self {
 			m.sendPeer(q, &msg.Message{Read: p.token})
 		}
 	}
@@ -133,12 +125,12 @@ func (m *Member) askWhatOthersKnow() {
 
 // learnFromReply takes in an answer to this member's read. The latest of a majority's logs holds every entry that was committed
 // when this member started. If a revocation of keys or a change of members may be stuck in that log, nothing is learned.
-func (m *Member) learnFromReply(from *peer, reply *msg.ReadReply) {
+func (m *Member) learnFromReply(from *peers.Peer, reply *msg.ReadReply) {
 	p := &m.start.provisional
 	if p.token == 0 || reply.Token != p.token || p.learned.Token != 0 {
 		return
 	}
-	p.replies[from.address] = *reply
+	p.replies[from.Address] = *reply
 	furthest, answered := m.readReply(p.token), 0
 	for _, address := range m.latest.Members {
 		r, known := p.replies[address]
@@ -153,7 +145,7 @@ func (m *Member) learnFromReply(from *peer, reply *msg.ReadReply) {
 			furthest.Applied = r.Applied
 		}
 	}
-	if answered >= m.majority() && furthest.KeysAt != 0 && ids.EraOf(m.announcedTerm()) <= ids.EraOf(reply.Saved.Term) {
+	if answered >= m.peers.Majority() && furthest.KeysAt != 0 && ids.EraOf(m.announcedTerm()) <= ids.EraOf(reply.Saved.Term) {
 		p.learned, p.asked = furthest, 0
 	}
 }
@@ -165,7 +157,7 @@ func (m *Member) fetchAppliedEntries() {
 		m.becomeProvisional(m.image())
 		return
 	}
-	m.askForLog(func(p *peer) bool { return !p.heartbeat.Last.Before(applied) })
+	m.askForLog(func(p *peers.Peer) bool { return !p.Heartbeat.Last.Before(applied) })
 }
 
 // lacksRenewingServer reports whether a server has registered since this member became provisional. The others may be committing
@@ -175,8 +167,8 @@ func (m *Member) lacksRenewingServer() bool {
 }
 
 // askForLog asks one of the members that match, each in turn.
-func (m *Member) askForLog(match func(*peer) bool) {
-	holders := slices.DeleteFunc(slices.Clone(m.members), func(p *peer) bool { return !m.credible(p) || !m.connected(p) || !match(p) })
+func (m *Member) askForLog(match func(*peers.Peer) bool) {
+	holders := slices.DeleteFunc(slices.Clone(m.peers.Members), func(p *peers.Peer) bool { return !m.credible(p) || !m.peers.Connected(p) || !match(p) })
 	if len(holders) > 0 {
 		m.join(holders[m.start.joins%len(holders)], 0)
 	}
@@ -234,10 +226,10 @@ func (m *Member) endProvisional() {
 // member lacks, after a read arrived.
 func (m *Member) hasProvisionalKeys(r *read) bool {
 	applied := m.start.provisional.catalog.Applied
-	return m.count(func(p *peer) bool {
-		reply := r.replies[p.address]
+	return m.peers.Count(func(p *peers.Peer) bool {
+		reply := r.replies[p.Address]
 		return reply.KeysAt != 0 && reply.KeysAt <= applied.Revision
-	}) >= m.majority()
+	}) >= m.peers.Majority()
 }
 
 // servedCatalog returns the catalog from which this member answers.

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
@@ -16,7 +17,7 @@ const (
 	maxReads    = 1024
 	readTimeout = 500 * time.Millisecond
 	// commitPatience is how long a read waits for saved entries to be committed, before it looks at what they are.
-	commitPatience = 2 * heartbeatInterval
+	commitPatience = 2 * peers.HeartbeatInterval
 	// maxScannedBytes is the size of the largest entry that is decoded for a read while there are no groups. Only then can an
 	// entry hold a whole backup, and no tenant waits for the read.
 	maxScannedBytes = 1 << 20
@@ -84,7 +85,7 @@ type doubtful struct {
 // ConfirmRevokedKeys calls done, during this event or a later one. If current is true, then every key whose
 // revocation was committed before this call is in the catalog or in pending. The caller must refuse both.
 func (m *Member) ConfirmRevokedKeys(now clock.Instant, done func(pending []ids.RevokedKey, current bool)) {
-	m.now = now
+	m.begin(now)
 	if !m.serving() && !m.isProvisional() {
 		done(nil, false)
 		return
@@ -106,7 +107,7 @@ func (m *Member) read(about concern, done func(current bool)) {
 
 func (m *Member) beginRead(r *read) {
 	r.arrived, r.token = m.now, m.config.Rand.Uint64()|1 // Random, so that no answer to an earlier read can match.
-	r.replies = map[ids.Address]msg.ReadReply{m.self.address: m.readReply(r.token)}
+	r.replies = map[ids.Address]msg.ReadReply{m.peers.Self.Address: m.readReply(r.token)}
 	m.reads.waiting = append(m.reads.waiting, r)
 	m.askWhatIsSaved()
 }
@@ -117,7 +118,7 @@ func (m *Member) askWhatIsSaved() {
 	latest := m.reads.waiting[len(m.reads.waiting)-1]
 	for _, address := range m.servedCatalog().Membership.Followers() { // A doubtful entry may make a newcomer a member.
 		if _, answered := latest.replies[address]; !answered {
-			m.sendPeer(m.peerAt(address), &msg.Message{Read: latest.token})
+			m.sendPeer(m.peers.At(address), &msg.Message{Read: latest.token})
 		}
 	}
 }
@@ -129,7 +130,7 @@ func (m *Member) tickReads() {
 		m.reads.led = m.now
 	}
 	m.finishReads()
-	if len(m.reads.waiting) > 0 && !m.reads.asked.Within(heartbeatInterval, m.now) {
+	if len(m.reads.waiting) > 0 && !m.reads.asked.Within(peers.HeartbeatInterval, m.now) {
 		m.askWhatIsSaved()
 	}
 }
@@ -147,7 +148,7 @@ func (m *Member) readReply(token uint64) msg.ReadReply {
 	return reply
 }
 
-func (m *Member) handleReadReply(p *peer, reply *msg.ReadReply) {
+func (m *Member) handleReadReply(p *peers.Peer, reply *msg.ReadReply) {
 	answered := slices.IndexFunc(m.reads.waiting, func(r *read) bool { return r.token == reply.Token })
 	if answered < 0 || ids.EraOf(reply.Saved.Term) != m.servedCatalog().Era {
 		return
@@ -156,8 +157,8 @@ func (m *Member) handleReadReply(p *peer, reply *msg.ReadReply) {
 		m.startAfresh("another member has saved an entry that this leader did not write")
 	}
 	for _, r := range m.reads.waiting[:answered+1] {
-		if _, known := r.replies[p.address]; !known {
-			r.replies[p.address] = *reply
+		if _, known := r.replies[p.Address]; !known {
+			r.replies[p.Address] = *reply
 		}
 	}
 	m.finishReads()
@@ -226,7 +227,7 @@ func (m *Member) passOver(r *read) (pending []ids.RevokedKey, current bool) {
 
 func (m *Member) finishReads() {
 	m.reads.waiting = slices.DeleteFunc(m.reads.waiting, func(r *read) bool {
-		switch late := !r.arrived.Within(readTimeout+2*m.distance(), m.now); {
+		switch late := !r.arrived.Within(readTimeout+2*m.peers.Distance(), m.now); {
 		case m.isProvisional() && r.concern == revokedKeys && !late:
 			if !m.hasProvisionalKeys(r) {
 				return false

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 )
 
 // Grants need no disk, so a majority serves on while its disks are full. A restart stops those grants, and cannot end
@@ -78,8 +79,8 @@ func (m *Member) tickRoom() {
 // that it lacks and then compact them, or be sent a snapshot.
 func (m *Member) catchUpBytes() int {
 	last, from := m.log.LastSaved(), uint64(math.MaxUint64)
-	for _, p := range m.members {
-		if heartbeat := &p.heartbeat; m.reachable(p) && !heartbeat.Proven && (heartbeat.Last.Before(last) || heartbeat.Membership.Stale) {
+	for _, p := range m.peers.Members {
+		if heartbeat := &p.Heartbeat; m.peers.Reachable(p) && !heartbeat.Proven && (heartbeat.Last.Before(last) || heartbeat.Membership.Stale) {
 			from = min(from, uint64(heartbeat.Committed.Revision))
 		}
 	}
@@ -95,9 +96,9 @@ func (m *Member) nextSnapshotBytes() int { return m.catalog.ApproximateBytes() +
 // roomNeeded returns how many bytes a restart would have this member save.
 func (m *Member) roomNeeded() int {
 	own, fetched := roomBytes+roomServerBytes*len(m.catalog.Servers)+roomGroupBytes*len(m.catalog.Groups), 0
-	for _, p := range m.members {
-		if !m.start.proven && p != m.self && m.reachable(p) {
-			fetched = max(fetched, min(p.heartbeat.CatchUpBytes, maxCatchUpBytes))
+	for _, p := range m.peers.Members {
+		if !m.start.proven && p != m.peers.Self && m.peers.Reachable(p) {
+			fetched = max(fetched, min(p.Heartbeat.CatchUpBytes, maxCatchUpBytes))
 		}
 	}
 	if fetched == 0 && m.log.Outgrows(own) {
@@ -107,7 +108,7 @@ func (m *Member) roomNeeded() int {
 }
 
 func (m *Member) grantingMajorityHasNewcomer() bool {
-	return m.count(m.grants) >= m.majority() && m.count(m.reachable) > m.count(m.voter)
+	return m.peers.Count(m.peers.Grants) >= m.peers.Majority() && m.peers.Count(m.peers.Reachable) > m.peers.Count(m.peers.Voter)
 }
 
 // diskNeedsTest reports whether an awaited restart would stop a majority that grants, and this member has yet to show that it can save it.
@@ -124,7 +125,7 @@ func (m *Member) diskNeedsTest() bool {
 func (m *Member) diskInDoubt() bool { return m.diskNeedsTest() || m.saveIsStuck() }
 
 func (m *Member) saveIsStuck() bool {
-	return m.log.SavingFor(stallLimit, m.now)
+	return m.log.SavingFor(peers.StallLimit, m.now)
 }
 
 // restartAwaitsDisks reports whether a majority is in reach, but too few of its disks are beyond doubt. This member's own test
@@ -132,11 +133,11 @@ func (m *Member) saveIsStuck() bool {
 // heard for the first time has not.
 func (m *Member) restartAwaitsDisks() bool {
 	tests := m.grantingMajorityHasNewcomer()
-	saves := func(p *peer) bool {
-		justHeard := tests && p != m.self && p.heartbeat.Origin.Sent.Sub(p.firstSent) < listenTime
-		return m.reachable(p) && !p.heartbeat.DiskInDoubt && !justHeard
+	saves := func(p *peers.Peer) bool {
+		justHeard := tests && p != m.peers.Self && p.Heartbeat.Origin.Sent.Sub(p.FirstSent) < listenTime
+		return m.peers.Reachable(p) && !p.Heartbeat.DiskInDoubt && !justHeard
 	}
-	return m.diskNeedsTest() || m.count(m.reachable) >= m.majority() && m.count(saves) < m.majority()
+	return m.diskNeedsTest() || m.peers.Count(m.peers.Reachable) >= m.peers.Majority() && m.peers.Count(saves) < m.peers.Majority()
 }
 
 // restartIsPutOff reports whether the disks hold a restart back, and have had the time for their tests.

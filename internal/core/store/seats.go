@@ -10,7 +10,7 @@ import (
 )
 
 // vacantSeat is a voter in Raft that never answers. With it, Raft's majorities are those of package quorum: 3 of 3 or 4
-// members, and 4 of 5 or 6. No raftID is this high.
+// members, and 4 of 5 or 6. No peers.RaftID is this high.
 //
 // The seat exists only in a running Raft node. No snapshot lists it, so that logs stay readable for release 0.1.0, which
 // takes every voter for a member.

@@ -43,7 +43,7 @@ func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
 // which case the operator repeats the operation at the new leader. An operation whose outcome is Busy must be repeated
 // too.
 func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
-	m.now = now
+	m.begin(now)
 	defer m.settle()
 	if err := m.refuseIfRemembered(op); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (m *Member) deferRestore(op catalog.Operation) error {
 
 // Note asks the leader to add an event to the catalog's history. The event is lost if there is no leader.
 func (m *Member) Note(now clock.Instant, e catalog.Event) {
-	m.now = now
+	m.begin(now)
 	defer m.settle()
 	if m.serving() {
 		m.forward(&catalog.Command{Note: &e})
@@ -131,7 +131,7 @@ func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error
 // done's error is nil, the catalog then holds all that was committed before ConfirmLead was called, apart from
 // routine entries.
 func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
-	m.now = now
+	m.begin(now)
 	defer m.settle()
 	if !m.caughtUp() || len(m.reads.waiting) >= maxReads {
 		done(m.NotLeader())
@@ -152,7 +152,7 @@ const electionsFailed = 3 * time.Second
 // ConfirmLog is ConfirmLead for a store that cannot save a command, or even a vote. It passes done this member's saved
 // log, which holds all that was committed before the call, and may hold more.
 func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
-	m.now = now
+	m.begin(now)
 	defer m.settle()
 	if !m.mayRead(onlyEra) || !m.Leading() && m.reads.led.Within(electionsFailed, now) || len(m.reads.waiting) >= maxReads {
 		done(raftlog.Image{}, m.NotLeader())
@@ -175,7 +175,7 @@ func (m *Member) NotLeader() error {
 	if m.role.leader == nil || m.Leading() {
 		return &NotLeaderError{}
 	}
-	return &NotLeaderError{Leader: m.role.leader.address}
+	return &NotLeaderError{Leader: m.role.leader.Address}
 }
 
 // submit queues an operator's command, which enters the log once fewer than maxProposed are outstanding.

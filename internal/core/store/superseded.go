@@ -57,7 +57,7 @@ func (s successors) corroborated(test func(Succession) bool) (calls []Succession
 
 // Supersede takes in a call from a member of a restored cluster.
 func (m *Member) Supersede(now clock.Instant, call Succession) {
-	m.now = now
+	m.begin(now)
 	heard := m.hearsay.successors
 	if call.Replaced == 0 || call.Replaced != m.Cluster() || m.overruled(call.From) || len(heard) >= maxWitnesses {
 		return

@@ -12,8 +12,8 @@ import (
 // firstVersion returns the version at which a cluster forms: the newest that all its members can run.
 func (m *Member) firstVersion() version.Cluster {
 	first := version.Newest
-	for _, p := range m.members {
-		first = min(first, p.heartbeat.Build.Newest)
+	for _, p := range m.peers.Members {
+		first = min(first, p.Heartbeat.Build.Newest)
 	}
 	return max(first, version.First)
 }
@@ -25,9 +25,9 @@ func (m *Member) withMemberBuilds(op catalog.Operation) catalog.Operation {
 		return op
 	}
 	op.MemberBuilds = catalog.MemberBuilds{}
-	for _, p := range m.peers {
-		if p == m.self || m.voter(p) && m.catalog.Membership.Follows(p.address) {
-			op.MemberBuilds[p.address] = p.heartbeat.Build
+	for _, p := range m.peers.All {
+		if p == m.peers.Self || m.peers.Voter(p) && m.catalog.Membership.Follows(p.Address) {
+			op.MemberBuilds[p.Address] = p.Heartbeat.Build
 		}
 	}
 	return op

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
@@ -77,10 +78,10 @@ func (m *Member) hear(from ids.Address, t testimony) {
 		return
 	}
 	t.heard, t.checked = m.now, h.testimony[from].checked
-	if (m.cluster == 0 || m.cluster == t.cluster) && t.checked.TryReset(reachTimeout, m.now) {
+	if (m.cluster == 0 || m.cluster == t.cluster) && t.checked.TryReset(peers.ReachTimeout, m.now) {
 		for _, address := range t.membership.Members {
-			if m.peerAt(address) == nil {
-				m.send(address, &msg.Message{Heartbeat: new(m.self.heartbeat)})
+			if m.peers.At(address) == nil {
+				m.send(address, &msg.Message{Heartbeat: new(m.peers.Self.Heartbeat)})
 			}
 		}
 	}
@@ -95,7 +96,7 @@ func (m *Member) tickHearsay() {
 	maps.DeleteFunc(h.testimony, func(_ ids.Address, t testimony) bool { return !t.heard.Within(witnessTime, m.now) })
 	m.tickSuccessors()
 	m.tickHalt()
-	mayRestart := !m.serving() && !m.Outsider() && len(m.committingPeers()) == 0
+	mayRestart := !m.serving() && !m.Outsider() && len(m.peers.Committing()) == 0
 	if (mayRestart || m.Leading()) && h.asked.TryReset(joinInterval, m.now) {
 		m.tellSilentServers()
 	}
@@ -131,15 +132,15 @@ func (m *Member) unlistedBy() []ids.Address {
 }
 
 // credible reports whether what another member says about its log counts in a restart.
-func (m *Member) credible(p *peer) bool {
-	return p != m.self && p.heard.Within(witnessTime, m.now) && m.agrees(p) && !p.heartbeat.Membership.Stale && !m.overruled(p.address)
+func (m *Member) credible(p *peers.Peer) bool {
+	return p != m.peers.Self && p.Heard.Within(witnessTime, m.now) && m.agrees(p) && !p.Heartbeat.Membership.Stale && !m.overruled(p.Address)
 }
 
 // witnessesAgainst returns the processes that remember what a log which ends at last lacks, by address.
 func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 	found = slices.AppendSeq(m.hearsay.proofs.against(last, m.catalog), maps.Values(m.hearsay.believed))
 	if last.Before(m.latest.Updated) { // The member that said so may be gone, which leaves this one as the only witness.
-		found = append(found, Witness{m.self.address, fmt.Sprintf("hearing of revision %d", m.latest.Updated.Revision)})
+		found = append(found, Witness{m.peers.Self.Address, fmt.Sprintf("hearing of revision %d", m.latest.Updated.Revision)})
 	}
 	// Once a running store has halted for a loss, every server is ahead of it. Only their marks say whether a restart makes up for that.
 	marksDecide := m.hearsay.proofs.loss(m.catalog) != nil
@@ -158,9 +159,9 @@ func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 			found = append(found, Witness{address, fmt.Sprintf("revision %d", committed.Revision)})
 		}
 	}
-	for _, p := range m.peers {
+	for _, p := range m.peers.All {
 		if m.credible(p) {
-			saw(p.address, p.heartbeat.Committed)
+			saw(p.Address, p.Heartbeat.Committed)
 		}
 	}
 	for _, c := range m.detector.All() {
@@ -183,7 +184,7 @@ func (m *Member) bestLog() ids.Position {
 	case m.serving(): // A server may be ahead of this member for a moment, and that means nothing.
 		best.Term = math.MaxUint64
 	case holder != nil && !m.blank():
-		best = holder.heartbeat.Last
+		best = holder.Heartbeat.Last
 	}
 	return best
 }
@@ -192,7 +193,7 @@ func (m *Member) bestLog() ids.Position {
 // forgets a membership that every log in reach lacks, and disregards it for as long. The members would otherwise go on
 // repeating that membership to each other. To overrule an empty member is to give up what its disk held: see partnerToCopy.
 func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
-	m.now = now
+	m.begin(now)
 	defer m.settle()
 	h := &m.hearsay
 	maps.DeleteFunc(h.overruled, func(address ids.Address, _ clock.Instant) bool { return !m.overruled(address) })
@@ -203,9 +204,9 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 		delete(h.believed, address)
 		h.proofs.waive(address)
 	}
-	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peerAt(a) != nil })
-	holdsIt := func(p *peer) bool { return m.hasDisk(p) && !p.heartbeat.Last.Before(m.latest.Updated) }
-	if namesMember && m.bestLog().Before(m.latest.Updated) && m.count(holdsIt) == 0 && !m.start.installing {
+	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peers.At(a) != nil })
+	holdsIt := func(p *peers.Peer) bool { return m.hasDisk(p) && !p.Heartbeat.Last.Before(m.latest.Updated) }
+	if namesMember && m.bestLog().Before(m.latest.Updated) && m.peers.Count(holdsIt) == 0 && !m.start.installing {
 		h.disowned, h.disownedAt = m.latest.Updated, now
 		m.cluster, m.latest = 0, catalog.Membership{Members: m.config.Peers}
 		m.learnMembership(m.catalog.Cluster, m.catalog.Membership)
@@ -218,8 +219,8 @@ func (m *Member) disowns(from ids.Address, heard *catalog.Membership) bool {
 	if heard.Updated != m.hearsay.disowned || !m.hearsay.disownedAt.Within(overruleTime, m.now) {
 		return false
 	}
-	p := m.peerAt(from)
-	return p == nil || !m.reachable(p) || m.overruled(from) || p.heartbeat.Last.Before(heard.Updated)
+	p := m.peers.At(from)
+	return p == nil || !m.peers.Reachable(p) || m.overruled(from) || p.Heartbeat.Last.Before(heard.Updated)
 }
 
 func (m *Member) overruled(address ids.Address) bool {
@@ -229,7 +230,7 @@ func (m *Member) overruled(address ids.Address) bool {
 // refuseIfRemembered refuses to start a cluster's life beside processes that remember an earlier one. Members that cannot
 // form for that reason refuse too, so that the operator is told at once.
 func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
-	empty := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last == storage.Genesis }) >= m.majority()
+	empty := m.peers.Count(func(p *peers.Peer) bool { return m.peers.Reachable(p) && p.Heartbeat.Last == storage.Genesis }) >= m.peers.Majority()
 	if op.Kind != catalog.Init && op.Kind != catalog.Restore || len(m.catalog.Groups) > 0 || !empty && !m.Leading() {
 		return nil
 	}

@@ -91,12 +91,12 @@ var bugs = []bug{
 
 	// Disks.
 	plant("a member acknowledges what it has not synced", "core/store/log.go",
-		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.self.id { m.deliver([]*pb.Message{r}) } }\n"),
+		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.peers.Self.ID { m.deliver([]*pb.Message{r}) } }\n"),
 	plant("a member votes before it has caught up", "core/store/member.go",
 		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n").
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("an empty disk counts toward a restart", "core/store/restart.go",
-		"!m.blank() && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()").
+		"!m.blank() && disks >= m.peers.Majority()", "max(disks, m.peers.Count(m.peers.Reachable)) >= m.peers.Majority()").
 		and("core/store/join.go", "&& m.blank()", "&& false"). // The member would leave Raft again at once.
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("a strict restart does not wait for every member", "core/store/member.go",
@@ -117,7 +117,7 @@ var bugs = []bug{
 		caughtBy(simulator+"members", "TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor"),
 
 	// Changes of the store's members; tested_bugs.go has more.
-	plant("Raft goes on counting the members that it began with", "core/store/peers.go",
+	plant("Raft goes on counting the members that it began with", "core/store/membership.go",
 		"if old.Members != nil {", "if false {").
 		caughtBy(simulator+"members", "TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced"),
 	plant("a server goes on counting the members that it began with", "core/server/renew.go",
@@ -132,8 +132,8 @@ var bugs = []bug{
 	plant("a store without groups calls tenants unknown", "core/store/requests.go",
 		" || len(m.catalog.Groups) == 0:", ":").
 		caughtBy(simulator+"recovery", "TestStoreThatAwaitsARestoreCallsNoTenantUnknown"),
-	plant("an empty member believes a cluster that does not list it", "core/store/peers.go",
-		"m.cluster == 0 && heard.Follows(m.self.address) &&", "m.cluster == 0 &&").
+	plant("an empty member believes a cluster that does not list it", "core/store/membership.go",
+		"m.cluster == 0 && heard.Follows(m.peers.Self.Address) &&", "m.cluster == 0 &&").
 		caughtBy(simulator+"recovery", "TestEmptyMemberJoinsItsOwnClusterThoughAnotherAnswersFirst"),
 	plant("a later era undoes a settled change of members", "core/catalog/members.go",
 		"change := other.Settled()", "change := ids.Position{}").
@@ -145,7 +145,7 @@ var bugs = []bug{
 		"m.tellSilentServers()", "").
 		caughtBy(simulator+"recovery", "TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers"),
 	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
-		"m.credible(p) && m.connected(p) &&", "m.credible(p) && m.connected(p) && p.heartbeat.InRaft && m.healthy(p) &&").
+		"m.credible(p) && m.peers.Connected(p) &&", "m.credible(p) && m.peers.Connected(p) && p.Heartbeat.InRaft && m.peers.Healthy(p) &&").
 		caughtBy(simulator+"recovery", "TestRestartLosesNothingThatAReachableMemberHolds"),
 	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
 		"if !d.sawEveryLog {", "if false {").caughtBy(simulator+"recovery", lengthenedLease),

@@ -46,7 +46,7 @@ var copyBugs = []bug{
 		"&& !m.log.Holds(entry)", "&& entry.Revision > m.log.Last().Revision").
 		and("core/store/clones.go", "m.log.Last().Term != term || ", "").
 		caughtBy(simulator+"clones", "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
-	plant("a restored member is ignored until its clock has caught up", "core/store/health.go",
-		"overtaken := m.reachable(p) && ", "overtaken := ").
+	plant("a restored member is ignored until its clock has caught up", "core/store/peers/heartbeats.go",
+		"overtaken := t.Reachable(p) && ", "overtaken := ").
 		caughtBy(simulator+"clones", "TestRestoredMemberIsHeardThoughItsClockHasGoneBack"),
 }

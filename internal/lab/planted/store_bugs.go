@@ -21,10 +21,10 @@ var storeBugs = []bug{
 	plant("a server stays in a lost era", "core/server/renew.go",
 		"&& s.eraIsLost() {", "&& false {").
 		caughtBy(simulator+"restarts", "TestServerThatRanInALostEraServesInTheNext"),
-	plant("a store believes a lost era with a higher number", "core/store/peers.go",
+	plant("a store believes a lost era with a higher number", "core/store/membership.go",
 		"return m.beginsEra(membership.Updated.Term) &&", "return false &&").
 		caughtBy(simulator+"restarts", "TestLostEraWithAHigherNumberStopsNoFailover"),
-	plant("a store believes a lost era that changed its members", "core/store/peers.go",
+	plant("a store believes a lost era that changed its members", "core/store/membership.go",
 		"m.catalog.Membership.Includes(membership)", "m.catalog.Membership.Since == membership.Since").
 		caughtBy(simulator+"restarts", "TestRemovalInALostEraStopsNoFailover"),
 	plant("a store keeps a lost era that it heard of while it did not work", "core/store/restart.go",
@@ -43,13 +43,13 @@ var storeBugs = []bug{
 		" || m.lacksLoggedMember()", "").
 		caughtBy(simulator+"restarts", "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
 	plant("a strict store counts a member whose log it ignores", "core/store/restart.go",
-		" || !m.all(m.agrees)", "").
+		" || !m.peers.Every(m.agrees)", "").
 		caughtBy(simulator+"restarts", "TestStrictRestartComparesTheLogOfAMemberThatDisagrees"),
 	unconfirmed("a server answers from a lease that old disks or its own past have outlived", "true").
 		caughtBy(simulator+"restarts", "TestOldDisksWaitOutALeaseThatTheyNeverKnew").
 		caughtBy(simulator+"clones", "TestServerRestoredWithinTheReplyWindowRepeatsNothing"),
 	plant("an even store confirms a command only when every member has saved it", "core/store/raft.go",
-		"m.Outcomes = append(m.Outcomes, result.Outcomes...)", "if m.all(m.voter) { m.Outcomes = append(m.Outcomes, result.Outcomes...) }").
+		"m.Outcomes = append(m.Outcomes, result.Outcomes...)", "if m.peers.Every(m.peers.Voter) { m.Outcomes = append(m.Outcomes, result.Outcomes...) }").
 		caughtBy(simulator+"simulator", "TestPromisesHoldUnderSeededFaults"),
 	plant("an even store waits for its clocks", "core/store/walltime/median.go",
 		"doubt == c.lag(now)", "true").
@@ -65,20 +65,20 @@ var storeBugs = []bug{
 		"len(walls) > 2 {", "false {").
 		caughtBy(simulator+"restarts", "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
 	plant("an even store waits for a majority of disks that are not empty", "core/store/join.go",
-		"m.count(m.hasDisk) >= m.quorum().Half()", "false").
+		"m.peers.Count(m.hasDisk) >= m.peers.Quorum().Half()", "false").
 		caughtBy(simulator+"restarts", "TestEvenStoreServesWithAMajorityOfWhichOneDiskIsEmpty").
 		caughtBy(simulator+"restarts", "TestStoreOfThreeSurvivesOneEmptyDisk"),
 	plant("an even store restarts from half of its disks", "core/store/join.go",
-		"!m.disksHoldEveryEntry() && !m.overruled(m.self.address)", "false").
+		"!m.disksHoldEveryEntry() && !m.overruled(m.peers.Self.Address)", "false").
 		caughtBy(simulator+"members", "TestOldDiskAndTwoFormerMembersStartNoSecondStore"),
-	plant("an even store's member answers a call for votes from before it started", "core/store/health.go",
-		" && sent.Sent >= p.firstSent", "").
+	plant("an even store's member answers a call for votes from before it started", "core/store/peers/health.go",
+		" && sent.Sent >= p.FirstSent", "").
 		caughtBy(simulator+"restarts", "TestVotesFromBeforeTwoOldDisksElectNobody"),
 	plant("a member stops for late heartbeats of an earlier cluster", "core/store/member.go",
-		"!m.reachable(p) && (m.Outsider()", "(m.Outsider()").
+		"!m.peers.Reachable(p) && (m.Outsider()", "(m.Outsider()").
 		caughtBy(simulator+"restarts", "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
 	plant("a removed member stops for one process of another cluster", "core/store/heartbeat.go",
-		"!m.Outsider() && m.mostlyForeign", "m.Outsider() || m.mostlyForeign").
+		"!m.Outsider() && m.peers.MostlyForeign", "m.Outsider() || m.peers.MostlyForeign").
 		caughtBy(simulator+"members", "TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses"),
 }
 

@@ -100,10 +100,10 @@ var testedBugs = []bug{
 	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
 		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
-	plant("a restart goes by the members on the command line", "core/store/peers.go",
+	plant("a restart goes by the members on the command line", "core/store/membership.go",
 		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
 		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
-		and("core/store/peers.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
+		and("core/store/membership.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
 		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
 		and("core/store/clones.go", "return m.catalog.Membership.Members", "return m.latest.Members").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),

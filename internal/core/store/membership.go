@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"hash/fnv"
 	"maps"
 	"slices"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -34,16 +34,8 @@ import (
 // maxOutsiders bounds the outsiders that a member remembers, for an operator to add.
 const maxOutsiders = 16
 
-// raftID derives a member's ID in Raft from its address. An address that is removed and added again keeps its ID, which
-// is as safe as any other start: see join.go.
-func raftID(address ids.Address) uint64 {
-	hash := fnv.New64a()
-	hash.Write([]byte(address))
-	return hash.Sum64()>>2 + 1 // Raft reserves zero and the highest IDs.
-}
-
 // Peers returns the addresses of the other processes that this member talks to as members.
-func (m *Member) Peers() []ids.Address { return m.addresses(anyone) }
+func (m *Member) Peers() []ids.Address { return m.peers.Addresses(peers.Anyone) }
 
 // Members returns the addresses of the store's members, as far as this process knows.
 func (m *Member) Members() []ids.Address { return m.latest.Members }
@@ -54,8 +46,8 @@ func (m *Member) Outsider() bool { return !m.latest.Follows(m.config.Self) || m.
 // Referral returns a present member for an outsider to send a caller to. It prefers those that have just answered.
 func (m *Member) Referral(now clock.Instant) ids.Address {
 	choice := slices.DeleteFunc(slices.Clone(m.latest.Members), func(address ids.Address) bool {
-		p := m.peerAt(address)
-		return p == nil || !p.told.Within(reachTimeout, now)
+		p := m.peers.At(address)
+		return p == nil || !p.Told.Within(peers.ReachTimeout, now)
 	})
 	if len(choice) == 0 {
 		choice = m.latest.Members
@@ -64,8 +56,8 @@ func (m *Member) Referral(now clock.Instant) ids.Address {
 }
 
 // agrees reports whether p goes by the same latest membership as this member.
-func (m *Member) agrees(p *peer) bool {
-	return p == m.self || p.heartbeat.Membership.Latest == m.latest.Updated
+func (m *Member) agrees(p *peers.Peer) bool {
+	return p == m.peers.Self || p.Heartbeat.Membership.Latest == m.latest.Updated
 }
 
 // stale reports whether this member's catalog is from before the cluster formed, or lacks a change of members that has
@@ -98,18 +90,7 @@ func (m *Member) updatePeers() {
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	m.clocks.SetPeers(addresses, m.latest.Has)
-	var peers, members []*peer
-	for _, address := range addresses {
-		p := m.peerAt(address)
-		if p == nil {
-			p = &peer{address: address, id: raftID(address)}
-		}
-		peers = append(peers, p)
-		if m.latest.Has(address) {
-			members = append(members, p)
-		}
-	}
-	m.peers, m.members, m.self = peers, members, peers[slices.Index(addresses, m.config.Self)]
+	m.peers.Set(m.config.Self, addresses, m.latest.Has)
 }
 
 // handleMembership takes in the membership that another store process knows of.
@@ -120,7 +101,7 @@ func (m *Member) handleMembership(from ids.Address, cluster ids.ClusterID, heard
 	if cluster == m.cluster && m.ofLostEra(heard) {
 		return
 	}
-	listed := m.cluster == 0 && heard.Follows(m.self.address) && heard.Follows(from)
+	listed := m.cluster == 0 && heard.Follows(m.peers.Self.Address) && heard.Follows(from)
 	if cluster == m.cluster || listed {
 		m.learnMembership(cluster, *heard)
 	}
@@ -150,8 +131,8 @@ func (m *Member) forgetLostEra() {
 // that no disk holds is not passed on, since it could keep the members from ever forming. A member with an empty disk may be
 // the only one to know the latest membership, and a restart that needs it counts it only once the others agree with it.
 func (m *Member) tellMembership(to ids.Address) {
-	p := m.peerAt(to)
-	holds := m.log.Holds(m.latest.Since) || p != nil && m.reachable(p) && !p.heartbeat.Last.Before(m.latest.Since)
+	p := m.peers.At(to)
+	holds := m.log.Holds(m.latest.Since) || p != nil && m.peers.Reachable(p) && !p.Heartbeat.Last.Before(m.latest.Since)
 	if m.savedMembership != (ids.Position{}) || m.cluster != 0 && holds {
 		m.send(to, &msg.Message{Membership: new(m.latest)})
 	}
@@ -160,7 +141,9 @@ func (m *Member) tellMembership(to ids.Address) {
 // handleOutsider answers a heartbeat from a process that is not a peer. To a process of another cluster, the
 // answer's cluster ID shows its mistake.
 func (m *Member) handleOutsider(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
-	maps.DeleteFunc(m.outsiders, func(a ids.Address, heard clock.Instant) bool { return a == from || !heard.Within(reachTimeout, m.now) })
+	maps.DeleteFunc(m.outsiders, func(a ids.Address, heard clock.Instant) bool {
+		return a == from || !heard.Within(peers.ReachTimeout, m.now)
+	})
 	foreign := wire.Foreign(cluster, m.cluster)
 	if foreign {
 		m.hear(from, testimony{cluster: cluster})
@@ -190,7 +173,7 @@ func (m *Member) tellSilentServers() {
 
 // outsiderError says why an outsider does nothing, and what its operator can do.
 func (m *Member) outsiderError() error {
-	if m.mostlyForeign(m.config.Peers) {
+	if m.peers.MostlyForeign(m.config.Peers) {
 		return fmt.Errorf("this data directory belongs to cluster %x, whose members are %v, and most of --peers to another; check --peers and --data", m.cluster, m.latest.Members)
 	}
 	members := m.latest.Members
@@ -198,7 +181,7 @@ func (m *Member) outsiderError() error {
 		members = other
 	}
 	return fmt.Errorf("this process is not one of the store's members, %v: add it with `tso member add %s`; or, if it was removed, stop it and destroy its data directory",
-		members, m.self.address)
+		members, m.peers.Self.Address)
 }
 
 // applyMembership acts on an entry that has updated the catalog's membership, which was old before.
@@ -224,7 +207,7 @@ func (m *Member) applyMembership(old catalog.Membership) {
 // only one change is under way; the leader's own rules in members.go are stricter.
 func (m *Member) reconfigureRaft(old, current catalog.Membership) {
 	change := func(kind pb.ConfChangeType, address ids.Address) {
-		m.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(raftID(address))})
+		m.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(peers.RaftID(address))})
 	}
 	for _, address := range current.Followers() {
 		switch {
@@ -249,9 +232,9 @@ func (m *Member) confStateOf(c *catalog.Catalog) *pb.ConfState {
 	}
 	for _, address := range membership.Followers() {
 		if membership.Has(address) {
-			state.Voters = append(state.Voters, raftID(address))
+			state.Voters = append(state.Voters, peers.RaftID(address))
 		} else {
-			state.Learners = append(state.Learners, raftID(address))
+			state.Learners = append(state.Learners, peers.RaftID(address))
 		}
 	}
 	return state

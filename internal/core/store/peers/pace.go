@@ -1,4 +1,4 @@
-package store
+package peers
 
 import (
 	"time"
@@ -42,35 +42,35 @@ func (w *peerStopwatch) overdue(event clock.Instant, length time.Duration) bool 
 // peerPace holds this member's timers, as they run by one other member's clock.
 type peerPace struct{ sinceHeartbeat, sinceLeader, sinceTurn peerStopwatch }
 
-// keepPaceWith reads p's clock from a heartbeat, fresh or not: none is fresh until this member answers in time.
-func (m *Member) keepPaceWith(p *peer, origin msg.Origin) {
-	p.pace.sinceHeartbeat.note(m.self.heartbeatSent, origin)
-	p.pace.sinceLeader.note(m.role.quietSince, origin)
-	if m.role.leader == nil && m.reachable(p) { // Only fresh ones count here: a turn that a backlog set off could split the vote.
-		p.pace.sinceTurn.note(m.role.quietSince, p.heartbeat.Origin)
-	}
-	if p.pace.sinceHeartbeat.overdue(m.self.heartbeatSent, heartbeatInterval) {
-		m.self.heartbeatSent, m.tickAt = 0, min(m.tickAt, m.now)
-	}
+// LeaderIsSilent reports whether the timeout has passed since the leader was last heard, by this member's clock or by the others'.
+func (t *Table) LeaderIsSilent(since clock.Instant, timeout time.Duration) bool {
+	return !since.Within(timeout, t.now) ||
+		t.Count(func(p *Peer) bool { return p == t.Self || p.pace.sinceLeader.overdue(since, timeout) }) >= t.Majority()
 }
 
-// leaderIsSilent reports whether the leader has not been heard for the timeout, by this member's clock or by the others'.
-func (m *Member) leaderIsSilent(timeout time.Duration) bool {
-	since := m.role.quietSince
-	return !since.Within(timeout, m.now) ||
-		m.count(func(p *peer) bool { return p == m.self || p.pace.sinceLeader.overdue(since, timeout) }) >= m.majority()
+// KeepPaceWith reads p's clock from a heartbeat, fresh or not: none is fresh until this member answers in time. QuietSince is when a
+// leader was last heard, or an election last moved. It reports whether this member's own heartbeat is overdue by that clock.
+func (t *Table) KeepPaceWith(p *Peer, origin msg.Origin, quietSince clock.Instant, leaderless bool) (overdue bool) {
+	p.pace.sinceHeartbeat.note(t.heartbeatSent, origin)
+	p.pace.sinceLeader.note(quietSince, origin)
+	if leaderless && t.Reachable(p) { // Only fresh ones count here: a turn that a backlog set off could split the vote.
+		p.pace.sinceTurn.note(quietSince, p.Heartbeat.Origin)
+	}
+	overdue = p.pace.sinceHeartbeat.overdue(t.heartbeatSent, HeartbeatInterval)
+	if overdue {
+		t.heartbeatSent = 0
+	}
+	return overdue
 }
 
-// takeTurn reports whether a turn to campaign has come, by this member's clock or by the others', and begins the wait for the next.
-func (m *Member) takeTurn(timeout time.Duration) bool {
-	longestWait := timeout + m.turnCycle(timeout)
-	come := m.now >= m.nextTurn(m.role.looked, timeout) ||
-		m.count(func(p *peer) bool { return p == m.self || p.pace.sinceTurn.overdue(m.role.quietSince, longestWait) }) >= m.majority()
-	m.role.looked, m.tickAt = m.now, min(m.tickAt, m.nextTurn(m.now, timeout))
-	if come {
-		for _, p := range m.peers {
-			p.pace.sinceTurn = peerStopwatch{}
-		}
+// TurnIsOverdue reports whether the longest wait for a turn to campaign is well over, by the clocks of the rest of a majority.
+func (t *Table) TurnIsOverdue(quietSince clock.Instant, longestWait time.Duration) bool {
+	return t.Count(func(p *Peer) bool { return p == t.Self || p.pace.sinceTurn.overdue(quietSince, longestWait) }) >= t.Majority()
+}
+
+// AwaitNextTurn begins that wait anew.
+func (t *Table) AwaitNextTurn() {
+	for _, p := range t.All {
+		p.pace.sinceTurn = peerStopwatch{}
 	}
-	return come
 }

@@ -1,0 +1,100 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store/storage"
+)
+
+// The store's timeouts suit members that are close together. With timeouts shorter than a round trip, no heartbeat would be
+// fresh and no election would end. So each member measures its round trips, and lengthens its timeouts by its distance: the
+// time by which the round trip to a majority exceeds nearRoundTrip. A member that has a majority nearby changes nothing, and
+// so goes on treating a far one as unreachable. A near member that is of no use is left out of that majority, if another can
+// stand in for it.
+//
+// Safety does not rest on the estimate. It lets in older readings of the members' clocks, but the age of each is measured,
+// and a restart waits that out: see package walltime.
+
+const (
+	// nearRoundTrip is what the timeouts allow for anyway. An echo may wait half of it for the next heartbeat.
+	nearRoundTrip = 2 * HeartbeatInterval
+	// maxDistance bounds the distance, so that the longest round trip is about that of the longest lease.
+	maxDistance = 2750 * time.Millisecond
+	// echoLife is how long a repeated echo counts. A member that does hear repeats one for ReachTimeout, when its path grows longer.
+	echoLife = 2 * ReachTimeout
+)
+
+// roundTrip estimates the round trip to one member. It falls at once and rises slowly, so that a stall or some late
+// heartbeats do not pass for a long path.
+type roundTrip struct {
+	length  time.Duration
+	sampled clock.Instant
+
+	echoed, advanced clock.Instant // The latest echo, and when it first came.
+}
+
+// add takes in a heartbeat's echo. A member that hears nothing repeats one echo, whose growing age tells nothing of its path.
+func (r *roundTrip) add(now, echoed clock.Instant) {
+	if echoed != r.echoed {
+		r.echoed, r.advanced = echoed, now
+	}
+	if r.advanced.Within(echoLife, now) {
+		r.length, r.sampled = min(now.Sub(echoed), r.length+min(now.Sub(r.sampled), HeartbeatInterval)/2), now
+	}
+}
+
+// DistanceOf returns the time by which a round trip exceeds nearRoundTrip, up to maxDistance.
+func DistanceOf(roundTrip time.Duration) time.Duration {
+	return min(max(roundTrip-nearRoundTrip, 0), maxDistance)
+}
+
+// Distance returns the time by which this member's round trip to a majority exceeds nearRoundTrip.
+func (t *Table) Distance() time.Duration {
+	if t.Every(func(p *Peer) bool { return p.roundTrip.length <= nearRoundTrip }) {
+		return 0
+	}
+	length, found := t.roundTripToMajority(t.ofUse)
+	if !found {
+		length, _ = t.roundTripToMajority(Anyone)
+	}
+	return DistanceOf(length)
+}
+
+// roundTripToMajority returns the round trip to the nearest majority of members that match, if so many send heartbeats.
+func (t *Table) roundTripToMajority(match func(*Peer) bool) (length time.Duration, found bool) {
+	lengths := make([]time.Duration, 0, catalog.MaxMembers)
+	for _, p := range t.Members {
+		if (p == t.Self || p.roundTrip.sampled.Within(ReachTimeout, t.now)) && match(p) {
+			lengths = append(lengths, p.roundTrip.length)
+		}
+	}
+	if len(lengths) < t.Majority() {
+		return 0, false
+	}
+	slices.Sort(lengths)
+	return lengths[t.Majority()-1], true
+}
+
+// ofUse reports whether p may do its part in a majority. It does not if it cannot save, or lacks something that the rest of a
+// majority have: a log, a vote, or a suspect. Nothing is known against a member that is unreachable.
+func (t *Table) ofUse(p *Peer) bool {
+	if !t.Reachable(p) {
+		return true
+	}
+	restHave := func(has func(*Peer) bool) bool {
+		return !has(p) && t.Count(func(q *Peer) bool { return t.Reachable(q) && has(q) }) >= t.Majority()-1
+	}
+	for _, q := range t.Members {
+		for _, suspect := range q.Heartbeat.Suspects {
+			if restHave(func(r *Peer) bool { return slices.Contains(r.Heartbeat.Suspects, suspect) }) {
+				return false
+			}
+		}
+	}
+	return p.Heartbeat.SyncTime < StallLimit && !restHave(Proven) && !restHave(hasLog)
+}
+
+func hasLog(p *Peer) bool { return p.Heartbeat.Last != storage.Genesis }
