@@ -62,8 +62,8 @@ func (m *Member) erasOfServers() map[uint64]bool {
 	for _, c := range m.detector.All() {
 		numbers[numberOf(ids.EraOf(c.Committed.Term))] = true
 	}
-	for _, shown := range m.hearsay.proofs.byWitness {
-		numbers[numberOf(ids.EraOf(shown.mark.Position.Term))] = true
+	for _, mark := range m.hearsay.Marks() {
+		numbers[numberOf(ids.EraOf(mark.Position.Term))] = true
 	}
 	return numbers
 }

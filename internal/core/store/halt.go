@@ -1,32 +1,46 @@
 package store
 
 import (
-	"maps"
-
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/witness"
 )
 
 // A running store halts when it has good evidence that its log is no longer the cluster's history. Each member that has the
 // evidence leaves Raft, and counts as having started with a disk that may be old. So the store can go on only by a restart,
-// which elects no log while there is a witness against it: see witnesses.go. The usual evidence is a server's mark
+// which elects no log while there is a witness against it: see package witness. The usual evidence is a server's mark
 // (see catalog.Mark). A member that halts by mistake joins again, and then finds the entry.
 
-// HaltFor halts this member for a witness that is to be believed. The witness counts until an operator overrules it, even
-// if it falls silent. A member that starts again has forgotten it, and must be told anew.
-func (m *Member) HaltFor(w Witness) {
-	if h := &m.hearsay; !m.overruled(w.Address) && len(h.believed) < maxWitnesses {
-		h.believed[w.Address] = w
+// SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of a restart's wait
+// for the call to connect and arrive.
+const SupersedeInterval = listenTime / 2
+
+// Succession is what a member of a restored cluster says in such a call.
+type Succession = witness.Succession
+
+// Supersede takes in a call from a member of a restored cluster.
+func (m *Member) Supersede(now clock.Instant, call witness.Succession) {
+	m.begin(now)
+	if m.hearsay.Supersede(now, call, m.Cluster(), m.catalog) {
 		m.tickAt = min(m.tickAt, m.now)
 	}
 }
 
-// Halted reports whether this member has such evidence.
+// HaltFor halts this member for a witness that is to be believed. The witness counts until an operator overrules it, even
+// if it falls silent. A member that starts again has forgotten it, and must be told anew.
+func (m *Member) HaltFor(w witness.Witness) {
+	if m.hearsay.Believe(m.now, w) {
+		m.tickAt = min(m.tickAt, m.now)
+	}
+}
+
+// Halted reports whether this member has evidence that the store has gone back.
 func (m *Member) Halted() bool {
-	return len(m.hearsay.believed) > 0 || m.hearsay.proofs.loss(m.catalog) != nil
+	return m.hearsay.Halts(m.catalog)
 }
 
 // tickHalt takes this member out of service, if it has grounds to.
@@ -48,7 +62,7 @@ func (m *Member) tickHalt() {
 func (m *Member) handleMark(from ids.Address, mark catalog.Mark) {
 	switch {
 	case !m.catalog.Admits(mark):
-		m.hearsay.proofs.add(from, proof{mark: mark, waived: m.overruled(from)})
+		m.hearsay.NoteMark(m.now, from, mark)
 		m.checkProofs()
 	case m.serving() && m.catalog.Version >= version.Witnesses:
 		m.send(from, &msg.Message{NextMark: &msg.NextMark{Shown: mark, Mark: m.catalog.Mark()}})
@@ -58,19 +72,16 @@ func (m *Member) handleMark(from ids.Address, mark catalog.Mark) {
 // handleLoss takes in that the store lacks a mark's entry, as this member or another has found.
 func (m *Member) handleLoss(loss msg.Loss) {
 	if m.catalog.Cluster != 0 && !m.catalog.Admits(loss.Mark) {
-		m.hearsay.proofs.add(loss.Witness, proof{mark: loss.Mark, lost: true, waived: m.overruled(loss.Witness)})
+		m.hearsay.NoteLoss(m.now, loss)
 		m.tickAt = min(m.tickAt, m.now)
 	}
 }
 
 // tickProofs drops the proofs that the catalog has come to admit, and tells the other members of a loss. The witness may reach only this one.
 func (m *Member) tickProofs() {
-	p := &m.hearsay.proofs
-	maps.DeleteFunc(p.byWitness, func(_ ids.Address, shown proof) bool {
-		return shown.mark.Predates(&m.latest) || m.catalog.Compare(shown.mark) == catalog.Admitted
-	})
+	m.hearsay.DropAdmitted(m.catalog, &m.latest)
 	m.checkProofs()
-	if loss := p.loss(m.catalog); loss != nil && p.shared.TryReset(joinInterval, m.now) {
+	if loss := m.hearsay.Loss(m.catalog); loss != nil && m.hearsay.shared.TryReset(joinInterval, m.now) {
 		for _, other := range m.peers.All {
 			if other != m.peers.Self {
 				m.sendPeer(other, &msg.Message{Loss: loss})
@@ -82,20 +93,19 @@ func (m *Member) tickProofs() {
 // checkProofs finds out whether the store has lost the proofs' entries, or this member only lags. Each was committed before
 // the read begins, so a log that the read finds current must hold it.
 func (m *Member) checkProofs() {
-	p := &m.hearsay.proofs
-	if len(p.byWitness) == 0 || !m.serving() || !p.checked.TryReset(joinInterval, m.now) {
+	if !m.hearsay.HasMarks() || !m.serving() || !m.hearsay.checked.TryReset(joinInterval, m.now) {
 		return
 	}
-	before := maps.Clone(p.byWitness)
+	before := m.hearsay.Marks()
 	m.read(onlyEra, func(current bool) {
 		if !current || len(m.scanFor(onlyEra).doubtful) > 0 { // The members after a doubtful change may have committed more.
 			return
 		}
-		for witness, shown := range before {
-			entry := shown.mark.Position
+		for from, mark := range before {
+			entry := mark.Position
 			unapplied := entry.Revision > m.catalog.Applied.Revision && m.log.Holds(entry)
 			if !unapplied {
-				m.handleLoss(msg.Loss{Witness: witness, Mark: shown.mark})
+				m.handleLoss(msg.Loss{Witness: from, Mark: mark})
 			}
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/store/witness"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -106,7 +107,7 @@ func (m *Member) handleMembership(from ids.Address, cluster ids.ClusterID, heard
 		m.learnMembership(cluster, *heard)
 	}
 	if cluster != m.cluster || !m.latest.Includes(heard) {
-		m.hear(from, testimony{cluster: cluster, membership: *heard, fromMember: true})
+		m.hear(from, witness.Testimony{Cluster: cluster, Membership: *heard, FromMember: true})
 	}
 }
 
@@ -146,7 +147,7 @@ func (m *Member) handleOutsider(from ids.Address, cluster ids.ClusterID, heartbe
 	})
 	foreign := wire.Foreign(cluster, m.cluster)
 	if foreign {
-		m.hear(from, testimony{cluster: cluster})
+		m.hear(from, witness.Testimony{Cluster: cluster})
 	} else if len(m.outsiders) < maxOutsiders {
 		m.outsiders[from] = m.now
 	}

@@ -124,8 +124,8 @@ var bugs = []bug{
 		"if slices.Equal(s.store.counted, membership.Members) {", "if s.store.counted != nil { s.store.setMembers(s.store.counted);"),
 
 	// Forming, learning of members, and restarting.
-	plant("empty disks form a cluster though servers remember one", "core/store/witnesses.go",
-		"(m.cluster == 0 || m.serving()):", "m.serving():"),
+	plant("empty disks form a cluster though servers remember one", "core/store/witness/testimony.go",
+		"(s.Cluster == 0 || s.Serving)", "s.Serving"),
 	plant("a new cluster takes an init though servers remember another", "core/store/submit.go",
 		"m.refuseIfRemembered(op); err != nil", "m.refuseIfRemembered(op); false").
 		caughtBy(simulator+"recovery", "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),

@@ -17,7 +17,7 @@ var markBugs = []bug{
 	plant("a restart does not pass a waived mark's limit", "core/catalog/trail.go",
 		"min(w.Limit, maxTime)", "0").
 		caughtBy(simulator+"recovery", "TestTwoOldDisksAndSlowClocksSendNothingBack"),
-	plant("a mark's lost command needs no operator", "core/store/proofs.go",
+	plant("a mark's lost command needs no operator", "core/store/witness/proofs.go",
 		"return !p.waived && ", "return false && ").
 		caughtBy(simulator+"recovery", "TestRestartedServersKeepTwoOldDisksFromUndoingAnAdvance"),
 	plant("a server that starts ignores the mark in its file", "node/server.go",

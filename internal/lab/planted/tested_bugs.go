@@ -102,7 +102,7 @@ var testedBugs = []bug{
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
 	plant("a restart goes by the members on the command line", "core/store/membership.go",
 		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
-		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
+		and("core/store/witness/evidence.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
 		and("core/store/membership.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
 		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
 		and("core/store/clones.go", "return m.catalog.Membership.Members", "return m.latest.Members").
@@ -297,11 +297,11 @@ var testedBugs = []bug{
 		"alias := id.Role == Store && ", "alias := id.Role.In(Process) && ").caughtBy("internal/auth/trust", "TestADialerChecksTheRoleAndTheWholeAddress"),
 
 	// So were these, in the rules for old disks, late commands, clocks and stolen keys. journal/decisions/blind-bugs.md has the score.
-	plant("a witness's position is compared by its revision alone", "core/store/witnesses.go",
-		"if last.Before(committed) &&", "if last.Revision < committed.Revision &&").
+	plant("a witness's position is compared by its revision alone", "core/store/witness/evidence.go",
+		"if last.Before(saw.Committed) &&", "if last.Revision < saw.Committed.Revision &&").
 		caughtBy(simulator+"recovery", "TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember"),
-	plant("a new store ignores witnesses once it has formed", "core/store/witnesses.go",
-		"len(m.catalog.Groups) == 0 && (m.cluster == 0 || m.serving()):", "m.cluster == 0:").
+	plant("a new store ignores witnesses once it has formed", "core/store/witness/testimony.go",
+		"len(s.Catalog.Groups) == 0 && (s.Cluster == 0 || s.Serving)", "s.Cluster == 0").
 		caughtBy(simulator+"recovery", "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
 	plant("no change of members counts as settled during the next", "core/catalog/members.go",
 		"case len(m.Earlier) > 0:", "case false:").

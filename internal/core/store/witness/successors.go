@@ -1,4 +1,4 @@
-package store
+package witness
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 // An operator who restores a backup vouches that its cluster has stopped for good, but machines start by themselves when their
@@ -16,12 +17,7 @@ import (
 // That holds only for a store that really was stopped during the restore. Otherwise the operator's word was false, and
 // the restore may be a rehearsal beside the cluster that the databases use. spec/successor.pml models this.
 
-const (
-	// SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of a restart's wait
-	// for the call to connect and arrive.
-	SupersedeInterval = listenTime / 2
-	enoughSuccessors  = 2
-)
+const enoughSuccessors = 2
 
 // Succession is what a member of a restored cluster says in such a call.
 type Succession struct {
@@ -55,40 +51,39 @@ func (s successors) corroborated(test func(Succession) bool) (calls []Succession
 	return calls
 }
 
-// Supersede takes in a call from a member of a restored cluster.
-func (m *Member) Supersede(now clock.Instant, call Succession) {
-	m.begin(now)
-	heard := m.hearsay.successors
-	if call.Replaced == 0 || call.Replaced != m.Cluster() || m.overruled(call.From) || len(heard) >= maxWitnesses {
-		return
+// Supersede takes in a call from a member of a restored cluster, and reports whether the calls are now grounds to halt.
+// A member that starts again has forgotten them, and must be told anew.
+func (e *Evidence) Supersede(now clock.Instant, call Succession, own ids.ClusterID, c *catalog.Catalog) (halt bool) {
+	if call.Replaced == 0 || call.Replaced != own || e.Overruled(now, call.From) || len(e.successors) >= maxWitnesses {
+		return false
 	}
-	heard[call.From] = heardSuccession{call, now}
-	for _, s := range heard.corroborated(func(s Succession) bool { return m.catalog.WasOutDuringRestore(s.Stopped) }) {
-		m.HaltFor(s.witness())
+	e.successors[call.From] = heardSuccession{call, now}
+	for _, s := range e.successors.corroborated(func(s Succession) bool { return c.WasOutDuringRestore(s.Stopped) }) {
+		halt = e.Believe(now, s.witness()) || halt
 	}
+	return halt
 }
 
-// tickSuccessors forgets the successors that have fallen silent, unless they may be holding up a restart.
-func (m *Member) tickSuccessors() {
-	if m.serving() {
-		maps.DeleteFunc(m.hearsay.successors, func(_ ids.Address, s heardSuccession) bool { return !s.heard.Within(witnessTime, m.now) })
+// Believe makes a witness grounds to halt, and reports whether it did. The witness counts until an operator overrules it.
+func (e *Evidence) Believe(now clock.Instant, w Witness) bool {
+	if e.Overruled(now, w.Address) || len(e.believed) >= maxWitnesses {
+		return false
 	}
+	e.believed[w.Address] = w
+	return true
 }
 
-// successorsAgainstRestart returns the members of restored clusters that a restart must wait on.
-func (m *Member) successorsAgainstRestart() (found []Witness) {
-	if m.serving() {
-		return nil
-	}
-	for _, s := range m.hearsay.successors.corroborated(func(s Succession) bool { return m.catalog.EndsBeforeRestore(s.Stopped) }) {
+// successorsAgainst returns the members of restored clusters that a restart must wait on.
+func (e *Evidence) successorsAgainst(c *catalog.Catalog) (found []Witness) {
+	for _, s := range e.successors.corroborated(func(s Succession) bool { return c.EndsBeforeRestore(s.Stopped) }) {
 		found = append(found, s.witness())
 	}
 	return found
 }
 
-// replacedBy returns the ID of a cluster that has been restored in place of this one, in hexadecimal, or "".
-func (m *Member) replacedBy() string {
-	if calls := m.hearsay.successors.corroborated(func(Succession) bool { return true }); len(calls) > 0 {
+// ReplacedBy returns the ID of a cluster that has been restored in place of this one, in hexadecimal, or "".
+func (e *Evidence) ReplacedBy() string {
+	if calls := e.successors.corroborated(func(Succession) bool { return true }); len(calls) > 0 {
 		return calls[0].Successor.Hex()
 	}
 	return ""

@@ -1,0 +1,105 @@
+package witness
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// proof is a mark that a server has shown, and that the member's catalog does not admit. A mark is signed, so one is enough, and it
+// counts though its server has fallen silent. Nearly all of them only show that the member lags, and go when it has caught up.
+type proof struct {
+	mark   catalog.Mark
+	lost   bool // The store lacks the entry, and not just this member.
+	waived bool // An operator has accepted that.
+}
+
+// needsOperator reports whether a restart must wait, if its log lacks the proof's entry.
+func (p proof) needsOperator(c *catalog.Catalog) bool { return !p.waived && !c.HasCommandsOf(p.mark) }
+
+// addProof records a witness's proof, unless that witness has proved a loss already.
+func (e *Evidence) addProof(witness ids.Address, shown proof) {
+	if old, known := e.proofs[witness]; !old.lost && (known || len(e.proofs) < maxWitnesses) {
+		shown.waived = shown.waived || old.waived && old.mark == shown.mark
+		e.proofs[witness] = shown
+	}
+}
+
+// waive records that an operator has overruled a witness.
+func (e *Evidence) waive(witness ids.Address) {
+	if shown, known := e.proofs[witness]; known {
+		shown.waived = true
+		e.proofs[witness] = shown
+	}
+}
+
+// Loss returns one proof of a loss, or nil. It prefers one that needs an operator.
+func (e *Evidence) Loss(c *catalog.Catalog) (found *msg.Loss) {
+	for _, witness := range slices.Sorted(maps.Keys(e.proofs)) {
+		if shown := e.proofs[witness]; shown.lost {
+			found = &msg.Loss{Witness: witness, Mark: shown.mark}
+			if shown.needsOperator(c) {
+				break
+			}
+		}
+	}
+	return found
+}
+
+// Waiver returns what the next restart must record.
+func (e *Evidence) Waiver(c *catalog.Catalog) (w catalog.Waiver) {
+	for _, witness := range slices.Sorted(maps.Keys(e.proofs)) {
+		if shown := e.proofs[witness]; !shown.needsOperator(c) {
+			w.Add(shown.mark)
+		}
+	}
+	return w
+}
+
+// proofsAgainst returns the witnesses against a restart from a log that ends at last. A store that has gone back may have had
+// elections since, so a later term does not make up for a loss.
+func (e *Evidence) proofsAgainst(last ids.Position, c *catalog.Catalog) (found []Witness) {
+	wentBack := e.Loss(c) != nil // A halted store can check no further proof.
+	for witness, shown := range e.proofs {
+		entry := shown.mark.Position
+		lacks := last.Before(entry) || wentBack && (last.Revision < entry.Revision || c.Compare(shown.mark) == catalog.Contradicted)
+		if lacks && shown.needsOperator(c) {
+			found = append(found, Witness{witness, fmt.Sprintf("revision %d, and has a member's signature for it", entry.Revision)})
+		}
+	}
+	return found
+}
+
+// NoteMark keeps a mark that the catalog does not admit.
+func (e *Evidence) NoteMark(now clock.Instant, from ids.Address, mark catalog.Mark) {
+	e.addProof(from, proof{mark: mark, waived: e.Overruled(now, from)})
+}
+
+// NoteLoss records that the whole store lacks a mark's entry.
+func (e *Evidence) NoteLoss(now clock.Instant, loss msg.Loss) {
+	e.addProof(loss.Witness, proof{mark: loss.Mark, lost: true, waived: e.Overruled(now, loss.Witness)})
+}
+
+// DropAdmitted drops the marks that the catalog has come to admit, or that are older than the latest membership.
+func (e *Evidence) DropAdmitted(c *catalog.Catalog, latest *catalog.Membership) {
+	maps.DeleteFunc(e.proofs, func(_ ids.Address, shown proof) bool {
+		return shown.mark.Predates(latest) || c.Compare(shown.mark) == catalog.Admitted
+	})
+}
+
+// HasMarks reports whether any mark is kept.
+func (e *Evidence) HasMarks() bool { return len(e.proofs) > 0 }
+
+// Marks returns a copy of the marks that are kept, by witness.
+func (e *Evidence) Marks() map[ids.Address]catalog.Mark {
+	marks := make(map[ids.Address]catalog.Mark, len(e.proofs))
+	for witness, shown := range e.proofs {
+		marks[witness] = shown.mark
+	}
+	return marks
+}
