@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/reads"
 	"github.com/ledgerline/tso/internal/core/store/witness"
 )
 
@@ -97,8 +98,8 @@ func (m *Member) checkProofs() {
 		return
 	}
 	before := m.hearsay.Marks()
-	m.read(onlyEra, func(current bool) {
-		if !current || len(m.scanFor(onlyEra).doubtful) > 0 { // The members after a doubtful change may have committed more.
+	m.read(reads.OnlyEra, func(current bool) {
+		if !current || m.reads.InDoubt(m.own()) { // The members after a doubtful change may have committed more.
 			return
 		}
 		for from, mark := range before {

@@ -222,16 +222,6 @@ func (m *Member) endProvisional() {
 	}
 }
 
-// hasProvisionalKeys reports whether a majority had saved no change of the dismissed keys or of the members that this provisional
-// member lacks, after a read arrived.
-func (m *Member) hasProvisionalKeys(r *read) bool {
-	applied := m.start.provisional.catalog.Applied
-	return m.peers.Count(func(p *peers.Peer) bool {
-		reply := r.replies[p.Address]
-		return reply.KeysAt != 0 && reply.KeysAt <= applied.Revision
-	}) >= m.peers.Majority()
-}
-
 // servedCatalog returns the catalog from which this member answers.
 func (m *Member) servedCatalog() *catalog.Catalog {
 	if m.isProvisional() {

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/detector"
+	"github.com/ledgerline/tso/internal/core/store/reads"
 )
 
 const (
@@ -133,11 +134,11 @@ func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error
 func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
 	m.begin(now)
 	defer m.settle()
-	if !m.caughtUp() || len(m.reads.waiting) >= maxReads {
+	if !m.caughtUp() || m.reads.Full() {
 		done(m.NotLeader())
 		return
 	}
-	m.read(wholeCatalog, func(current bool) {
+	m.read(reads.WholeCatalog, func(current bool) {
 		if current {
 			done(nil)
 		} else {
@@ -154,11 +155,11 @@ const electionsFailed = 3 * time.Second
 func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
 	m.begin(now)
 	defer m.settle()
-	if !m.mayRead(onlyEra) || !m.Leading() && m.reads.led.Within(electionsFailed, now) || len(m.reads.waiting) >= maxReads {
+	if !m.own().MayRead(reads.OnlyEra) || !m.Leading() && m.led.Within(electionsFailed, now) || m.reads.Full() {
 		done(raftlog.Image{}, m.NotLeader())
 		return
 	}
-	m.read(onlyEra, func(current bool) {
+	m.read(reads.OnlyEra, func(current bool) {
 		if current && m.log.Holds(m.catalog.Applied) {
 			done(m.image(), nil)
 		} else {

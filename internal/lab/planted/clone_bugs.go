@@ -12,13 +12,13 @@ var copyBugs = []bug{
 	plant("a restored leader counts its original's reservations", "core/store/clones.go",
 		"\thash.Write(data)\n", "").
 		caughtBy(simulator+"clones", "TestRestoredLeaderCountsNoAnswerToItsOriginal"),
-	plant("a restored leader is believed about what is committed", "core/store/reads.go",
-		"known && (!m.catalog.Applied.Before(saved) ||", "known && (true ||").
+	plant("a restored leader is believed about what is committed", "core/store/reads/queue.go",
+		"known && (!own.Catalog.Applied.Before(saved) ||", "known && (true ||").
 		caughtBy(simulator+"clones", "TestRestoredLeaderConfirmsNoStaleCatalog"),
-	plant("a read passes over a command", "core/store/reads.go",
-		"c == wholeCatalog && !cmd.Routine()", "false").
+	plant("a read passes over a command", "core/store/reads/scan.go",
+		"c == WholeCatalog && !cmd.Routine()", "false").
 		caughtBy(simulator+"clones", "TestRestoredLeaderConfirmsNoStaleCatalog"),
-	plant("a read passes over a revocation", "core/store/reads.go",
+	plant("a read passes over a revocation", "core/store/reads/queue.go",
 		"pending = append(pending, d.keys...)", "").
 		caughtBy(simulator+"leaders", "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
 	plant("a provisional member grants from its own catalog", "core/store/provisional.go",
@@ -27,14 +27,14 @@ var copyBugs = []bug{
 	plant("a provisional member believes the others against its own log", "core/store/provisional.go",
 		"slices.Contains(dismissed, s.Incarnation)", "len(dismissed) < 0").
 		caughtBy(simulator+"restarts", "TestProvisionalMemberGrantsToNoServerThatItsOwnLogDismisses"),
-	plant("a provisional member confirms its revoked keys by itself", "core/store/reads.go",
-		"!m.hasProvisionalKeys(r)", "false").
+	plant("a provisional member confirms its revoked keys by itself", "core/store/reads/queue.go",
+		"!r.hasKeysOf(own.Provisional)", "false").
 		caughtBy(simulator+"restarts", "TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys"),
 	plant("a member's shell ignores a revocation that its read passed over", "node/keys.go",
 		"len(pending) > 0", "false").
 		caughtBy("test/disks", "TestStuckRevocationStopsOnlyTheThief"),
-	plant("a read waits for every entry to be committed", "core/store/reads.go",
-		"pending, current := m.passOver(r)", "pending, current := []ids.RevokedKey(nil), false").
+	plant("a read waits for every entry to be committed", "core/store/reads/queue.go",
+		"pending, current := q.passOver(own, r)", "pending, current := []ids.RevokedKey(nil), false").
 		caughtBy(simulator+"leaders", "TestReadsEndThoughEntriesAreNotCommitted"),
 	plant("a restored candidate gets a second vote", "core/store/clones.go",
 		"case kind == pb.MsgVote && term", "case false && term").

@@ -212,7 +212,7 @@ var testedBugs = []bug{
 
 	// Values.
 	plant("a deposed leader hands out a backup", "core/store/submit.go",
-		"\tm.read(wholeCatalog, func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
+		"\tm.read(reads.WholeCatalog, func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
 		caughtBy(simulator+"commands", "TestDeposedLeaderCannotConfirmThatItsCatalogIsCurrent"),
 	plant("a range for TiKV's client crosses a millisecond", "api/pd/timestamps.go",
 		"if last.Counter() >= reply.First.Counter() {", "if true {").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),

@@ -1,0 +1,170 @@
+// Package reads holds the questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each read waits until
+// this member's catalog holds every entry that was committed when the read arrived, and that could change the answer.
+// It asks a majority of members where their saved logs end, since any committed entry is in one of those logs. Raft's
+// ReadIndex would ask only the leader, which may have forgotten: see package reserve.
+//
+// While disks are slow or full, some members have always saved entries that are not committed. So a read passes over
+// those that this member has saved too, if they are of no concern to it. A member with a slow disk may not have them
+// yet, and clients stop unless it knows the revoked keys. So each member also says when its own log last changed those.
+//
+// A revocation or a change of members can be stuck too, and no member can tell whether a clone of the leader has committed it.
+// So a read that passes over such an entry gives an answer that is right either way: see doubtful. spec/reads.pml models this.
+package reads
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/storage"
+)
+
+const (
+	maxReads = 1024
+	// timeout is how long a read waits, beyond the time that the members' distance takes.
+	timeout = 500 * time.Millisecond
+	// repeatInterval is how often the members that have not answered are asked again. Otherwise one lost message would refuse
+	// a client, which may try two dead members before the next live one.
+	repeatInterval = 50 * time.Millisecond
+	// commitPatience is how long a read waits for saved entries to be committed, before it looks at what they are.
+	commitPatience = 2 * repeatInterval
+)
+
+// Queue is one member's reads. The zero value is empty.
+type Queue struct {
+	waiting []*read       // In the order of their arrival.
+	asked   clock.Instant // When the other members were last asked what they have saved.
+	scans   [OnlyEra + 1]scan
+}
+
+// Done ends a read. If current is true, the catalog holds all of its concern that was committed before it began, apart from the
+// revocation of the pending keys.
+type Done func(pending []ids.RevokedKey, current bool)
+
+type read struct {
+	about   Concern
+	done    Done
+	arrived clock.Instant
+	token   uint64
+	replies map[ids.Address]msg.ReadReply // What each member had saved, at some time since the read arrived.
+}
+
+// Own is what the member holds itself.
+type Own struct {
+	Catalog *catalog.Catalog
+	Log     *storage.Log
+	Voters  []ids.Address // The members that Raft counts.
+
+	Serving     bool
+	Provisional *catalog.Catalog // The catalog that a provisional member has caught up with in memory, or nil.
+}
+
+// MayRead reports whether the member may answer from its own catalog and log, once a read finds them current. A provisional
+// member's disk may be old, but it answers its own read with what the others told it. So it may give its log as a backup.
+func (own Own) MayRead(about Concern) bool {
+	return own.Serving || about == OnlyEra && own.Provisional != nil
+}
+
+// Waiting returns how many reads have not ended.
+func (q *Queue) Waiting() int { return len(q.waiting) }
+
+// Full reports whether so many reads wait that no client's or operator's should be added.
+func (q *Queue) Full() bool { return len(q.waiting) >= maxReads }
+
+// Begin adds a read, with this member's own reply. That reply's token must be random, so that no answer to an earlier read can match.
+func (q *Queue) Begin(now clock.Instant, about Concern, self ids.Address, reply msg.ReadReply, done Done) {
+	replies := map[ids.Address]msg.ReadReply{self: reply}
+	q.waiting = append(q.waiting, &read{about: about, done: done, arrived: now, token: reply.Token, replies: replies})
+}
+
+// Ask returns the token of the latest read, and those of some members that have yet to answer it. Their answers serve the
+// earlier reads too.
+func (q *Queue) Ask(now clock.Instant, members []ids.Address) (token uint64, unanswered []ids.Address) {
+	q.asked = now
+	latest := q.waiting[len(q.waiting)-1]
+	for _, address := range members {
+		if _, answered := latest.replies[address]; !answered {
+			unanswered = append(unanswered, address)
+		}
+	}
+	return latest.token, unanswered
+}
+
+// ShouldAskAgain reports whether a question or an answer may have been lost.
+func (q *Queue) ShouldAskAgain(now clock.Instant) bool {
+	return len(q.waiting) > 0 && !q.asked.Within(repeatInterval, now)
+}
+
+// NoteReply takes in a member's reply, and reports whether a waiting read had asked for it.
+func (q *Queue) NoteReply(from ids.Address, reply *msg.ReadReply) bool {
+	answered := slices.IndexFunc(q.waiting, func(r *read) bool { return r.token == reply.Token })
+	for _, r := range q.waiting[:answered+1] {
+		if _, known := r.replies[from]; !known {
+			r.replies[from] = *reply
+		}
+	}
+	return answered >= 0
+}
+
+// Finish ends the reads that are current, or that have waited too long. Distance is the member's from a majority.
+func (q *Queue) Finish(now clock.Instant, own Own, distance time.Duration) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *read) bool {
+		switch late := !r.arrived.Within(timeout+2*distance, now); {
+		case own.Provisional != nil && r.about == RevokedKeys && !late:
+			if !r.hasKeysOf(own.Provisional) {
+				return false
+			}
+			r.done(own.Provisional.RevokedKeys.Keys, true)
+		case !own.MayRead(r.about) || late:
+			r.done(nil, false)
+		case r.isCurrent(own, own.Catalog.Applied.Revision):
+			r.done(nil, true)
+		case r.arrived.Within(commitPatience, now):
+			return false
+		default:
+			pending, current := q.passOver(own, r)
+			if !current {
+				return false
+			}
+			r.done(pending, true)
+		}
+		return true
+	})
+}
+
+// isCurrent reports whether a majority had saved nothing that the catalog lacks, after a read arrived, apart from the
+// entries of this member's log up to passed. One of those may change the members. The new members need not be asked what
+// they have committed since, because each of their majorities shares two members with this one.
+func (r *read) isCurrent(own Own, passed ids.Revision) bool {
+	return quorum.Among(own.Voters, func(address ids.Address) bool {
+		reply, known := r.replies[address]
+		saved, sameKeys := reply.Saved, r.about == RevokedKeys && reply.KeysAt != 0 && reply.KeysAt <= own.Catalog.Applied.Revision
+		return known && (!own.Catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && own.Log.Holds(saved))
+	})
+}
+
+// passOver reports whether a read is current once it passes over the saved entries that do not concern it. It passes over
+// as few doubtful entries as it can, and returns the keys that those revoke.
+func (q *Queue) passOver(own Own, r *read) (pending []ids.RevokedKey, current bool) {
+	s := q.scanFor(own, r.about)
+	for _, d := range s.doubtful {
+		if r.isCurrent(own, d.revision-1) {
+			return pending, true
+		}
+		pending = append(pending, d.keys...)
+	}
+	return pending, r.isCurrent(own, s.passed.Revision)
+}
+
+// hasKeysOf reports whether a majority had saved no change of the revoked keys or of the members that a provisional member's
+// catalog lacks, after a read arrived. That catalog has the latest membership.
+func (r *read) hasKeysOf(c *catalog.Catalog) bool {
+	return quorum.Among(c.Membership.Members, func(address ids.Address) bool {
+		keysAt := r.replies[address].KeysAt
+		return keysAt != 0 && keysAt <= c.Applied.Revision
+	})
+}

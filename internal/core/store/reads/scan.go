@@ -1,0 +1,97 @@
+package reads
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/storage"
+)
+
+// maxScannedBytes is the size of the largest entry that is decoded for a read while there are no groups. Only then can an
+// entry hold a whole backup, and no tenant waits for the read.
+const maxScannedBytes = 1 << 20
+
+// Concern is the part of the catalog that a read is about.
+type Concern int
+
+// The concerns.
+const (
+	WholeCatalog Concern = iota // All but the ceilings, and the events that change nothing.
+	RevokedKeys
+	OnlyEra // Whether the store has restarted. Every read depends on that.
+)
+
+// affectedBy reports whether a read must wait for a command.
+func (c Concern) affectedBy(cmd *catalog.Command) bool {
+	switch {
+	case cmd.Restart != nil:
+		return true
+	case c == RevokedKeys:
+		return cmd.RestoresRevokedKeys()
+	}
+	return c == WholeCatalog && !cmd.Routine()
+}
+
+// scan is how far the saved log has been searched for an entry of some concern, so that none is decoded twice.
+type scan struct {
+	passed   ids.Position // No unapplied entry up to here is of concern.
+	found    ids.Position // The last entry that was.
+	doubtful []doubtful   // Of the unapplied entries up to passed, in order.
+}
+
+// doubtful is a saved entry that a read may pass over only by allowing for its having been committed.
+type doubtful struct {
+	revision ids.Revision
+	keys     []ids.RevokedKey // That it revokes. The read counts them as revoked, as an operator has asked.
+}
+
+// scanFor searches the unapplied entries, up to the first that is of some concern.
+func (q *Queue) scanFor(own Own, c Concern) scan {
+	s, applied := &q.scans[c], own.Catalog.Applied
+	if !own.Log.Holds(applied) || c == WholeCatalog && len(own.Catalog.Transfers) > 0 { // Any entry can end a transfer.
+		return scan{passed: applied}
+	}
+	if s.passed.Revision < applied.Revision || !own.Log.Holds(s.passed) {
+		s.passed, s.doubtful = applied, nil
+	}
+	s.doubtful = slices.DeleteFunc(s.doubtful, func(d doubtful) bool { return d.revision <= applied.Revision })
+	for last := own.Log.LastSaved(); s.passed.Revision < last.Revision; {
+		e := own.Log.Entry(s.passed.Revision + 1)
+		if storage.PositionOf(e) == s.found || len(e.Data) > maxScannedBytes && len(own.Catalog.Groups) == 0 {
+			break
+		}
+		command, err := storage.CommandOf(e)
+		if err != nil || c.affectedBy(command) {
+			s.found = storage.PositionOf(e)
+			break
+		}
+		if next := command.Membership; next != nil && own.Catalog.Membership.Since.Before(next.Since) {
+			break // It follows a change that is not applied here, so its members may be two changes from the catalog's.
+		}
+		s.pass(storage.PositionOf(e), command)
+	}
+	return *s
+}
+
+func (s *scan) pass(entry ids.Position, command *catalog.Command) {
+	s.passed = entry
+	if command.Membership != nil {
+		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision})
+	} else if keys := command.KeysToRevoke(); len(keys) > 0 {
+		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision, keys: keys})
+	}
+}
+
+// InDoubt reports whether the log holds an unapplied entry that changes the members or revokes keys.
+func (q *Queue) InDoubt(own Own) bool { return len(q.scanFor(own, OnlyEra).doubtful) > 0 }
+
+// Reply returns this member's answer to a read, its own or another's.
+func (q *Queue) Reply(own Own, token uint64) msg.ReadReply {
+	reply := msg.ReadReply{Token: token, Saved: own.Log.LastSaved(), Applied: own.Catalog.Applied}
+	if s := q.scanFor(own, RevokedKeys); !s.passed.Before(reply.Saved) && len(s.doubtful) == 0 {
+		reply.KeysAt = max(own.Catalog.RevokedKeys.Revision, own.Catalog.Membership.Updated.Revision)
+	}
+	return reply
+}
