@@ -2,14 +2,14 @@ package main
 
 // copyBugs break the rules by which a member that is restored from a snapshot does no harm: see clones.go in package store.
 var copyBugs = []bug{
-	plant("a restored leader appends without a reservation", "core/store/clones.go",
-		"if !quorum.Of(len(voters)).ReachedBy(reservations) {", "if false && !quorum.Of(len(voters)).ReachedBy(reservations) {").
-		and("core/store/clones.go", "\tm.askToReserve(u.places[max(len(u.places)-reserveOverlap, 0):])\n", "\tm.appendReserved()\n").
+	plant("a restored leader appends without a reservation", "core/store/reserve/reserve.go",
+		"q.data[0], quorum.Among(voters, has)", "q.data[0], true || quorum.Among(voters, has)").
+		and("core/store/clones.go", "\tm.askToReserve(request)\n", "\tm.appendReserved()\n").
 		caughtBy(simulator+"clones", "TestRestoredLeaderUndoesNothing").caughtBy(simulator+"clones", "TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand"),
-	plant("a restored leader gets a place that its original has", "core/store/clones.go",
+	plant("a restored leader gets a place that its original has", "core/store/reserve/reserve.go",
 		"if !appended.Before(held.Entry) ||", "if true || !appended.Before(held.Entry) ||").
 		caughtBy(simulator+"clones", "TestLeaderWhoseOriginalStillRunsUndoesNothing"),
-	plant("a restored leader counts its original's reservations", "core/store/clones.go",
+	plant("a restored leader counts its original's reservations", "core/store/reserve/reserve.go",
 		"\thash.Write(data)\n", "").
 		caughtBy(simulator+"clones", "TestRestoredLeaderCountsNoAnswerToItsOriginal"),
 	plant("a restored leader is believed about what is committed", "core/store/reads/queue.go",
