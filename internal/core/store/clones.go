@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/life"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 )
 
@@ -59,7 +60,7 @@ func (m *Member) tickReservations() {
 
 // handleReserve answers a leader's request for places, if that is of this member's term.
 func (m *Member) handleReserve(leader *peers.Peer, request *msg.Reserve) {
-	if m.node == nil || len(request.Places) == 0 || request.Places[len(request.Places)-1].Entry.Term != m.log.Term() {
+	if !m.life.InRaft() || len(request.Places) == 0 || request.Places[len(request.Places)-1].Entry.Term != m.log.Term() {
 		return
 	}
 	m.sendPeer(leader, &msg.Message{Reserved: new(m.start.reserved.Reserve(request, m.log.Last()))})
@@ -158,6 +159,5 @@ func (m *Member) leadsWithout(entry ids.Position) bool {
 // startAfresh makes a member that has been cloned count as one that has just started, with a disk that may be old.
 func (m *Member) startAfresh(why string) {
 	m.config.Log.Warn("this member was restored from a snapshot of its memory, or a copy of it runs too; joining again", "why", why)
-	m.withdraw()
-	m.start.wasProven = false
+	m.withdraw(life.Cloned)
 }

@@ -71,7 +71,7 @@ func (m *Member) erasOfServers() map[uint64]bool {
 // followIntoEra takes a member that is in Raft into the latest restart that another has begun. A call for votes may
 // never come, since only this member may hold a log that can win.
 func (m *Member) followIntoEra() {
-	if m.node == nil {
+	if !m.life.InRaft() {
 		return
 	}
 	own := ids.EraOf(m.log.Term())
@@ -92,7 +92,7 @@ func (m *Member) followIntoEra() {
 // the others would stop granting for it (see room.go).
 func (m *Member) announcedTerm() uint64 {
 	term := m.log.Term()
-	if !m.start.installing || !m.start.room.hidesEra {
+	if !m.life.Installing() || !m.start.room.hidesEra {
 		return term
 	}
 	saved := m.log.SavedHard()

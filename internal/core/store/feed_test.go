@@ -9,8 +9,7 @@ import (
 func TestOnlyANewServersUpstreamEncodesTheWholeView(t *testing.T) {
 	for _, upstream := range []bool{false, true} {
 		m := fullSized(t)
-		m.start.proven = true
-		m.updateGrantPath()
+		join(t, m)
 		m.Grants.Answer(2, "new:1", 0, &msg.Renew{Incarnation: 1000, Follow: upstream})
 		m.TakeRenewals(2)
 		if encoded := len(m.Outbox.Messages) > 0; encoded != upstream {

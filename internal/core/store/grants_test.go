@@ -30,7 +30,7 @@ const (
 
 func newGranting(t *testing.T) *granting {
 	g := &granting{Member: fullSized(t), at: clock.Instant(time.Minute)}
-	g.start.proven = true
+	join(t, g.Member)
 	g.Tick(g.at, stamp.Second)
 	return g
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/life"
 	"github.com/ledgerline/tso/internal/core/store/reads"
 	"github.com/ledgerline/tso/internal/core/store/witness"
 )
@@ -51,9 +52,8 @@ func (m *Member) tickHalt() {
 		return
 	}
 	m.endProvisional()
-	if m.serving() && m.node != nil {
-		m.withdraw()
-		m.start.wasProven = false
+	if m.serving() && m.life.InRaft() {
+		m.withdraw(life.Halted)
 		m.config.Log.Error("this member has halted, because the store lacks what a witness remembers; see `tso status`",
 			"restart_waits_on", report.Abridge(m.Witnesses()))
 	}

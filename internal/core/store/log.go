@@ -23,7 +23,7 @@ func (m *Member) persist(request *pb.Message) {
 	m.log.SetHard(hard)
 	node := m.node
 	m.log.Enqueue(w, func() {
-		if m.start.installing {
+		if m.life.Installing() {
 			return // The log is being replaced.
 		}
 		if w != nil {
@@ -56,7 +56,7 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 	if !m.log.HasBatch() {
 		return nil
 	}
-	if m.log.Outgrows(0) && m.node != nil && m.catalog.Applied.Revision > m.log.SnapshotRevision() {
+	if m.log.Outgrows(0) && m.life.InRaft() && m.catalog.Applied.Revision > m.log.SnapshotRevision() {
 		writes = append(writes, m.log.Compact(m.snapshotOf(m.catalog)))
 	}
 	return m.log.TakeBatch(m.now, writes)

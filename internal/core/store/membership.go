@@ -85,7 +85,7 @@ func (m *Member) learnMembership(cluster ids.ClusterID, heard catalog.Membership
 // addresses on its command line, which may be newer than those on its disk.
 func (m *Member) updatePeers() {
 	addresses := slices.Concat(m.latest.Followers(), m.catalog.Membership.Followers(), []ids.Address{m.config.Self})
-	if !m.start.proven {
+	if !m.life.IsProven() {
 		addresses = append(addresses, m.config.Peers...)
 	}
 	slices.Sort(addresses)

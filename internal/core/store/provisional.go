@@ -53,8 +53,8 @@ func (m *Member) isProvisional() bool {
 // mayBecomeProvisional reports whether only full disks keep this member from serving. One that is proven, and has left Raft to
 // save the log of a later era, need not withdraw first.
 func (m *Member) mayBecomeProvisional() bool {
-	starting := (!m.start.proven || m.start.installing && m.saveIsStuck() && !m.serving()) && m.node == nil && m.latest.Has(m.peers.Self.Address)
-	return starting && m.cluster != 0 && !m.blank() && !m.stale() && (m.start.installing && m.saveIsStuck() || m.restartIsPutOff())
+	starting := (!m.life.IsProven() || m.life.Installing() && m.saveIsStuck() && !m.serving()) && !m.life.InRaft() && m.latest.Has(m.peers.Self.Address)
+	return starting && m.cluster != 0 && !m.blank() && !m.stale() && (m.life.Installing() && m.saveIsStuck() || m.restartIsPutOff())
 }
 
 // fullAfter is how long a save must be stuck before the disk is taken for full, and not for slow.
@@ -68,7 +68,7 @@ func (m *Member) isLeftBehind() bool {
 	commits := func(p *peers.Peer) bool {
 		return p != m.peers.Self && m.peers.Voter(p) && m.peers.Connected(p) && p.Heartbeat.CanCommit && !p.Heartbeat.DiskInDoubt && p.Heartbeat.ServersHeard >= m.servers().ServersToCover()
 	}
-	return m.start.proven && m.saveIsStuck() && m.log.SavingFor(fullAfter+2*min(m.log.LastSaveTime(), fullAfter), m.now) &&
+	return m.life.IsProven() && m.saveIsStuck() && m.log.SavingFor(fullAfter+2*min(m.log.LastSaveTime(), fullAfter), m.now) &&
 		m.servers().HearsServerMissingFrom(m.catalog) && m.peers.Count(commits) >= m.peers.Majority()
 }
 

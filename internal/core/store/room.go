@@ -97,7 +97,7 @@ func (m *Member) nextSnapshotBytes() int { return m.catalog.ApproximateBytes() +
 func (m *Member) roomNeeded() int {
 	own, fetched := roomBytes+roomServerBytes*len(m.catalog.Servers)+roomGroupBytes*len(m.catalog.Groups), 0
 	for _, p := range m.peers.Members {
-		if !m.start.proven && p != m.peers.Self && m.peers.Reachable(p) {
+		if !m.life.IsProven() && p != m.peers.Self && m.peers.Reachable(p) {
 			fetched = max(fetched, min(p.Heartbeat.CatchUpBytes, maxCatchUpBytes))
 		}
 	}
@@ -114,7 +114,7 @@ func (m *Member) grantingMajorityHasNewcomer() bool {
 // diskNeedsTest reports whether an awaited restart would stop a majority that grants, and this member has yet to show that it can save it.
 // A member that is saving another's log, or has none of its own, shows that by saving the other's.
 func (m *Member) diskNeedsTest() bool {
-	if !m.grantingMajorityHasNewcomer() || !m.restartAwaited() || m.start.installing || m.blank() {
+	if !m.grantingMajorityHasNewcomer() || !m.restartAwaited() || m.life.Installing() || m.blank() {
 		return false
 	}
 	test := m.diskTests.passed

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -25,10 +27,6 @@ func fullSized(t testing.TB) *Member { return sized(t, catalog.Initial{Groups: 2
 func sized(t testing.TB, size catalog.Initial) *Member {
 	peers := []ids.Address{"a:1", "b:1", "c:1"}
 	config := Config{Self: peers[0], Peers: peers, Lease: time.Second, GrantLock: new(interrupter), Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
-	m, err := New(config, 1, raftlog.Image{})
-	if err != nil {
-		t.Fatal(err)
-	}
 	c := catalog.New()
 	apply := func(command catalog.Command) {
 		command.Time = stamp.Second
@@ -41,8 +39,32 @@ func sized(t testing.TB, size catalog.Initial) *Member {
 	}
 	layout := catalog.Operation{Kind: catalog.Init, Initial: size}
 	apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{layout}}})
-	m.replaceCatalog(c)
+	m, err := New(config, 1, imageOf(c))
+	if err != nil {
+		t.Fatal(err)
+	}
 	return m
+}
+
+func imageOf(c *catalog.Catalog) raftlog.Image {
+	term, index := new(c.Applied.Term), new(uint64(c.Applied.Revision))
+	return raftlog.Image{
+		Snapshot:  &pb.Snapshot{Data: c.Snapshot(), Metadata: &pb.SnapshotMetadata{Term: term, Index: index, ConfState: new(pb.ConfState)}},
+		HardState: &pb.HardState{Term: term, Commit: index},
+	}
+}
+
+// join proves a member: another sends it a log that holds its nonce.
+func join(t testing.TB, m *Member) {
+	c := assert.Must(catalog.Load(m.catalog.Snapshot()))
+	boot := &catalog.Boot{Member: m.config.Self, Nonce: m.origin().Nonce}
+	c.Apply(ids.Position{Term: 1, Revision: c.Applied.Revision + 1}, &catalog.Command{Time: stamp.Second, Boot: boot})
+	m.Step(1, "b:1", &msg.Message{Cluster: c.Cluster, JoinReply: raftlog.Encode(raftlog.Write(imageOf(c)))})
+	m.TakeWrites()
+	m.Saved(1)
+	if !m.Serving() {
+		t.Fatalf("the member has not joined: %v", m.Ready())
+	}
 }
 
 func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T) {

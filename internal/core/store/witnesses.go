@@ -108,7 +108,7 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 	m.hearsay.Overrule(now, addresses)
 	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peers.At(a) != nil })
 	holdsIt := func(p *peers.Peer) bool { return m.hasDisk(p) && !p.Heartbeat.Last.Before(m.latest.Updated) }
-	if namesMember && m.bestLog().Before(m.latest.Updated) && m.peers.Count(holdsIt) == 0 && !m.start.installing {
+	if namesMember && m.bestLog().Before(m.latest.Updated) && m.peers.Count(holdsIt) == 0 && !m.life.Installing() {
 		m.hearsay.Disown(now, &m.latest)
 		m.cluster, m.latest = 0, catalog.Membership{Members: m.config.Peers}
 		m.learnMembership(m.catalog.Cluster, m.catalog.Membership)

@@ -93,7 +93,7 @@ var bugs = []bug{
 	plant("a member acknowledges what it has not synced", "core/store/log.go",
 		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.peers.Self.ID { m.deliver([]*pb.Message{r}) } }\n"),
 	plant("a member votes before it has caught up", "core/store/member.go",
-		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n").
+		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.life.Enter(); m.life.Saved(); m.life.Prove(); m.startRaft() }\n\treturn m, nil\n").
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("an empty disk counts toward a restart", "core/store/restart.go",
 		"!m.blank() && disks >= m.peers.Majority()", "max(disks, m.peers.Count(m.peers.Reachable)) >= m.peers.Majority()").

@@ -101,9 +101,9 @@ var testedBugs = []bug{
 		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
 	plant("a restart goes by the members on the command line", "core/store/membership.go",
-		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
+		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.life.IsProven() || heard.Changes == 0 || heard.Joining == m.config.Self) {").
 		and("core/store/witness/evidence.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
-		and("core/store/membership.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
+		and("core/store/membership.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.life.IsProven() && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
 		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
 		and("core/store/clones.go", "return m.catalog.Membership.Members", "return m.latest.Members").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),
