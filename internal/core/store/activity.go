@@ -33,7 +33,7 @@ func (m *Member) Activity(run Runner, of report.Subject) report.Activity {
 			of.Group, watch = m.catalog.Owners.Of(of.Tenant), []ids.TenantID{of.Tenant}
 		}
 		if g := m.catalog.Groups[of.Group]; g != nil && g.Primary != "" && len(watch) > 0 {
-			m.send(g.Primary, &msg.Message{Watch: watch[:min(len(watch), msg.BusiestTenants)]})
+			m.replica.Send(g.Primary, &msg.Message{Watch: watch[:min(len(watch), msg.BusiestTenants)]})
 		}
 		past, events, now, wall = m.stats, m.catalog.History.Events(), at, m.bestTime().Time().UTC()
 	})
@@ -56,7 +56,7 @@ func (m *Member) handleLoad(load *msg.Load) {
 	if s == nil || s.State == catalog.Dismissed || len(load.Groups) > m.longestList() {
 		return
 	}
-	m.role.duties.planner.Report(m.catalog, load)
+	m.duties.planner.Report(m.catalog, load)
 	c := m.getOrCreateContact(s.Address, s.Incarnation)
 	c.load = m.stats.Add(m.now, load)
 	c.NoteRate(m.now, load.Total.Rate)

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // granting is a serving member that has granted nothing for a long time. Its first server is the one that renews.
@@ -43,11 +44,12 @@ func (g *granting) renew(length time.Duration) (granted bool) {
 
 func (g *granting) commit(command catalog.Command) {
 	command.Time = stamp.Second
-	g.apply(&pb.Entry{Term: g.log.Hard().Term, Index: new(uint64(g.catalog.Applied.Revision + 1)), Data: codec.Encode(command)})
+	entry := &pb.Entry{Term: g.replica.Log().Hard().Term, Index: new(uint64(g.catalog.Applied.Revision + 1)), Data: codec.Encode(command)}
+	stateMachine{g.Member}.Applied(entry, &command, g.catalog.ApplyEntry(storage.PositionOf(entry), &command, entry.Data))
 }
 
 func (g *granting) enterNewEra() {
-	g.log.SetHard(&pb.HardState{Term: new((g.catalog.Era + 1).FirstTerm())})
+	g.replica.Log().SetHard(&pb.HardState{Term: new((g.catalog.Era + 1).FirstTerm())})
 }
 
 // interrupter is a lock that runs a function when it has been released a given number of times.
@@ -100,7 +102,7 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 				g.commit(catalog.Command{Restart: &catalog.Restart{}})
 				g.Tick(g.at, stamp.Second)
 			},
-			func(g *granting) bool { return g.serving() },
+			func(g *granting) bool { return g.Serving() },
 		},
 	} {
 		stopped := false
@@ -129,12 +131,13 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 }
 
 func TestAServerThatANewCatalogLacksGetsNoGrant(t *testing.T) {
-	g := newGranting(t)
-	if !g.renew(time.Second) {
+	if !newGranting(t).renew(time.Second) {
 		t.Fatal("a live server got no grant")
 	}
-	delete(g.catalog.Servers, renewer)
-	g.replaceCatalog(g.catalog)
+	g := &granting{Member: fullSized(t), at: clock.Instant(time.Minute)}
+	g.catalog.Servers[renewer].Incarnation += 1000 // The grant path has its own copy, until the member joins with this catalog.
+	join(t, g.Member)
+	g.Tick(g.at, stamp.Second)
 	if g.renew(time.Second) {
 		t.Error("a server that only lost entries knew of got a grant")
 	}

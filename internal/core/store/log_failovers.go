@@ -9,7 +9,7 @@ import (
 
 // recordServerChanges times the failovers that a delta begins. The leader also logs each server's new state.
 func (m *Member) recordServerChanges(d *catalog.Delta) {
-	if len(d.Servers) == 0 || !m.serving() {
+	if len(d.Servers) == 0 || !m.Serving() {
 		return
 	}
 	log := m.config.Log

@@ -21,7 +21,7 @@ func (m *Member) publish(d *catalog.Delta) {
 	for i := range d.Servers {
 		m.expectRenewals(&d.Servers[i])
 	}
-	m.Grants.UpdateServers(m.standing(), d.Servers)
+	m.replica.Published(d.Servers, m.feed.DeliveredBy())
 	m.recordServerChanges(d)
 	m.logOffsets(d)
 	m.surveys.Note(d)
@@ -31,7 +31,7 @@ func (m *Member) publish(d *catalog.Delta) {
 		s := m.catalog.Incarnation(c.Address, c.Incarnation)
 		// A primary that has just confirmed a seal waits for the transfer's end, which may not name it.
 		due := c.follower.Confirmed() || concerned[c.Address] || c.fencedAt.Within(fenceInterval, m.now)
-		if c.follower.Follows && due && m.serving() {
+		if c.follower.Follows && due && m.Serving() {
 			m.sendDeltas(c, m.feed.SendNew(m.now, m.catalog, &c.follower, lease.Interval(m.servers().LeaseOf(c.Server, s))))
 		}
 		// A dismissed server that is running takes a new incarnation, and would get every delta twice.
@@ -59,6 +59,6 @@ func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Rais
 	c.raised = m.now
 	if c.follower.Follows || c.raiseAsked.Within(raiseLife, m.now) {
 		age := max(m.time().Time().Sub(proposed.Time()), 0)
-		m.send(c.Address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.Round}})
+		m.replica.Send(c.Address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.Round}})
 	}
 }

@@ -57,7 +57,7 @@ func imageOf(c *catalog.Catalog) raftlog.Image {
 // join proves a member: another sends it a log that holds its nonce.
 func join(t testing.TB, m *Member) {
 	c := assert.Must(catalog.Load(m.catalog.Snapshot()))
-	boot := &catalog.Boot{Member: m.config.Self, Nonce: m.origin().Nonce}
+	boot := &catalog.Boot{Member: m.config.Self, Nonce: m.replica.Origin().Nonce}
 	c.Apply(ids.Position{Term: 1, Revision: c.Applied.Revision + 1}, &catalog.Command{Time: stamp.Second, Boot: boot})
 	m.Step(1, "b:1", &msg.Message{Cluster: c.Cluster, JoinReply: raftlog.Encode(raftlog.Write(imageOf(c)))})
 	m.TakeWrites()
@@ -122,7 +122,7 @@ func TestMemberLogsAnAdvanceThatItMissed(t *testing.T) {
 	for range 2 {
 		later := assert.Must(catalog.Load(m.catalog.Snapshot()))
 		later.Offsets[1], later.Offsets[2] = catalog.Offset{InUse: stamp.Second}, catalog.Offset{InUse: 3600 * stamp.Second}
-		m.replaceCatalog(later)
+		stateMachine{m}.CatalogReplaced(later)
 	}
 	target := fmt.Sprint("furthest=2 advanced_to=", uint64(m.catalog.Horizon.Time+3600*stamp.Second))
 	if strings.Count(logged.String(), "an advance took effect") != 1 || !strings.Contains(logged.String(), target) {

@@ -10,8 +10,11 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/detector"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/reads"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 const (
@@ -45,14 +48,14 @@ func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
 // too.
 func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
 	m.begin(now)
-	defer m.settle()
+	defer m.replica.Settle()
 	if err := m.refuseIfRemembered(op); err != nil {
 		return err
 	}
-	if err := m.oddStoreRefusal(); err != nil && m.forming() {
+	if err := m.replica.RefuseToForm(); err != nil {
 		return err
 	}
-	if !m.Leading() || !m.serving() {
+	if !m.Leading() || !m.Serving() {
 		return m.NotLeader()
 	}
 	if err := m.catalog.CheckVersionOf(op); err != nil {
@@ -65,7 +68,7 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 		op.Reason = fmt.Sprintf("server %s is running", op.Server)
 	}
 	// A step of a change of members enters the log before the catalog has checked op, so the leader checks instead.
-	if m.catalog.AwaitsMembers(op) && !m.role.duties.submissions.mayBeSuperseded(op) {
+	if m.catalog.AwaitsMembers(op) && !m.duties.submissions.mayBeSuperseded(op) {
 		op.Reason = m.changeMembers(op)
 	}
 	m.submit(request, op)
@@ -96,8 +99,8 @@ func (m *Member) deferRestore(op catalog.Operation) error {
 // Note asks the leader to add an event to the catalog's history. The event is lost if there is no leader.
 func (m *Member) Note(now clock.Instant, e catalog.Event) {
 	m.begin(now)
-	defer m.settle()
-	if m.serving() {
+	defer m.replica.Settle()
+	if m.Serving() {
 		m.forward(&catalog.Command{Note: &e})
 	}
 }
@@ -105,7 +108,7 @@ func (m *Member) Note(now clock.Instant, e catalog.Event) {
 // keepsRenewing reports whether the server of a RemoveServer has gone on renewing for a second since the command first
 // came. The catalog alone cannot tell, since a server that has just stopped is live there too.
 func (m *Member) keepsRenewing(op catalog.Operation) bool {
-	d := &m.role.duties
+	d := &m.duties
 	if d.removing != op.ID || d.removingSince == 0 {
 		d.removing, d.removingSince = op.ID, m.now
 	}
@@ -116,7 +119,7 @@ func (m *Member) keepsRenewing(op catalog.Operation) bool {
 
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
 func (m *Member) caughtUp() bool {
-	return m.Leading() && m.serving() && m.catalog.Applied.Term == m.log.Term()
+	return m.Leading() && m.Serving() && m.replica.AppliedOwnTerm()
 }
 
 // Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
@@ -133,12 +136,12 @@ func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error
 // routine entries.
 func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
 	m.begin(now)
-	defer m.settle()
-	if !m.caughtUp() || m.reads.Full() {
+	defer m.replica.Settle()
+	if !m.caughtUp() || m.replica.ReadsAreFull() {
 		done(m.NotLeader())
 		return
 	}
-	m.read(reads.WholeCatalog, func(current bool) {
+	m.replica.Read(reads.WholeCatalog, func(current bool) {
 		if current {
 			done(nil)
 		} else {
@@ -154,14 +157,14 @@ const electionsFailed = 3 * time.Second
 // log, which holds all that was committed before the call, and may hold more.
 func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
 	m.begin(now)
-	defer m.settle()
-	if !m.own().MayRead(reads.OnlyEra) || !m.Leading() && m.led.Within(electionsFailed, now) || m.reads.Full() {
+	defer m.replica.Settle()
+	if !m.replica.MayRead(reads.OnlyEra) || !m.Leading() && m.replica.Led().Within(electionsFailed, now) || m.replica.ReadsAreFull() {
 		done(raftlog.Image{}, m.NotLeader())
 		return
 	}
-	m.read(reads.OnlyEra, func(current bool) {
-		if current && m.log.Holds(m.catalog.Applied) {
-			done(m.image(), nil)
+	m.replica.Read(reads.OnlyEra, func(current bool) {
+		if current && m.replica.Log().Holds(m.catalog.Applied) {
+			done(m.replica.Image(), nil)
 		} else {
 			done(raftlog.Image{}, m.NotLeader())
 		}
@@ -173,15 +176,15 @@ func (m *Member) NotLeader() error {
 	if m.Outsider() {
 		return &NotLeaderError{Leader: m.Referral(m.now), Outsider: true}
 	}
-	if m.role.leader == nil || m.Leading() {
+	if m.replica.Leader() == nil || m.Leading() {
 		return &NotLeaderError{}
 	}
-	return &NotLeaderError{Leader: m.role.leader.Address}
+	return &NotLeaderError{Leader: m.replica.Leader().Address}
 }
 
 // submit queues an operator's command, which enters the log once fewer than maxProposed are outstanding.
 func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) {
-	s := &m.role.duties.submissions
+	s := &m.duties.submissions
 	if len(s.waiting) == 0 {
 		s.waitingSince = m.now
 	}
@@ -190,7 +193,7 @@ func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) {
 }
 
 func (m *Member) proposeWaiting() {
-	s := &m.role.duties.submissions
+	s := &m.duties.submissions
 	if !s.waitingSince.Within(backlogLimit, m.now) {
 		for _, late := range s.waiting {
 			refusal := &catalog.Error{Problem: "commands come faster than the store can save them", Next: "repeat the command in a moment", Busy: true}
@@ -225,5 +228,23 @@ func (m *Member) refuseForClocks(op catalog.Operation) *catalog.Error {
 	return &catalog.Error{
 		Problem: "the restore is waiting: the clocks of the store's members disagree",
 		Next:    "correct the clocks or start the missing members, and repeat the command", Busy: true,
+	}
+}
+
+// refuseIfRemembered refuses to start a cluster's life beside processes that remember an earlier one. Members that cannot
+// form for that reason refuse too, so that the operator is told at once.
+func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
+	empty := m.peers.Count(func(p *peers.Peer) bool { return m.peers.Reachable(p) && p.Heartbeat.Last == storage.Genesis }) >= m.peers.Majority()
+	if op.Kind != catalog.Init && op.Kind != catalog.Restore || len(m.catalog.Groups) > 0 || !empty && !m.Leading() {
+		return nil
+	}
+	witnesses := m.Witnesses()
+	if len(witnesses) == 0 {
+		return nil
+	}
+	return &catalog.Error{
+		Problem: "this store is new, but running processes remember an earlier one: " + report.Abridge(witnesses),
+		Next: "if that one had tenants, use `tso restore` and never `tso init`, which would send their timestamps back. " +
+			"Restart or stop those processes first, or give --overrule",
 	}
 }

@@ -55,7 +55,7 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 		got := m.Status(func(event func(clock.Instant)) {
 			change()
 			if events++; round%10 == 0 && events == 8 { // A snapshot arrives.
-				m.replaceCatalog(assert.Must(catalog.Load(m.catalog.Snapshot())))
+				stateMachine{m}.CatalogReplaced(assert.Must(catalog.Load(m.catalog.Snapshot())))
 			}
 			event(1)
 		})

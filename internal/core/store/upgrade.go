@@ -1,22 +1,12 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
-
-// firstVersion returns the version at which a cluster forms: the newest that all its members can run.
-func (m *Member) firstVersion() version.Cluster {
-	first := version.Newest
-	for _, p := range m.peers.Members {
-		first = min(first, p.Heartbeat.Build.Newest)
-	}
-	return max(first, version.First)
-}
 
 // withMemberBuilds adds the members' builds to a Finalize, since the catalog knows only the servers' builds. A member
 // that is rolled back before the entry commits does no harm: it stops when it meets the entry.
@@ -31,13 +21,6 @@ func (m *Member) withMemberBuilds(op catalog.Operation) catalog.Operation {
 		}
 	}
 	return op
-}
-
-// stopIfTooNew stops this member if err says that the cluster's version is too new for its build.
-func (m *Member) stopIfTooNew(err error) {
-	if tooNew, ok := errors.AsType[*version.TooNewError](err); ok {
-		m.failure = tooNew
-	}
 }
 
 // refuseToFinalize says why the store's members keep an upgrade from being finalized, or returns nil. Release 0.1.0 counted no

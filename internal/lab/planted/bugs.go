@@ -90,24 +90,24 @@ var bugs = []bug{
 		caughtBy(simulator+"routing", "TestRestartedClientTakesNoReplyToItsEarlierProcess"),
 
 	// Disks.
-	plant("a member acknowledges what it has not synced", "core/store/log.go",
-		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.peers.Self.ID { m.deliver([]*pb.Message{r}) } }\n"),
-	plant("a member votes before it has caught up", "core/store/member.go",
-		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.life.Enter(); m.life.Saved(); m.life.Prove(); m.startRaft() }\n\treturn m, nil\n").
+	plant("a member acknowledges what it has not synced", "core/store/replica/log.go",
+		"\tnode := r.node\n", "\tnode := r.node\nfor _, r := range request.Responses { if r.GetTo() != r.peers.Self.ID { r.deliver([]*pb.Message{r}) } }\n"),
+	plant("a member votes before it has caught up", "core/store/replica/replica.go",
+		"\treturn recent, nil\n", "\tif c.Cluster != 0 { r.life.Enter(); r.life.Saved(); r.life.Prove(); r.startRaft() }\n\treturn recent, nil\n").
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
-	plant("an empty disk counts toward a restart", "core/store/restart.go",
-		"!m.blank() && disks >= m.peers.Majority()", "max(disks, m.peers.Count(m.peers.Reachable)) >= m.peers.Majority()").
-		and("core/store/join.go", "&& m.blank()", "&& false"). // The member would leave Raft again at once.
+	plant("an empty disk counts toward a restart", "core/store/replica/restart.go",
+		"!r.blank() && disks >= r.peers.Majority()", "max(disks, r.peers.Count(r.peers.Reachable)) >= r.peers.Majority()").
+		and("core/store/replica/join.go", "&& r.blank()", "&& false"). // The member would leave Raft again at once.
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("a strict restart does not wait for every member", "core/store/member.go",
 		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{").
 		caughtBy(simulator+"restarts", "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
-	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",
-		"(m.role.wantsLog || m.assumesCommitted(message))", "false").
+	plant("a follower keeps committed entries that a restart has lost", "core/store/replica/raft.go",
+		"(r.role.wantsLog || r.assumesCommitted(message))", "false").
 		caughtBy(simulator+"restarts", "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
-	plant("a restart does not wait for the leases", "core/store/restart.go",
+	plant("a restart does not wait for the leases", "core/store/replica/restart.go",
 		"walltime.Surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator+"recovery", lengthenedLease),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)").
@@ -117,7 +117,7 @@ var bugs = []bug{
 		caughtBy(simulator+"members", "TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor"),
 
 	// Changes of the store's members; tested_bugs.go has more.
-	plant("Raft goes on counting the members that it began with", "core/store/membership.go",
+	plant("Raft goes on counting the members that it began with", "core/store/replica/membership.go",
 		"if old.Members != nil {", "if false {").
 		caughtBy(simulator+"members", "TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced"),
 	plant("a server goes on counting the members that it began with", "core/server/renew.go",
@@ -132,8 +132,8 @@ var bugs = []bug{
 	plant("a store without groups calls tenants unknown", "core/store/requests.go",
 		" || len(m.catalog.Groups) == 0:", ":").
 		caughtBy(simulator+"recovery", "TestStoreThatAwaitsARestoreCallsNoTenantUnknown"),
-	plant("an empty member believes a cluster that does not list it", "core/store/membership.go",
-		"m.cluster == 0 && heard.Follows(m.peers.Self.Address) &&", "m.cluster == 0 &&").
+	plant("an empty member believes a cluster that does not list it", "core/store/replica/membership.go",
+		"r.cluster == 0 && heard.Follows(r.peers.Self.Address) &&", "r.cluster == 0 &&").
 		caughtBy(simulator+"recovery", "TestEmptyMemberJoinsItsOwnClusterThoughAnotherAnswersFirst"),
 	plant("a later era undoes a settled change of members", "core/catalog/members.go",
 		"change := other.Settled()", "change := ids.Position{}").
@@ -141,16 +141,16 @@ var bugs = []bug{
 	plant("a server follows a second store", "core/server/groups.go",
 		"d.Whole && d.Membership != nil && !d.", "false && !d.").
 		caughtBy(simulator+"recovery", "TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne"),
-	plant("a restart does not ask the servers that its disk names", "core/store/witnesses.go",
-		"m.tellSilentServers()", "").
+	plant("a restart does not ask the servers that its disk names", "core/store/replica/witnesses.go",
+		"r.TellSilentServers()", "").
 		caughtBy(simulator+"recovery", "TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers"),
-	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
-		"m.credible(p) && m.peers.Connected(p) &&", "m.credible(p) && m.peers.Connected(p) && p.Heartbeat.InRaft && m.peers.Healthy(p) &&").
+	plant("a restart passes over the best log if its disk is slow", "core/store/replica/restart.go",
+		"r.credible(p) && r.peers.Connected(p) &&", "r.credible(p) && r.peers.Connected(p) && p.Heartbeat.InRaft && r.peers.Healthy(p) &&").
 		caughtBy(simulator+"recovery", "TestRestartLosesNothingThatAReachableMemberHolds"),
-	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
-		"if !d.sawEveryLog {", "if false {").caughtBy(simulator+"recovery", lengthenedLease),
-	plant("a restart counts votes by members that it knows to be replaced", "core/store/restart.go",
-		"m.log.Idle() && m.log.Holds(m.latest.Since) &&", "false &&").
+	plant("a restart waits only for the leases that its log knows of", "core/store/replica/restart.go",
+		"if !r.role.sawEveryLog {", "if false {").caughtBy(simulator+"recovery", lengthenedLease),
+	plant("a restart counts votes by members that it knows to be replaced", "core/store/replica/restart.go",
+		"r.log.Idle() && r.log.Holds(r.latest.Since) &&", "false &&").
 		caughtBy(simulator+"recovery", "TestRestartThatARemovedMemberLeadsEnds"),
 
 	// Offsets.
@@ -177,9 +177,9 @@ var bugs = []bug{
 		caughtBy(simulator+"routing", "TestCallThatWaitedOutALongBlackoutIsServedInTime"),
 	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
 	plant("under a short lease, commands put off every failover", "core/store/lead.go",
-		"m.dismiss()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.dismiss() }").
+		"m.dismiss()", "if m.config.Lease > time.Second || !m.duties.busy.Within(time.Second, m.now) { m.dismiss() }").
 		and("core/store/lead.go", "type duties struct {", "type duties struct { busy clock.Instant").
-		and("core/store/lead.go", "m.balance()", "m.balance(); if len(m.role.duties.submissions.proposed) > 0 { m.role.duties.busy = m.now }"),
+		and("core/store/lead.go", "m.balance()", "m.balance(); if len(m.duties.submissions.proposed) > 0 { m.duties.busy = m.now }"),
 }
 
 // unconfirmed makes a primary answer the requests for which a condition holds at once, on the strength of its lease.

@@ -4,7 +4,7 @@ package main
 var copyBugs = []bug{
 	plant("a restored leader appends without a reservation", "core/store/reserve/reserve.go",
 		"q.data[0], quorum.Among(voters, has)", "q.data[0], true || quorum.Among(voters, has)").
-		and("core/store/clones.go", "\tm.askToReserve(request)\n", "\tm.appendReserved()\n").
+		and("core/store/replica/clones.go", "\tr.askToReserve(request)\n", "\tr.appendReserved()\n").
 		caughtBy(simulator+"clones", "TestRestoredLeaderUndoesNothing").caughtBy(simulator+"clones", "TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand"),
 	plant("a restored leader gets a place that its original has", "core/store/reserve/reserve.go",
 		"if !appended.Before(held.Entry) ||", "if true || !appended.Before(held.Entry) ||").
@@ -21,10 +21,10 @@ var copyBugs = []bug{
 	plant("a read passes over a revocation", "core/store/reads/queue.go",
 		"pending = append(pending, d.keys...)", "").
 		caughtBy(simulator+"leaders", "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
-	plant("a provisional member grants from its own catalog", "core/store/provisional.go",
-		"if furthest.Applied.Before(r.Applied) {", "if false {").
+	plant("a provisional member grants from its own catalog", "core/store/replica/provisional.go",
+		"if furthest.Applied.Before(other.Applied) {", "if false {").
 		caughtBy(simulator+"restarts", "TestProvisionalMemberWithAnOldDiskGrantsToNoDismissedServer"),
-	plant("a provisional member believes the others against its own log", "core/store/provisional.go",
+	plant("a provisional member believes the others against its own log", "core/store/replica/provisional.go",
 		"slices.Contains(dismissed, s.Incarnation)", "len(dismissed) < 0").
 		caughtBy(simulator+"restarts", "TestProvisionalMemberGrantsToNoServerThatItsOwnLogDismisses"),
 	plant("a provisional member confirms its revoked keys by itself", "core/store/reads/queue.go",
@@ -36,15 +36,15 @@ var copyBugs = []bug{
 	plant("a read waits for every entry to be committed", "core/store/reads/queue.go",
 		"pending, current := q.passOver(own, r)", "pending, current := []ids.RevokedKey(nil), false").
 		caughtBy(simulator+"leaders", "TestReadsEndThoughEntriesAreNotCommitted"),
-	plant("a restored candidate gets a second vote", "core/store/clones.go",
+	plant("a restored candidate gets a second vote", "core/store/replica/clones.go",
 		"case kind == pb.MsgVote && term", "case false && term").
 		caughtBy(simulator+"clones", "TestRestoredCandidateWinsNoTermWithAnotherLog"),
-	plant("a restored candidate counts its original's votes", "core/store/clones.go",
-		"&& subject != m.log.Last():", "&& false:").
+	plant("a restored candidate counts its original's votes", "core/store/replica/clones.go",
+		"&& subject != r.log.Last():", "&& false:").
 		caughtBy(simulator+"clones", "TestRestoredCandidateWinsNoTermWithAnotherLog"),
-	plant("a restored follower commits whatever it holds", "core/store/clones.go",
-		"&& !m.log.Holds(entry)", "&& entry.Revision > m.log.Last().Revision").
-		and("core/store/clones.go", "m.log.Last().Term != term || ", "").
+	plant("a restored follower commits whatever it holds", "core/store/replica/clones.go",
+		"&& !r.log.Holds(entry)", "&& entry.Revision > r.log.Last().Revision").
+		and("core/store/replica/clones.go", "r.log.Last().Term != term || ", "").
 		caughtBy(simulator+"clones", "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
 	plant("a restored member is ignored until its clock has caught up", "core/store/peers/heartbeats.go",
 		"overtaken := t.Reachable(p) && ", "overtaken := ").

@@ -2,10 +2,10 @@ package main
 
 // markBugs break the rules by which servers halt a store that has gone back: see halt.go in package store.
 var markBugs = []bug{
-	plant("a store that lacks a mark's entry goes on", "core/store/halt.go",
-		"if !m.Halted() {", "if true {").
+	plant("a store that lacks a mark's entry goes on", "core/store/replica/halt.go",
+		"if !r.Halted() {", "if true {").
 		caughtBy(simulator+"recovery", "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
-	plant("a store registers a server whose mark it lacks", "core/store/raft.go",
+	plant("a store registers a server whose mark it lacks", "core/store/propose.go",
 		"p.Register.Mark != nil &&", "false &&").
 		caughtBy(simulator+"recovery", "TestServerServesUnderNoRestoredStoreThoughItsMarksAreLostOnTheWay"),
 	plant("a mark is compared by its revision alone", "core/catalog/trail.go",

@@ -4,31 +4,31 @@ package main
 var storeBugs = []bug{
 	plant("an odd store has no vacant seat", "base/quorum/quorum.go",
 		"(r.members + 1) / 2", "r.members / 2").
-		and("core/store/seats.go", "pb.ConfChangeAddNode", "pb.ConfChangeAddLearnerNode").
+		and("core/store/replica/seats.go", "pb.ConfChangeAddNode", "pb.ConfChangeAddLearnerNode").
 		caughtBy(simulator+"restarts", "TestReplacingAMemberOfFourSendsNoTimestampBack").
 		caughtBy(simulator+"members", "TestOldDiskAndEmptyDiskSendNothingBackAfterARemoval").
 		caughtBy(simulator+"clones", "TestRestoredMemberSendsNothingBack").
 		caughtBy(simulator+"leaders", "TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers"),
-	plant("an odd store's Raft loses the vacant seat with a snapshot", "core/store/seats.go",
+	plant("an odd store's Raft loses the vacant seat with a snapshot", "core/store/replica/seats.go",
 		"message.GetType() == pb.MsgSnap", "false").
 		caughtBy(simulator+"members", "TestMemberThatCaughtUpByASnapshotCountsTheVacantSeat"),
-	plant("an odd store forms", "core/store/seats.go",
-		"!quorum.Of(len(m.config.Peers)).HasVacantSeat()", "!quorum.Of(4).HasVacantSeat()").
+	plant("an odd store forms", "core/store/replica/seats.go",
+		"!quorum.Of(len(r.config.Peers)).HasVacantSeat()", "!quorum.Of(4).HasVacantSeat()").
 		caughtBy(simulator+"members", "TestOddNumberOfMembersFormsNoStoreAndSaysWhy"),
-	plant("an even store counts its eras once they are ahead of the clock", "core/store/eras.go",
+	plant("an even store counts its eras once they are ahead of the clock", "core/store/replica/eras.go",
 		"lead > uint64(2*catalog.ClockSkew/eraGrain) {", "false {").
 		caughtBy(simulator+"restarts", "TestTwoRestartsFromTwoOldDisksTakeDifferentErasThoughClocksWereAhead"),
 	plant("a server stays in a lost era", "core/server/renew.go",
 		"&& s.eraIsLost() {", "&& false {").
 		caughtBy(simulator+"restarts", "TestServerThatRanInALostEraServesInTheNext"),
-	plant("a store believes a lost era with a higher number", "core/store/membership.go",
-		"return m.beginsEra(membership.Updated.Term) &&", "return false &&").
+	plant("a store believes a lost era with a higher number", "core/store/replica/membership.go",
+		"return r.beginsEra(membership.Updated.Term) &&", "return false &&").
 		caughtBy(simulator+"restarts", "TestLostEraWithAHigherNumberStopsNoFailover"),
-	plant("a store believes a lost era that changed its members", "core/store/membership.go",
-		"m.catalog.Membership.Includes(membership)", "m.catalog.Membership.Since == membership.Since").
+	plant("a store believes a lost era that changed its members", "core/store/replica/membership.go",
+		"r.catalog.Membership.Includes(membership)", "r.catalog.Membership.Since == membership.Since").
 		caughtBy(simulator+"restarts", "TestRemovalInALostEraStopsNoFailover"),
-	plant("a store keeps a lost era that it heard of while it did not work", "core/store/restart.go",
-		"\tm.forgetLostEra()\n", "").
+	plant("a store keeps a lost era that it heard of while it did not work", "core/store/replica/restart.go",
+		"\tr.forgetLostEra()\n", "").
 		caughtBy(simulator+"restarts", "TestLostEraThatReturnsAtABadMomentStopsNoFailover"),
 	plant("a store's lost entries leave an incarnation alive", "core/server/groups.go",
 		"era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
@@ -39,16 +39,16 @@ var storeBugs = []bug{
 	fencesUnregistered("a store takes a fence from before its restart").
 		and("core/server/groups.go", "era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
 		caughtBy(simulator+"restarts", "TestFenceFromBeforeARestartConfirmsNoLaterSeal"),
-	plant("a strict store ignores the members that its log adds", "core/store/restart.go",
-		" || m.lacksLoggedMember()", "").
+	plant("a strict store ignores the members that its log adds", "core/store/replica/restart.go",
+		" || r.lacksLoggedMember()", "").
 		caughtBy(simulator+"restarts", "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
-	plant("a strict store counts a member whose log it ignores", "core/store/restart.go",
-		" || !m.peers.Every(m.agrees)", "").
+	plant("a strict store counts a member whose log it ignores", "core/store/replica/restart.go",
+		" || !r.peers.Every(r.agrees)", "").
 		caughtBy(simulator+"restarts", "TestStrictRestartComparesTheLogOfAMemberThatDisagrees"),
 	unconfirmed("a server answers from a lease that old disks or its own past have outlived", "true").
 		caughtBy(simulator+"restarts", "TestOldDisksWaitOutALeaseThatTheyNeverKnew").
 		caughtBy(simulator+"clones", "TestServerRestoredWithinTheReplyWindowRepeatsNothing"),
-	plant("an even store confirms a command only when every member has saved it", "core/store/raft.go",
+	plant("an even store confirms a command only when every member has saved it", "core/store/apply.go",
 		"m.Outcomes = append(m.Outcomes, result.Outcomes...)", "if m.peers.Every(m.peers.Voter) { m.Outcomes = append(m.Outcomes, result.Outcomes...) }").
 		caughtBy(simulator+"simulator", "TestPromisesHoldUnderSeededFaults"),
 	plant("an even store waits for its clocks", "core/store/walltime/median.go",
@@ -64,21 +64,21 @@ var storeBugs = []bug{
 	plant("an even store restarts by its slowest clock", "core/store/walltime/median.go",
 		"len(walls) > 2 {", "false {").
 		caughtBy(simulator+"restarts", "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
-	plant("an even store waits for a majority of disks that are not empty", "core/store/join.go",
-		"m.peers.Count(m.hasDisk) >= m.peers.Quorum().Half()", "false").
+	plant("an even store waits for a majority of disks that are not empty", "core/store/replica/join.go",
+		"r.peers.Count(r.hasDisk) >= r.peers.Quorum().Half()", "false").
 		caughtBy(simulator+"restarts", "TestEvenStoreServesWithAMajorityOfWhichOneDiskIsEmpty").
 		caughtBy(simulator+"restarts", "TestStoreOfThreeSurvivesOneEmptyDisk"),
-	plant("an even store restarts from half of its disks", "core/store/join.go",
-		"!m.disksHoldEveryEntry() && !m.overruled(m.peers.Self.Address)", "false").
+	plant("an even store restarts from half of its disks", "core/store/replica/join.go",
+		"!r.disksHoldEveryEntry() && !r.overruled(r.peers.Self.Address)", "false").
 		caughtBy(simulator+"members", "TestOldDiskAndTwoFormerMembersStartNoSecondStore"),
 	plant("an even store's member answers a call for votes from before it started", "core/store/peers/health.go",
 		" && sent.Sent >= p.FirstSent", "").
 		caughtBy(simulator+"restarts", "TestVotesFromBeforeTwoOldDisksElectNobody"),
-	plant("a member stops for late heartbeats of an earlier cluster", "core/store/member.go",
-		"!m.peers.Reachable(p) && (m.Outsider()", "(m.Outsider()").
+	plant("a member stops for late heartbeats of an earlier cluster", "core/store/replica/replica.go",
+		"!r.peers.Reachable(p) && (r.Outsider()", "(r.Outsider()").
 		caughtBy(simulator+"restarts", "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
-	plant("a removed member stops for one process of another cluster", "core/store/heartbeat.go",
-		"!m.Outsider() && m.peers.MostlyForeign", "m.Outsider() || m.peers.MostlyForeign").
+	plant("a removed member stops for one process of another cluster", "core/store/replica/heartbeat.go",
+		"!r.Outsider() && r.peers.MostlyForeign", "r.Outsider() || r.peers.MostlyForeign").
 		caughtBy(simulator+"members", "TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses"),
 }
 

@@ -47,15 +47,15 @@ var testedBugs = []bug{
 	plant("a restore does not wait until the time is certain", "core/store/walltime/stamp.go",
 		"if !command.BoundsThePast() {", "if true {").
 		and("core/store/submit.go", "|| !m.clocks.InDoubt(m.now)", "|| true").caughtBy(simulator+"clocks", "TestRestoreWaitsUntilTheTimeIsCertain"),
-	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
-		"&& m.blank()", "&& false").caughtBy(simulator+"recovery", "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
-	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/restart.go",
-		"m.catalog.Cluster != m.cluster && !m.precedesForming(last)", "false && !m.precedesForming(last)").caughtBy(simulator+"recovery", "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
-	plant("an attempt to form a cluster counts as a disk once the cluster has restarted", "core/store/restart.go",
-		"m.latest.Changes == 0 && last.Before(m.latest.Since)", "last.Before(m.latest.Updated)").
+	plant("members that have begun to form restart a cluster from one disk", "core/store/replica/join.go",
+		"&& r.blank()", "&& false").caughtBy(simulator+"recovery", "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
+	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/replica/restart.go",
+		"r.catalog.Cluster != r.cluster && !r.precedesForming(last)", "false && !r.precedesForming(last)").caughtBy(simulator+"recovery", "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
+	plant("an attempt to form a cluster counts as a disk once the cluster has restarted", "core/store/replica/restart.go",
+		"r.latest.Changes == 0 && last.Before(r.latest.Since)", "last.Before(r.latest.Updated)").
 		caughtBy(simulator+"recovery", "TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk"),
-	plant("a member that forms too late leaves Raft only at its next tick", "core/store/raft.go",
-		"&& m.formsTooLate()", "&& m.formsTooLate() && m.ticked == m.now").
+	plant("a member that forms too late leaves Raft only at its next tick", "core/store/replica/raft.go",
+		"&& r.formsTooLate()", "&& r.formsTooLate() && r.peers.Self.Heard == r.now").
 		caughtBy(simulator+"recovery", "TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick"),
 	plant("a member's shell says that it started long ago", "node/member.go",
 		"store.New(config, clock.Now(), image)", "store.New(config, 1, image)").
@@ -73,7 +73,7 @@ var testedBugs = []bug{
 		"\tcase g == nil:\n", "\tcase g == nil && p.fromPeer: return s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})\n\tcase g == nil:\n").
 		caughtBy(simulator+"commands", "TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder"),
 	plant("a late change of members overtakes a command in the log", "core/store/submit.go",
-		" && !m.role.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator+"commands", "TestLateChangeOfMembersTakesNoStep"),
+		" && !m.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator+"commands", "TestLateChangeOfMembersTakesNoStep"),
 	plant("a command under a completed ID reaches code that trusts it", "core/catalog/accepted.go",
 		"earlier.Digest != op.digest()", "false").
 		and("core/catalog/operation.go", "outcome.Group, outcome.Repeat = c.acceptedAs(op.ID).Made, true", "if op.Kind == Split { c.splitResult(op) }").
@@ -100,12 +100,12 @@ var testedBugs = []bug{
 	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
 		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
-	plant("a restart goes by the members on the command line", "core/store/membership.go",
-		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.life.IsProven() || heard.Changes == 0 || heard.Joining == m.config.Self) {").
+	plant("a restart goes by the members on the command line", "core/store/replica/membership.go",
+		"if heard.Supersedes(&r.latest) {", "if heard.Supersedes(&r.latest) && (r.life.IsProven() || heard.Changes == 0 || heard.Joining == r.config.Self) {").
 		and("core/store/witness/evidence.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
-		and("core/store/membership.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.life.IsProven() && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
-		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
-		and("core/store/clones.go", "return m.catalog.Membership.Members", "return m.latest.Members").
+		and("core/store/replica/membership.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !r.life.IsProven() && c.Boots[r.config.Self] != r.start.nonce { membership = r.latest }").
+		and("core/store/replica/restart.go", "members := &r.catalog.Membership", "members := &r.latest").
+		and("core/store/replica/clones.go", "return r.catalog.Membership.Members", "return r.latest.Members").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").
@@ -127,8 +127,8 @@ var testedBugs = []bug{
 		caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path learns of a new era only after the heartbeat", "core/store/grant/core.go",
 		"\tg.standing = current\n\treturn g.grantor", "\t_ = current\n\treturn g.grantor").caughtBy("internal/core/store", anyInterleaving),
-	plant("the grant path opens an era before it dismisses the old servers", "core/store/publish.go",
-		"m.Grants.UpdateServers(", "m.updateGrantPath(); m.Grants.UpdateServers(").caughtBy("internal/core/store", anyInterleaving),
+	plant("the grant path opens an era before it dismisses the old servers", "core/store/replica/grants.go",
+		"r.config.Grants.UpdateServers(r.standing(), changed)", "r.updateGrantPath(); r.config.Grants.UpdateServers(r.standing(), changed)").caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path keeps servers that a new catalog lacks", "core/store/grant/core.go",
 		"h.server = nil", "_ = h").caughtBy("internal/core/store", "TestAServerThatANewCatalogLacksGetsNoGrant"),
 	plant("the grant path waits for the core's lock", "node/leases.go",
@@ -212,7 +212,7 @@ var testedBugs = []bug{
 
 	// Values.
 	plant("a deposed leader hands out a backup", "core/store/submit.go",
-		"\tm.read(reads.WholeCatalog, func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
+		"\tm.replica.Read(reads.WholeCatalog, func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
 		caughtBy(simulator+"commands", "TestDeposedLeaderCannotConfirmThatItsCatalogIsCurrent"),
 	plant("a range for TiKV's client crosses a millisecond", "api/pd/timestamps.go",
 		"if last.Counter() >= reply.First.Counter() {", "if true {").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),

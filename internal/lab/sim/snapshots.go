@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ type Snapshot struct {
 // member saves another's log, since the new catalog is then held only by a closure. Nor does it record the events that wait
 // for a paused process, one of which may be the end of a save.
 func (m *Machine) CanSnapshot() bool {
-	return m.Member() != nil && len(m.Backlog) == 0 && !reflect.ValueOf(m.Member().Member).Elem().FieldByName("start").FieldByName("installing").Bool()
+	return m.Member() != nil && len(m.Backlog) == 0 && !m.Member().Installing()
 }
 
 // Snapshot takes a snapshot of a store member, once canSnapshot allows it. A save may be under way.

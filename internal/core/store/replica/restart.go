@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"cmp"
@@ -26,7 +26,7 @@ import (
 //     spreads to every member that hears it and agrees on the latest membership (eras.go).
 //  2. Elect. Even a majority of disks may lack committed entries, so only the latest log within reach may win, and only if
 //     no running process remembers more (electable). A member that holds that log, but does not win, hands it over.
-//  3. Open. When all earlier leases have run out, the leader's Restart entry makes up for what may be lost (openEra).
+//  3. Open. When all earlier leases have run out, the leader's Restart entry makes up for what may be lost (OpenEra).
 //
 // spec/quorums.pml, spec/disks.pml and spec/starts.pml model these rules.
 
@@ -42,58 +42,58 @@ const (
 )
 
 // beginsEra reports whether a term lies in an era that this member has not seen opened.
-func (m *Member) beginsEra(term uint64) bool { return ids.EraOf(term) > m.catalog.Era }
+func (r *Replica) beginsEra(term uint64) bool { return ids.EraOf(term) > r.catalog.Era }
 
 // restarting reports whether this member has entered such an era.
-func (m *Member) restarting() bool { return m.beginsEra(m.log.Term()) }
+func (r *Replica) restarting() bool { return r.beginsEra(r.log.Term()) }
 
-func (m *Member) tickRestart() {
+func (r *Replica) tickRestart() {
 	// A restart that has committed an entry has either kept an unsettled change of members, or lost it. It needs
 	// its own members to open its era, so its membership counts as updated already.
-	if kept := m.catalog.Membership; m.catalog.Cluster != 0 && m.catalog.Restarting() && len(kept.Unsaved)+len(m.latest.Unsaved) > 0 {
-		kept.Updated = m.catalog.Applied
-		m.learnMembership(m.catalog.Cluster, kept)
+	if kept := r.catalog.Membership; r.catalog.Cluster != 0 && r.catalog.Restarting() && len(kept.Unsaved)+len(r.latest.Unsaved) > 0 {
+		kept.Updated = r.catalog.Applied
+		r.learnMembership(r.catalog.Cluster, kept)
 	}
-	m.forgetLostEra()
-	m.followIntoEra()
+	r.forgetLostEra()
+	r.followIntoEra()
 	switch {
-	case m.life.Installing():
-	case !m.life.InRaft():
-		m.restartIfStuck()
-	case m.Leading() || m.role.leader != nil && !m.restarting():
-	case m.log.Idle() && m.log.Holds(m.latest.Since) && m.catalog.Applied.Revision < m.latest.Since.Revision:
+	case r.life.Installing():
+	case !r.life.InRaft():
+		r.restartIfStuck()
+	case r.Leading() || r.role.leader != nil && !r.restarting():
+	case r.log.Idle() && r.log.Holds(r.latest.Since) && r.catalog.Applied.Revision < r.latest.Since.Revision:
 		// Another member has said that this change is committed. Raft must count by it: the old members may have no majority left.
-		commit := uint64(m.latest.Since.Revision)
-		m.log.SetHard(&pb.HardState{Term: m.log.Hard().Term, Vote: m.log.Hard().Vote, Commit: &commit})
-		m.log.Store(raftlog.Write{HardState: m.log.Hard()})
-		m.startRaft()
-	case m.restarting():
-		m.askForLaterLog()
+		commit := uint64(r.latest.Since.Revision)
+		r.log.SetHard(&pb.HardState{Term: r.log.Hard().Term, Vote: r.log.Hard().Vote, Commit: &commit})
+		r.log.Store(raftlog.Write{HardState: r.log.Hard()})
+		r.startRaft()
+	case r.restarting():
+		r.askForLaterLog()
 	}
 }
 
 // restartIfStuck restarts the store if joining it stays impossible.
-func (m *Member) restartIfStuck() {
-	wait, possible := m.restartWait()
+func (r *Replica) restartIfStuck() {
+	wait, possible := r.restartWait()
 	// A leader that depends on an unhealthy member comes and goes, so such a leader does not start the wait afresh. Nor
 	// does the leader of a restart, which can admit nobody until it has opened its era, and may fail before then.
-	if len(m.peers.Committing()) > 0 && m.peers.HealthyMajority(peers.Proven) {
-		m.start.stuck = stuck{}
+	if len(r.peers.Committing()) > 0 && r.peers.HealthyMajority(peers.Proven) {
+		r.start.stuck = stuck{}
 		return
 	}
 	if !possible {
-		m.start.stuck.interrupt(m.now)
+		r.start.stuck.interrupt(r.now)
 		return
 	}
-	m.start.stuck.since, m.start.stuck.until = cmp.Or(m.start.stuck.since, m.now), m.now
+	r.start.stuck.since, r.start.stuck.until = cmp.Or(r.start.stuck.since, r.now), r.now
 	// The new era must be above every lost one, though the clock may be slow by doubt. One of any majority was in the lost
 	// era. Either its heartbeat shows that, or it has started since; so the doubt counts from the members' starts.
-	latest, doubt := m.clocks.ForRestart(m.now)
-	outlasted := m.peers.Count(func(p *peers.Peer) bool {
-		return m.peers.Reachable(p) && walltime.Surely(max(p.Heartbeat.SinceStart-wait, 0)) >= doubt
+	latest, doubt := r.config.Clocks.ForRestart(r.now)
+	outlasted := r.peers.Count(func(p *peers.Peer) bool {
+		return r.peers.Reachable(p) && walltime.Surely(max(p.Heartbeat.SinceStart-wait, 0)) >= doubt
 	})
-	if m.hasWaited(wait) && outlasted >= m.peers.Majority() && m.needsNewcomers(peers.InRaft) && !m.restartAwaitsDisks() {
-		m.restart(latest)
+	if r.hasWaited(wait) && outlasted >= r.peers.Majority() && r.needsNewcomers(peers.InRaft) && !r.restartAwaitsDisks() {
+		r.restart(latest)
 	}
 }
 
@@ -117,28 +117,28 @@ func (s *stuck) interrupt(now clock.Instant) {
 // hasWaited reports whether the wait before a restart is over. A member that keeps stalling breaks every wait, so the
 // stretches between brief breaks add up. Another restart may have ended unseen in a break, too lately for the clock to
 // have passed its floors. So they add up only if a majority has run for the whole wait: one of those would hold its entry.
-func (m *Member) hasWaited(wait time.Duration) bool {
-	s := &m.start.stuck
-	stretch := m.now.Sub(s.since)
+func (r *Replica) hasWaited(wait time.Duration) bool {
+	s := &r.start.stuck
+	stretch := r.now.Sub(s.since)
 	ranThroughout := func(p *peers.Peer) bool {
-		return m.peers.Reachable(p) && walltime.Surely(p.Heartbeat.SinceStart) >= wait
+		return r.peers.Reachable(p) && walltime.Surely(p.Heartbeat.SinceStart) >= wait
 	}
-	return stretch >= wait || stretch >= listenTime && s.earlier+stretch >= wait && m.peers.Count(ranThroughout) >= m.peers.Majority()
+	return stretch >= wait || stretch >= listenTime && s.earlier+stretch >= wait && r.peers.Count(ranThroughout) >= r.peers.Majority()
 }
 
 // restartWait reports whether a restart can go ahead with this member's disk, and how long to wait first.
-func (m *Member) restartWait() (wait time.Duration, possible bool) {
-	if m.time() == 0 || !m.latest.Has(m.peers.Self.Address) || m.Outsider() {
+func (r *Replica) restartWait() (wait time.Duration, possible bool) {
+	if r.time() == 0 || !r.latest.Has(r.peers.Self.Address) || r.Outsider() {
 		return 0, false
 	}
-	if m.forming() {
-		return listenTime, m.oddStoreRefusal() == nil && len(m.Witnesses()) == 0
+	if r.forming() {
+		return listenTime, r.oddStoreRefusal() == nil && len(r.Witnesses()) == 0
 	}
-	disks := m.peers.Count(func(p *peers.Peer) bool { return m.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis })
+	disks := r.peers.Count(func(p *peers.Peer) bool { return r.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis })
 	// Disks from before the cluster formed would form a second cluster, so their members wait to be told its name.
-	possible = m.cluster != 0 && !m.blank() && disks >= m.peers.Majority() && !m.awaitsEveryMember()
+	possible = r.cluster != 0 && !r.blank() && disks >= r.peers.Majority() && !r.awaitsEveryMember()
 	// After an outage a successor may be calling from another region, and each of its calls takes three round trips.
-	if m.peers.Every(m.peers.Reachable) && m.peers.Count(m.peers.Voter) < m.peers.Majority() && !m.catalog.IsOutAt(m.time()) {
+	if r.peers.Every(r.peers.Reachable) && r.peers.Count(r.peers.Voter) < r.peers.Majority() && !r.catalog.IsOutAt(r.time()) {
 		return listenTime, possible
 	}
 	return absentWait, possible
@@ -147,120 +147,120 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 // blank reports whether this member's disk is empty, or holds only an attempt to form another cluster than the one that
 // it has heard of. Such a disk has none of that cluster's entries, so it must not help to restart it. The cluster's own
 // earliest logs lack its name too. They end before the entry that formed it, which is Since until the members change.
-func (m *Member) blank() bool {
-	last := m.log.LastSaved()
-	return last == storage.Genesis || m.catalog.Cluster != m.cluster && !m.precedesForming(last) && !m.log.Holds(m.latest.Since)
+func (r *Replica) blank() bool {
+	last := r.log.LastSaved()
+	return last == storage.Genesis || r.catalog.Cluster != r.cluster && !r.precedesForming(last) && !r.log.Holds(r.latest.Since)
 }
 
-func (m *Member) precedesForming(last ids.Position) bool {
-	return m.latest.Changes == 0 && last.Before(m.latest.Since)
+func (r *Replica) precedesForming(last ids.Position) bool {
+	return r.latest.Changes == 0 && last.Before(r.latest.Since)
 }
 
 // forming reports whether every member on the command line is in reach, and none has heard of a cluster.
-func (m *Member) forming() bool {
-	return m.cluster == 0 && m.peers.Every(func(p *peers.Peer) bool { return m.peers.Reachable(p) && p.Heartbeat.Peers != nil })
+func (r *Replica) forming() bool {
+	return r.cluster == 0 && r.peers.Every(func(p *peers.Peer) bool { return r.peers.Reachable(p) && p.Heartbeat.Peers != nil })
 }
 
 // restart enters Raft with this member's own disk, under the first term of a new era.
-func (m *Member) restart(latest stamp.Timestamp) {
-	era := m.newEra(latest)
-	m.start.era, m.start.room.hidesEra = era, m.grantingMajorityHasNewcomer()
-	if m.catalog.Cluster != 0 {
-		m.config.Log.Warn("no leader can be had without this member; restarting the store from its disks",
-			"reachable", m.peers.Count(m.peers.Reachable), "members", len(m.peers.Members))
+func (r *Replica) restart(latest stamp.Timestamp) {
+	era := r.newEra(latest)
+	r.start.era, r.start.room.hidesEra = era, r.grantingMajorityHasNewcomer()
+	if r.catalog.Cluster != 0 {
+		r.config.Log.Warn("no leader can be had without this member; restarting the store from its disks",
+			"reachable", r.peers.Count(r.peers.Reachable), "members", len(r.peers.Members))
 	}
-	hard := &pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(m.catalog.Applied.Revision))}
-	if m.log.MatchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
+	hard := &pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(r.catalog.Applied.Revision))}
+	if r.log.MatchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
 		w := raftlog.Write{HardState: hard}
-		m.enterRaftAfter(w, func() { m.log.Store(w) })
+		r.enterRaftAfter(w, func() { r.log.Store(w) })
 		return
 	}
-	image := m.image()
+	image := r.Image()
 	image.HardState = hard
-	m.install(image, m.catalog)
+	r.install(image, r.catalog)
 }
 
 // worksWithoutLaterEra reports whether the store works in this member's era, and has no need of members that are in a
 // later one. A member that comes late to a restart brings such an era, and entering it would only cost every server
 // its lease again. The test rests on this member's own state, because just after a restart the heartbeats do not yet
 // show any member as proven or healthy.
-func (m *Member) worksWithoutLaterEra() bool {
-	return m.serving() && m.canCommit() && !m.needsNewcomers(func(p *peers.Peer) bool {
-		return peers.InRaft(p) && ids.EraOf(p.Heartbeat.Term) == m.catalog.Era
+func (r *Replica) worksWithoutLaterEra() bool {
+	return r.Serving() && r.CanCommit() && !r.needsNewcomers(func(p *peers.Peer) bool {
+		return peers.InRaft(p) && ids.EraOf(p.Heartbeat.Term) == r.catalog.Era
 	})
 }
 
 // restartIsUnneeded reports whether this member is in a restart, while a healthy majority commits entries in an
 // earlier era. Or that majority has ended this very restart, and its leader does not hear this member, as when it is far away.
 // Raft would then never bring it the entry that opened the era, but it can join.
-func (m *Member) restartIsUnneeded() bool {
-	own := ids.EraOf(m.log.Term())
-	unheard := m.restarting() && m.unheardByLeader()
-	return slices.ContainsFunc(m.peers.All, func(p *peers.Peer) bool {
+func (r *Replica) restartIsUnneeded() bool {
+	own := ids.EraOf(r.log.Term())
+	unheard := r.restarting() && r.unheardByLeader()
+	return slices.ContainsFunc(r.peers.All, func(p *peers.Peer) bool {
 		era := ids.EraOf(p.Heartbeat.Term)
-		return (era < own || era == own && unheard) && m.peers.HealthyMajority(func(q *peers.Peer) bool {
+		return (era < own || era == own && unheard) && r.peers.HealthyMajority(func(q *peers.Peer) bool {
 			// This member's own heartbeat is a tick old, and may be from before it entered the new era.
-			return q != m.peers.Self && q.Heartbeat.Proven && q.Heartbeat.CanCommit && ids.EraOf(q.Heartbeat.Term) == era
+			return q != r.peers.Self && q.Heartbeat.Proven && q.Heartbeat.CanCommit && ids.EraOf(q.Heartbeat.Term) == era
 		})
 	})
 }
 
 // unheardByLeader reports whether no member that can commit hears this one, or its leader has not heard it for a while. A brief
 // break in that link is no ground to leave: the leader may be at fault, and the others would need this member to replace it.
-func (m *Member) unheardByLeader() bool {
-	if leader := m.role.leader; leader != nil && leader != m.peers.Self && !leader.HearsSelf.Within(absentWait, m.now) {
+func (r *Replica) unheardByLeader() bool {
+	if leader := r.role.leader; leader != nil && leader != r.peers.Self && !leader.HearsSelf.Within(absentWait, r.now) {
 		return true
 	}
-	return !slices.ContainsFunc(m.peers.All, func(p *peers.Peer) bool { return p.Heartbeat.CanCommit && m.peers.LinkWorks(p, m.peers.Self) })
+	return !slices.ContainsFunc(r.peers.All, func(p *peers.Peer) bool { return p.Heartbeat.CanCommit && r.peers.LinkWorks(p, r.peers.Self) })
 }
 
 // needsNewcomers reports whether the store cannot commit, or has a healthy majority only by counting newcomers. A
 // newcomer is a member for which in returns false.
-func (m *Member) needsNewcomers(in func(*peers.Peer) bool) bool {
-	return !m.canCommit() && len(m.peers.Committing()) == 0 || m.peers.HealthyMajority(peers.Anyone) && !m.peers.HealthyMajority(in)
+func (r *Replica) needsNewcomers(in func(*peers.Peer) bool) bool {
+	return !r.CanCommit() && len(r.peers.Committing()) == 0 || r.peers.HealthyMajority(peers.Anyone) && !r.peers.HealthyMajority(in)
 }
 
 // restartAwaited reports whether some member is waiting to begin a restart.
-func (m *Member) restartAwaited() bool {
-	waiting := func(p *peers.Peer) bool { return m.peers.Reachable(p) && !p.Heartbeat.Proven }
-	return m.peers.Count(waiting) > 0 && m.needsNewcomers(peers.Proven)
+func (r *Replica) restartAwaited() bool {
+	waiting := func(p *peers.Peer) bool { return r.peers.Reachable(p) && !p.Heartbeat.Proven }
+	return r.peers.Count(waiting) > 0 && r.needsNewcomers(peers.Proven)
 }
 
 // electable reports whether a candidate whose log ends at last may lead in a term. Outside a restart, Raft's own rule is enough.
-func (m *Member) electable(term uint64, last ids.Position) bool {
+func (r *Replica) electable(term uint64, last ids.Position) bool {
 	switch {
-	case !m.beginsEra(term):
+	case !r.beginsEra(term):
 		return true
-	case !m.latest.Has(m.peers.Self.Address): // A removed member may lack an offset that the others have put in use.
+	case !r.latest.Has(r.peers.Self.Address): // A removed member may lack an offset that the others have put in use.
 		return false
-	case m.strict() && (!m.peers.Every(m.peers.Connected) || !m.peers.Every(m.agrees) || m.lacksLoggedMember()):
+	case r.Strict() && (!r.peers.Every(r.peers.Connected) || !r.peers.Every(r.agrees) || r.lacksLoggedMember()):
 		return false
 	}
 	// A log that holds an entry of this restart began with the latest log. Raft's own rule guards what was added since,
 	// so a leader that cannot get its entries across does not become the only one who may lead.
-	holder := m.holderOfLogAfter(last)
+	holder := r.holderOfLogAfter(last)
 	ofThisRestart := func(p ids.Position) bool { return ids.EraOf(p.Term) == ids.EraOf(term) }
-	return (holder == nil || ofThisRestart(last) && ofThisRestart(holder.Heartbeat.Last)) && len(m.witnessesAgainst(last)) == 0
+	return (holder == nil || ofThisRestart(last) && ofThisRestart(holder.Heartbeat.Last)) && len(r.witnessesAgainst(last)) == 0
 }
 
 // lacksLoggedMember reports whether this member's log adds a member, in an entry that may have been committed, and that member is missing.
-func (m *Member) lacksLoggedMember() bool {
-	missing := func(address ids.Address) bool { p := m.peers.At(address); return p == nil || !m.peers.Connected(p) }
-	return slices.ContainsFunc(slices.Concat(m.loggedMembers()...), missing)
+func (r *Replica) lacksLoggedMember() bool {
+	missing := func(address ids.Address) bool { p := r.peers.At(address); return p == nil || !r.peers.Connected(p) }
+	return slices.ContainsFunc(slices.Concat(r.loggedMembers()...), missing)
 }
 
 // ownLog returns where this member's log ends, for comparison with others. A stale log is as good as none.
-func (m *Member) ownLog() ids.Position {
-	if m.stale() {
+func (r *Replica) ownLog() ids.Position {
+	if r.stale() {
 		return storage.Genesis
 	}
-	return m.log.Last()
+	return r.log.Last()
 }
 
 // holderOfLogAfter returns the other member with the latest log that this member could fetch, or nil if no such log goes beyond last.
-func (m *Member) holderOfLogAfter(last ids.Position) (holder *peers.Peer) {
-	for _, p := range m.peers.All {
-		if m.credible(p) && m.peers.Connected(p) && last.Before(p.Heartbeat.Last) {
+func (r *Replica) holderOfLogAfter(last ids.Position) (holder *peers.Peer) {
+	for _, p := range r.peers.All {
+		if r.credible(p) && r.peers.Connected(p) && last.Before(p.Heartbeat.Last) {
 			holder, last = p, p.Heartbeat.Last
 		}
 	}
@@ -270,50 +270,49 @@ func (m *Member) holderOfLogAfter(last ids.Position) (holder *peers.Peer) {
 // askForLaterLog fetches a later log whose holder does not win, because its disk is slow or it is no longer a member.
 // A member leaves Raft to save that log, and drops any vote that it has yet to send. So it does not ask while an election is
 // moving, which on slow disks takes longer.
-func (m *Member) askForLaterLog() {
-	holder := m.holderOfLogAfter(m.ownLog())
-	if holder != nil && m.role.leader == nil && !m.role.quietSince.Within(handOverTurns*(electionTimeout+m.patience()), m.now) {
-		m.join(holder, 0)
+func (r *Replica) askForLaterLog() {
+	holder := r.holderOfLogAfter(r.ownLog())
+	if holder != nil && r.role.leader == nil && !r.role.quietSince.Within(handOverTurns*(electionTimeout+r.patience()), r.now) {
+		r.join(holder, 0)
 	}
 }
 
 // seesEveryLog reports whether a new leader has compared its log with every member's, and found none later. It has not
 // if a member is missing, stale or overruled. Nor can it tell if its log holds an entry of this restart, because
 // the earlier leader that wrote the entry may have passed over some log.
-func (m *Member) seesEveryLog() bool {
+func (r *Replica) seesEveryLog() bool {
 	compared := func(p *peers.Peer) bool {
-		return p == m.peers.Self || m.peers.Connected(p) && (m.credible(p) || p.Heartbeat.Last == storage.Genesis)
+		return p == r.peers.Self || r.peers.Connected(p) && (r.credible(p) || p.Heartbeat.Last == storage.Genesis)
 	}
-	return !m.beginsEra(m.log.Last().Term) && m.peers.Every(compared) && m.holderOfLogAfter(m.log.Last()) == nil
+	return !r.beginsEra(r.log.Last().Term) && r.peers.Every(compared) && r.holderOfLogAfter(r.log.Last()) == nil
 }
 
-// openEra proposes the Restart entry that opens a new era, once no server can hold a lease from an earlier one. A
+// OpenEra returns the Restart command that opens a new era, or nil while a server may hold a lease from an earlier one. A
 // member stops granting when it enters the era. So when a majority has entered and all their grants have run out,
 // every lease has ended, even that of a server which only lost entries knew of. A member knows the grants that it has
 // made since it started, and assumes the longest of any before. The majority must be of the last membership in the
-// leader's log.
-func (m *Member) openEra() {
-	d := &m.role.duties
-	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.GrantLength(m.longestLease())
-	if !d.sawEveryLog {
+// leader's log. LongestLease is the longest that the catalog or the configuration allows.
+func (r *Replica) OpenEra(longestLease time.Duration) *catalog.Command {
+	era, wait := ids.EraOf(r.catalog.Applied.Term), lease.GrantLength(longestLease)
+	if !r.role.sawEveryLog {
 		wait = lease.GrantLength(lease.Max) // Lost entries may have registered a lease of any length.
 	}
-	_, doubt := m.clocks.ForRestart(m.now) // Nothing may have been issued within it: see package walltime.
-	members := &m.catalog.Membership
+	_, doubt := r.config.Clocks.ForRestart(r.now) // Nothing may have been issued within it: see package walltime.
+	members := &r.catalog.Membership
 	released := 0
 	for _, address := range members.Members {
-		p := m.peers.At(address)
+		p := r.peers.At(address)
 		leaseless := min(p.Heartbeat.SinceGrantsEnded, p.Heartbeat.SinceStart-wait)
-		if ids.EraOf(p.Heartbeat.Term) == era && walltime.Surely(leaseless) >= doubt && m.agrees(p) {
+		if ids.EraOf(p.Heartbeat.Term) == era && walltime.Surely(leaseless) >= doubt && r.agrees(p) {
 			released++
 		}
 	}
-	restart := &catalog.Restart{Waiver: m.hearsay.Waiver(m.catalog)}
-	if m.catalog.Cluster == 0 {
-		restart.Cluster, restart.Peers = ids.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
-		restart.Version, restart.MilestoneKey = m.firstVersion(), m.config.MilestoneKey
+	restart := &catalog.Restart{Waiver: r.hearsay.Waiver(r.catalog)}
+	if r.catalog.Cluster == 0 {
+		restart.Cluster, restart.Peers = ids.ClusterID(r.config.Rand.Uint64()|1), r.config.Peers
+		restart.Version, restart.MilestoneKey = r.firstVersion(), r.config.MilestoneKey
 	} else if !quorum.Of(len(members.Members)).ReachedBy(released) {
-		return
+		return nil
 	}
-	m.proposeOnce(&d.restart, &catalog.Command{Restart: restart})
+	return &catalog.Command{Restart: restart}
 }

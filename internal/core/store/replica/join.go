@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"slices"
@@ -61,49 +61,49 @@ type start struct {
 }
 
 // emptyImage returns the log that stands for an empty disk.
-func (m *Member) emptyImage() raftlog.Image {
+func (r *Replica) emptyImage() raftlog.Image {
 	c := catalog.New()
 	c.Applied = storage.Genesis
 	return raftlog.Image{
-		Snapshot:  m.snapshotOf(c),
+		Snapshot:  r.snapshotOf(c),
 		HardState: &pb.HardState{Term: new(storage.Genesis.Term), Commit: new(uint64(storage.Genesis.Revision))},
 	}
 }
 
 // updateProven marks this member proven once the catalog shows its nonce, or the restart that it began.
-func (m *Member) updateProven() {
-	joined := m.catalog.Boots[m.peers.Self.Address] == m.start.nonce
-	restarted := m.start.era != 0 && m.catalog.Era >= m.start.era
-	if m.life.State() == life.Unproven && (joined || restarted) {
-		m.life.Prove()
+func (r *Replica) updateProven() {
+	joined := r.catalog.Boots[r.peers.Self.Address] == r.start.nonce
+	restarted := r.start.era != 0 && r.catalog.Era >= r.start.era
+	if r.life.State() == life.Unproven && (joined || restarted) {
+		r.life.Prove()
 		if !restarted { // A restart dismisses every server.
-			m.start.admitted = m.now
+			r.start.admitted = r.now
 		}
-		m.updatePeers()
-		m.config.Log.Info("this member is proven", "revision", m.catalog.Applied.Revision)
+		r.updatePeers()
+		r.config.Log.Info("this member is proven", "revision", r.catalog.Applied.Revision)
 	}
 }
 
 // tickJoin takes this member out of Raft if it has no place there, and asks to join while it is outside.
-func (m *Member) tickJoin() {
-	if why := m.reasonToWithdraw(); why != "" {
-		m.withdraw(why)
+func (r *Replica) tickJoin() {
+	if why := r.reasonToWithdraw(); why != "" {
+		r.withdraw(why)
 	}
-	m.warnIfWaiting()
-	if m.life.State() != life.Waiting || m.Outsider() {
+	r.warnIfWaiting()
+	if r.life.State() != life.Waiting || r.Outsider() {
 		return
 	}
-	if committing := m.peers.Committing(); len(committing) > 0 {
-		m.join(committing[m.start.joins%len(committing)], m.start.nonce)
-	} else if partner, _ := m.partnerToCopy(); partner != nil {
-		m.join(partner, 0)
+	if committing := r.peers.Committing(); len(committing) > 0 {
+		r.join(committing[r.start.joins%len(committing)], r.start.nonce)
+	} else if partner, _ := r.partnerToCopy(); partner != nil {
+		r.join(partner, 0)
 	}
 }
 
 // committedInThisEra reports whether this member has applied an entry of the restart that it is in. A stale member can
 // have done that only in a second store, since the real store's log has every settled change before such an entry.
-func (m *Member) committedInThisEra() bool {
-	return m.catalog.Cluster == m.cluster && ids.EraOf(m.catalog.Applied.Term) == ids.EraOf(m.log.Term())
+func (r *Replica) committedInThisEra() bool {
+	return r.catalog.Cluster == r.cluster && ids.EraOf(r.catalog.Applied.Term) == ids.EraOf(r.log.Term())
 }
 
 // partnerToCopy returns the member whose log this member may copy onto its empty disk, and the latest term of those that it
@@ -112,12 +112,12 @@ func (m *Member) committedInThisEra() bool {
 // Every majority includes one of any half of the seats, so the latest log of a half has every committed entry, unless one
 // of those disks is old. The copy would then let half of the disks outvote the rest. So the half must be proven, or an
 // operator must have vouched for it by overruling this member.
-func (m *Member) partnerToCopy() (partner *peers.Peer, term uint64) {
-	if !m.emptyBesideHalf() || !m.disksHoldEveryEntry() && !m.overruled(m.peers.Self.Address) {
+func (r *Replica) partnerToCopy() (partner *peers.Peer, term uint64) {
+	if !r.emptyBesideHalf() || !r.disksHoldEveryEntry() && !r.overruled(r.peers.Self.Address) {
 		return nil, 0
 	}
-	for _, p := range m.peers.Members {
-		if m.hasDisk(p) {
+	for _, p := range r.peers.Members {
+		if r.hasDisk(p) {
 			term = max(term, p.Heartbeat.Term)
 			if partner == nil || partner.Heartbeat.Last.Before(p.Heartbeat.Last) {
 				partner = p
@@ -128,215 +128,218 @@ func (m *Member) partnerToCopy() (partner *peers.Peer, term uint64) {
 }
 
 // emptyBesideHalf reports whether this is a member whose disk is empty, while the disks of half of the seats are in reach.
-func (m *Member) emptyBesideHalf() bool {
-	return m.blank() && m.cluster != 0 && m.latest.Has(m.peers.Self.Address) && m.peers.Count(m.hasDisk) >= m.peers.Quorum().Half()
+func (r *Replica) emptyBesideHalf() bool {
+	return r.blank() && r.cluster != 0 && r.latest.Has(r.peers.Self.Address) && r.peers.Count(r.hasDisk) >= r.peers.Quorum().Half()
 }
 
 // disksHoldEveryEntry reports whether the other disks in reach hold every committed entry, though one disk is old. A majority
 // does. So does a half whose members have all been proven since their processes started, since none of their disks is old.
-func (m *Member) disksHoldEveryEntry() bool {
-	notOld := func(p *peers.Peer) bool { return m.hasDisk(p) && (peers.Proven(p) || p.Heartbeat.WasProven) }
-	return m.peers.Count(m.hasDisk) >= m.peers.Majority() || m.peers.Count(notOld) >= m.peers.Quorum().Half()
+func (r *Replica) disksHoldEveryEntry() bool {
+	notOld := func(p *peers.Peer) bool { return r.hasDisk(p) && (peers.Proven(p) || p.Heartbeat.WasProven) }
+	return r.peers.Count(r.hasDisk) >= r.peers.Majority() || r.peers.Count(notOld) >= r.peers.Quorum().Half()
 }
 
 // hasDisk reports whether p is another member in reach, whose log counts and is not empty. A member that went down while the
 // cluster formed is stale without having forgotten anything, so its log counts.
-func (m *Member) hasDisk(p *peers.Peer) bool {
-	missedForming := p != m.peers.Self && m.agrees(p) && !m.overruled(p.Address) && m.precedesForming(p.Heartbeat.Last)
-	return (m.credible(p) || missedForming) && m.peers.Connected(p) && p.Heartbeat.Last != storage.Genesis
+func (r *Replica) hasDisk(p *peers.Peer) bool {
+	missedForming := p != r.peers.Self && r.agrees(p) && !r.overruled(p.Address) && r.precedesForming(p.Heartbeat.Last)
+	return (r.credible(p) || missedForming) && r.peers.Connected(p) && p.Heartbeat.Last != storage.Genesis
 }
 
 // copyPartner saves a log as this member's own, if it holds every committed entry. If the log changes the members, other
 // majorities may have committed more since, so half of those members must have no more either.
-func (m *Member) copyPartner(image raftlog.Image, c *catalog.Catalog) {
-	partner, term := m.partnerToCopy()
+func (r *Replica) copyPartner(image raftlog.Image, c *catalog.Catalog) {
+	partner, term := r.partnerToCopy()
 	last := storage.LastOf(image)
-	if partner == nil || last.Before(partner.Heartbeat.Last) || last.Before(m.latest.Updated) || m.latest.Updated.Before(c.Membership.Updated) {
+	if partner == nil || last.Before(partner.Heartbeat.Last) || last.Before(r.latest.Updated) || r.latest.Updated.Before(c.Membership.Updated) {
 		return
 	}
 	unknown := func(address ids.Address) bool {
-		p := m.peers.At(address)
-		return p == nil || !m.hasDisk(p) || last.Before(p.Heartbeat.Last)
+		p := r.peers.At(address)
+		return p == nil || !r.hasDisk(p) || last.Before(p.Heartbeat.Last)
 	}
-	for _, members := range m.membersAfterLatest(image.Entries) {
+	for _, members := range r.membersAfterLatest(image.Entries) {
 		if known := slices.DeleteFunc(slices.Clone(members), unknown); len(known) < quorum.Of(len(members)).Half() {
 			return
 		}
 	}
-	m.config.Log.Warn("no leader can be had without this member, whose disk is empty; copying the latest log", "from", partner.Address)
+	r.config.Log.Warn("no leader can be had without this member, whose disk is empty; copying the latest log", "from", partner.Address)
 	image.HardState.Term = new(max(image.HardState.GetTerm(), term))
-	m.life.Copy()
-	m.log.Enqueue(new(raftlog.Write(image)), func() { m.life.Saved(); m.load(image, c) })
+	r.life.Copy()
+	r.log.Enqueue(new(raftlog.Write(image)), func() { r.life.Saved(); r.load(image, c) })
 }
 
 // formsTooLate reports whether this member entered Raft to form a cluster, and has since heard of another. It must leave
 // before the next message arrives, or its vote could restart that cluster from a minority of its disks.
-func (m *Member) formsTooLate() bool {
-	return m.cluster != 0 && ids.EraOf(m.latest.Updated.Term) != ids.EraOf(m.log.Term()) && m.blank()
+func (r *Replica) formsTooLate() bool {
+	return r.cluster != 0 && ids.EraOf(r.latest.Updated.Term) != ids.EraOf(r.log.Term()) && r.blank()
 }
 
 // warnIfWaiting logs now and then why this member grants no leases.
-func (m *Member) warnIfWaiting() {
+func (r *Replica) warnIfWaiting() {
 	switch {
-	case m.serving() && !m.hearsRival():
-		m.start.explained = 0
-	case m.start.explained == 0 && !m.Outsider():
-		m.start.explained = m.now // An ordinary start takes a moment, and needs no explanation.
-	case m.start.explained.TryReset(warnInterval, m.now):
-		m.config.Log.Warn("not taking part in the store", "why", m.Ready())
+	case r.Serving() && !r.hearsRival():
+		r.start.explained = 0
+	case r.start.explained == 0 && !r.Outsider():
+		r.start.explained = r.now // An ordinary start takes a moment, and needs no explanation.
+	case r.start.explained.TryReset(warnInterval, r.now):
+		r.config.Log.Warn("not taking part in the store", "why", r.Ready())
 	}
 }
 
 // join asks p for its log, which must hold the nonce unless that is zero.
-func (m *Member) join(p *peers.Peer, nonce ids.Nonce) {
-	if m.start.joined.TryReset(joinInterval, m.now) {
-		m.start.joins++
-		m.sendPeer(p, &msg.Message{Join: &msg.Join{Nonce: nonce}})
+func (r *Replica) join(p *peers.Peer, nonce ids.Nonce) {
+	if r.start.joined.TryReset(joinInterval, r.now) {
+		r.start.joins++
+		r.sendPeer(p, &msg.Message{Join: &msg.Join{Nonce: nonce}})
 	}
 }
 
-// handleJoin gets a joining member's nonce committed, or sends it the log. The joining member repeats its Join while a
+// handleJoin returns the command that commits a joining member's nonce, or sends it the log.
+// The joining member repeats its Join while a
 // large log is on its way, and all other events wait while a log is encoded. So a repeat is ignored until the log must have been
 // lost.
-func (m *Member) handleJoin(p *peers.Peer, join *msg.Join) {
-	onItsWay := p.LogSentAt.Within(time.Duration(m.catalog.ApproximateBytes())*logTransitPerByte, m.now)
+func (r *Replica) handleJoin(p *peers.Peer, join *msg.Join) (forward *catalog.Command) {
+	onItsWay := p.LogSentAt.Within(time.Duration(r.catalog.ApproximateBytes())*logTransitPerByte, r.now)
 	switch {
 	case join.Nonce == 0: // The sender is in Raft already, and needs only a later log. That comes from memory, however slow the disk.
-		if !onItsWay && (!m.Leading() || m.log.LastSaved().Term == m.log.Term()) {
-			m.sendLog(p)
+		if !onItsWay && (!r.Leading() || r.log.LastSaved().Term == r.log.Term()) {
+			r.sendLog(p)
 		}
-	case !m.life.InRaft():
-	case m.catalog.Boots[p.Address] == join.Nonce:
+	case !r.life.InRaft():
+	case r.catalog.Boots[p.Address] == join.Nonce:
 		if !onItsWay {
-			m.sendLog(p)
+			r.sendLog(p)
 		}
-	case m.serving():
+	case r.Serving():
 		p.Joining = join.Nonce
-		m.forward(&catalog.Command{Boot: &catalog.Boot{Member: p.Address, Nonce: join.Nonce}})
+		return &catalog.Command{Boot: &catalog.Boot{Member: p.Address, Nonce: join.Nonce}}
 	}
+	return nil
 }
 
 // applyBoot acts on a joining member's nonce being committed. The member that received the Join sends its log. The
 // other members only note that a log is on its way.
-func (m *Member) applyBoot(boot *catalog.Boot) {
-	p := m.peers.At(boot.Member)
-	if p == nil || m.catalog.Boots[p.Address] != boot.Nonce {
+func (r *Replica) applyBoot(boot *catalog.Boot) {
+	p := r.peers.At(boot.Member)
+	if p == nil || r.catalog.Boots[p.Address] != boot.Nonce {
 		return
 	}
-	p.LogSentAt = m.now
+	p.LogSentAt = r.now
 	if p.Joining == boot.Nonce {
 		p.Joining = 0
-		m.sendLog(p)
+		r.sendLog(p)
 	}
 }
 
-func (m *Member) sendLog(p *peers.Peer) {
-	image := m.image()
+func (r *Replica) sendLog(p *peers.Peer) {
+	image := r.Image()
 	image.HardState.Vote = nil // The vote is this member's, and must not become the receiver's.
-	p.LogSentAt = m.now
-	m.sendPeer(p, &msg.Message{JoinReply: raftlog.Encode(raftlog.Write(image))})
+	p.LogSentAt = r.now
+	r.sendPeer(p, &msg.Message{JoinReply: raftlog.Encode(raftlog.Write(image))})
 }
 
 // handleJoinReply installs another member's log, if it holds this member's nonce or must replace this member's log.
-func (m *Member) handleJoinReply(from *peers.Peer, data []byte) {
-	if m.awaitsAppliedEntries() {
+func (r *Replica) handleJoinReply(from *peers.Peer, data []byte) {
+	if r.awaitsAppliedEntries() {
 		if image, _, err := raftlog.Decode(data); err == nil && image.Snapshot != nil {
-			m.becomeProvisional(image)
+			r.becomeProvisional(image)
 		}
 	}
-	if m.life.Installing() {
+	if r.life.Installing() {
 		return
 	}
 	var c *catalog.Catalog
 	image, _, err := raftlog.Decode(data)
-	if err == nil && m.life.InRaft() && !m.yieldsTo(image) {
-		m.takeSnapshot(from, image)
+	if err == nil && r.life.InRaft() && !r.yieldsTo(image) {
+		r.takeSnapshot(from, image)
 		return // This member does not need the whole log, which could take seconds to load.
 	}
 	if err == nil {
 		c, err = storage.Replay(image)
 	}
 	if err != nil {
-		m.stopIfTooNew(err)
-		if m.start.warned.TryReset(warnInterval, m.now) {
-			m.config.Log.Error("cannot read the log that another member sent", "member", from.Address, "reason", err)
+		r.stopIfTooNew(err)
+		if r.start.warned.TryReset(warnInterval, r.now) {
+			r.config.Log.Error("cannot read the log that another member sent", "member", from.Address, "reason", err)
 		}
 		return
 	}
 	switch {
-	case wire.Foreign(c.Cluster, m.cluster) || !c.Membership.Includes(&m.latest):
+	case wire.Foreign(c.Cluster, r.cluster) || !c.Membership.Includes(&r.latest):
 		return // The sender is of a second store, and has yet to hear so.
-	case m.life.InRaft(): // Raft's term must never fall, and a vote in that term must not be forgotten.
-		if image.HardState.GetTerm() <= m.log.Term() {
-			image.HardState.Term, image.HardState.Vote = m.log.Hard().Term, m.log.Hard().Vote
+	case r.life.InRaft(): // Raft's term must never fall, and a vote in that term must not be forgotten.
+		if image.HardState.GetTerm() <= r.log.Term() {
+			image.HardState.Term, image.HardState.Vote = r.log.Hard().Term, r.log.Hard().Vote
 		}
-	case c.Boots[m.peers.Self.Address] == m.start.nonce:
-		m.config.Log.Info("joined the other members", "through", from.Address, "revision", c.Applied.Revision)
-		if c.Era < ids.EraOf(m.latest.Updated.Term) {
-			m.latest = c.Membership // This member's disk was of a lost era: see ofLostEra.
+	case c.Boots[r.peers.Self.Address] == r.start.nonce:
+		r.config.Log.Info("joined the other members", "through", from.Address, "revision", c.Applied.Revision)
+		if c.Era < ids.EraOf(r.latest.Updated.Term) {
+			r.latest = c.Membership // This member's disk was of a lost era: see ofLostEra.
 		}
 	default:
-		m.copyPartner(image, c)
+		r.copyPartner(image, c)
 		return
 	}
-	m.learnMembership(c.Cluster, c.Membership) // No other cluster may claim an empty member while the log is being saved.
-	m.install(image, c)
+	r.learnMembership(c.Cluster, c.Membership) // No other cluster may claim an empty member while the log is being saved.
+	r.install(image, c)
 }
 
 // yieldsTo reports whether another member's log must replace this member's: it is a later log that has been handed
 // over in a restart, or it is from a later era. A vote that is being saved goes first, since it may end the election.
-func (m *Member) yieldsTo(image raftlog.Image) bool {
-	if m.restarting() && m.role.leader == nil {
-		voting := !m.log.Idle() && m.start.ballot.term == m.log.Term() && !m.role.wantsLog
-		return !voting && m.ownLog().Before(storage.LastOf(image))
+func (r *Replica) yieldsTo(image raftlog.Image) bool {
+	if r.restarting() && r.role.leader == nil {
+		voting := !r.log.Idle() && r.start.ballot.term == r.log.Term() && !r.role.wantsLog
+		return !voting && r.ownLog().Before(storage.LastOf(image))
 	}
-	return image.HardState.GetTerm() >= m.log.Term() && m.mayHaveLostCommitted(storage.LastOf(image).Term)
+	return image.HardState.GetTerm() >= r.log.Term() && r.mayHaveLostCommitted(storage.LastOf(image).Term)
 }
 
 // install replaces the log and its catalog, and takes part in Raft once the new log is saved.
-func (m *Member) install(image raftlog.Image, c *catalog.Catalog) {
-	m.enterRaftAfter(raftlog.Write(image), func() { m.load(image, c) })
+func (r *Replica) install(image raftlog.Image, c *catalog.Catalog) {
+	r.enterRaftAfter(raftlog.Write(image), func() { r.load(image, c) })
 }
 
 // enterRaftAfter saves a write, calls saved, and then takes part in Raft afresh.
-func (m *Member) enterRaftAfter(w raftlog.Write, saved func()) {
-	m.life.Enter()
-	m.node, m.role = nil, role{}
-	m.log.Enqueue(&w, func() {
-		m.life.Saved()
+func (r *Replica) enterRaftAfter(w raftlog.Write, saved func()) {
+	r.life.Enter()
+	r.leaveRaft()
+	r.log.Enqueue(&w, func() {
+		r.life.Saved()
 		saved()
-		m.startRaft()
+		r.startRaft()
 	})
 }
 
 // withdraw leaves Raft. The member counts as having started again, and so needs a new nonce.
-func (m *Member) withdraw(why life.Reason) {
-	m.config.Log.Info("the store works without this member", "removed", m.Outsider(), "stale", m.stale())
-	m.life.Withdraw(why)
-	m.node, m.role, m.start = nil, role{}, start{nonce: m.newNonce()}
-	m.updatePeers()
+func (r *Replica) withdraw(why life.Reason) {
+	r.config.Log.Info("the store works without this member", "removed", r.Outsider(), "stale", r.stale())
+	r.life.Withdraw(why)
+	r.leaveRaft()
+	r.start = start{nonce: r.newNonce()}
+	r.updatePeers()
 }
 
 // reasonToWithdraw says why this member has no place in Raft, or returns "".
-func (m *Member) reasonToWithdraw() life.Reason {
+func (r *Replica) reasonToWithdraw() life.Reason {
 	switch {
-	case !m.life.InRaft():
+	case !r.life.InRaft():
 		return ""
-	case m.Outsider():
+	case r.Outsider():
 		return life.Removed
-	case m.followsSecondStore():
+	case r.followsSecondStore():
 		return life.Stale
-	case m.restartIsUnneeded():
+	case r.restartIsUnneeded():
 		return life.NeedlessRestart
-	case m.isLeftBehind():
+	case r.isLeftBehind():
 		return life.LeftBehind
 	}
 	return ""
 }
 
 // followsSecondStore reports whether this member is stale, and is not just voting in a restart that will replace its log.
-func (m *Member) followsSecondStore() bool {
-	return m.stale() && (m.Leading() || !m.restarting() || m.committedInThisEra())
+func (r *Replica) followsSecondStore() bool {
+	return r.stale() && (r.Leading() || !r.restarting() || r.committedInThisEra())
 }
 
-func (m *Member) newNonce() ids.Nonce { return ids.Nonce(m.config.Rand.Uint64() | 1) }
+func (r *Replica) newNonce() ids.Nonce { return ids.Nonce(r.config.Rand.Uint64() | 1) }

@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -37,32 +37,32 @@ func usableEra(era ids.Era) ids.Era {
 }
 
 // newEra returns the era in which this member begins a restart, given the latest that the store's time can be.
-func (m *Member) newEra(latest stamp.Timestamp) ids.Era {
+func (r *Replica) newEra(latest stamp.Timestamp) ids.Era {
 	// Lost entries may have had terms that no reachable member has seen. A number taken from the clock is above those
 	// terms too.
 	byClock := uint64(latest / eraGrain)
-	number := max(byClock, numberOf(ids.EraOf(m.log.Term()))+1)
-	for _, p := range m.peers.All {
+	number := max(byClock, numberOf(ids.EraOf(r.log.Term()))+1)
+	for _, p := range r.peers.All {
 		number = max(number, numberOf(ids.EraOf(p.Heartbeat.Term))+1)
 	}
 	if lead := number - byClock; lead > uint64(2*catalog.ClockSkew/eraGrain) {
 		// The clocks were once ahead, so they no longer number eras. If two disks are old, counting would give a lost era
 		// again. The step is small beside the lead, so that the clock still catches up.
-		number += m.config.Rand.Uint64N(min(max(lead/256, uint64(catalog.ClockSkew/eraGrain)), maxEraStep))
+		number += r.config.Rand.Uint64N(min(max(lead/256, uint64(catalog.ClockSkew/eraGrain)), maxEraStep))
 	}
-	for used := m.erasOfServers(); used[number]; { // Members that go back to one snapshot twice read the same clocks twice.
+	for used := r.erasOfServers(); used[number]; { // Members that go back to one snapshot twice read the same clocks twice.
 		number++
 	}
 	return ids.Era(number << spareBits)
 }
 
 // erasOfServers returns the numbers of the eras that servers remember. A server may lie, so a restart only avoids them.
-func (m *Member) erasOfServers() map[uint64]bool {
+func (r *Replica) erasOfServers() map[uint64]bool {
 	numbers := map[uint64]bool{}
-	for _, c := range m.detector.All() {
+	for _, c := range r.config.Detector.All() {
 		numbers[numberOf(ids.EraOf(c.Committed.Term))] = true
 	}
-	for _, mark := range m.hearsay.Marks() {
+	for _, mark := range r.hearsay.Marks() {
 		numbers[numberOf(ids.EraOf(mark.Position.Term))] = true
 	}
 	return numbers
@@ -70,32 +70,32 @@ func (m *Member) erasOfServers() map[uint64]bool {
 
 // followIntoEra takes a member that is in Raft into the latest restart that another has begun. A call for votes may
 // never come, since only this member may hold a log that can win.
-func (m *Member) followIntoEra() {
-	if !m.life.InRaft() {
+func (r *Replica) followIntoEra() {
+	if !r.life.InRaft() {
 		return
 	}
-	own := ids.EraOf(m.log.Term())
+	own := ids.EraOf(r.log.Term())
 	era := own
-	for _, p := range m.peers.Members {
-		if m.peers.Reachable(p) && peers.InRaft(p) && m.agrees(p) {
+	for _, p := range r.peers.Members {
+		if r.peers.Reachable(p) && peers.InRaft(p) && r.agrees(p) {
 			era = max(era, usableEra(ids.EraOf(p.Heartbeat.Term)))
 		}
 	}
-	if era > own && !m.worksWithoutLaterEra() {
+	if era > own && !r.worksWithoutLaterEra() {
 		// Raft learns terms only from messages. It does nothing else with this one.
-		_ = m.node.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &m.peers.Self.ID, To: &m.peers.Self.ID, Term: new(era.FirstTerm())})
-		m.settle()
+		_ = r.node.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.peers.Self.ID, To: &r.peers.Self.ID, Term: new(era.FirstTerm())})
+		r.Settle()
 	}
 }
 
 // announcedTerm is the term for this member's heartbeats. They keep back an era until it is saved, if
 // the others would stop granting for it (see room.go).
-func (m *Member) announcedTerm() uint64 {
-	term := m.log.Term()
-	if !m.life.Installing() || !m.start.room.hidesEra {
+func (r *Replica) announcedTerm() uint64 {
+	term := r.log.Term()
+	if !r.life.Installing() || !r.start.room.hidesEra {
 		return term
 	}
-	saved := m.log.SavedHard()
+	saved := r.log.SavedHard()
 	if ids.EraOf(saved.GetTerm()) != ids.EraOf(term) {
 		return saved.GetTerm()
 	}

@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"fmt"
@@ -35,95 +35,89 @@ import (
 // maxOutsiders bounds the outsiders that a member remembers, for an operator to add.
 const maxOutsiders = 16
 
-// Peers returns the addresses of the other processes that this member talks to as members.
-func (m *Member) Peers() []ids.Address { return m.peers.Addresses(peers.Anyone) }
-
-// Members returns the addresses of the store's members, as far as this process knows.
-func (m *Member) Members() []ids.Address { return m.latest.Members }
-
 // Outsider reports whether this process is not, or is no longer, one of the store's.
-func (m *Member) Outsider() bool { return !m.latest.Follows(m.config.Self) || m.unlistedBy() != nil }
+func (r *Replica) Outsider() bool { return !r.latest.Follows(r.config.Self) || r.unlistedBy() != nil }
 
 // Referral returns a present member for an outsider to send a caller to. It prefers those that have just answered.
-func (m *Member) Referral(now clock.Instant) ids.Address {
-	choice := slices.DeleteFunc(slices.Clone(m.latest.Members), func(address ids.Address) bool {
-		p := m.peers.At(address)
+func (r *Replica) Referral(now clock.Instant) ids.Address {
+	choice := slices.DeleteFunc(slices.Clone(r.latest.Members), func(address ids.Address) bool {
+		p := r.peers.At(address)
 		return p == nil || !p.Told.Within(peers.ReachTimeout, now)
 	})
 	if len(choice) == 0 {
-		choice = m.latest.Members
+		choice = r.latest.Members
 	}
-	return choice[m.config.Rand.IntN(len(choice))]
+	return choice[r.config.Rand.IntN(len(choice))]
 }
 
 // agrees reports whether p goes by the same latest membership as this member.
-func (m *Member) agrees(p *peers.Peer) bool {
-	return p == m.peers.Self || p.Heartbeat.Membership.Latest == m.latest.Updated
+func (r *Replica) agrees(p *peers.Peer) bool {
+	return p == r.peers.Self || p.Heartbeat.Membership.Latest == r.latest.Updated
 }
 
 // stale reports whether this member's catalog is from before the cluster formed, or lacks a change of members that has
 // settled. Its disk is then an old one or a second store's, so its log must be replaced, however late that log is.
-func (m *Member) stale() bool {
-	return m.catalog.Cluster != m.cluster || !m.catalog.Membership.Includes(&m.latest)
+func (r *Replica) stale() bool {
+	return r.catalog.Cluster != r.cluster || !r.catalog.Membership.Includes(&r.latest)
 }
 
-// hasLatestMembership reports whether this member's catalog holds the latest membership that the member has heard of.
-func (m *Member) hasLatestMembership() bool { return m.latest.Updated == m.catalog.Membership.Updated }
+// HasLatestMembership reports whether this member's catalog holds the latest membership that the member has heard of.
+func (r *Replica) HasLatestMembership() bool { return r.latest.Updated == r.catalog.Membership.Updated }
 
 // learnMembership takes in a committed membership of this member's cluster, if it supersedes the latest.
-func (m *Member) learnMembership(cluster ids.ClusterID, heard catalog.Membership) {
-	if heard.Supersedes(&m.latest) {
-		if m.cluster != 0 && m.latest.Since != heard.Since {
-			m.config.Log.Info("the store's members have changed", "members", heard.Members)
+func (r *Replica) learnMembership(cluster ids.ClusterID, heard catalog.Membership) {
+	if heard.Supersedes(&r.latest) {
+		if r.cluster != 0 && r.latest.Since != heard.Since {
+			r.config.Log.Info("the store's members have changed", "members", heard.Members)
 		}
-		m.cluster, m.latest = cluster, heard
+		r.cluster, r.latest = cluster, heard
 	}
-	m.updatePeers()
+	r.updatePeers()
 }
 
 // updatePeers makes peers and members agree with what this member knows. Until it is proven, a member also tries the
 // addresses on its command line, which may be newer than those on its disk.
-func (m *Member) updatePeers() {
-	addresses := slices.Concat(m.latest.Followers(), m.catalog.Membership.Followers(), []ids.Address{m.config.Self})
-	if !m.life.IsProven() {
-		addresses = append(addresses, m.config.Peers...)
+func (r *Replica) updatePeers() {
+	addresses := slices.Concat(r.latest.Followers(), r.catalog.Membership.Followers(), []ids.Address{r.config.Self})
+	if !r.life.IsProven() {
+		addresses = append(addresses, r.config.Peers...)
 	}
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
-	m.clocks.SetPeers(addresses, m.latest.Has)
-	m.peers.Set(m.config.Self, addresses, m.latest.Has)
+	r.config.Clocks.SetPeers(addresses, r.latest.Has)
+	r.peers.Set(r.config.Self, addresses, r.latest.Has)
 }
 
 // handleMembership takes in the membership that another store process knows of.
-func (m *Member) handleMembership(from ids.Address, cluster ids.ClusterID, heard *catalog.Membership) {
-	if cluster == 0 || heard.Verify() != nil || m.disowns(from, heard) {
+func (r *Replica) handleMembership(from ids.Address, cluster ids.ClusterID, heard *catalog.Membership) {
+	if cluster == 0 || heard.Verify() != nil || r.disowns(from, heard) {
 		return
 	}
-	if cluster == m.cluster && m.ofLostEra(heard) {
+	if cluster == r.cluster && r.ofLostEra(heard) {
 		return
 	}
-	listed := m.cluster == 0 && heard.Follows(m.peers.Self.Address) && heard.Follows(from)
-	if cluster == m.cluster || listed {
-		m.learnMembership(cluster, *heard)
+	listed := r.cluster == 0 && heard.Follows(r.peers.Self.Address) && heard.Follows(from)
+	if cluster == r.cluster || listed {
+		r.learnMembership(cluster, *heard)
 	}
-	if cluster != m.cluster || !m.latest.Includes(heard) {
-		m.hear(from, witness.Testimony{Cluster: cluster, Membership: *heard, FromMember: true})
+	if cluster != r.cluster || !r.latest.Includes(heard) {
+		r.Hear(from, witness.Testimony{Cluster: cluster, Membership: *heard, FromMember: true})
 	}
 }
 
 // ofLostEra reports whether a membership is of a later era than the one in which the store works. That era is lost, though
 // a wrong clock gave it a higher number. To believe in it would stop every leader of this one. A change of members is lost
 // with it, unless that change has settled.
-func (m *Member) ofLostEra(membership *catalog.Membership) bool {
-	return m.beginsEra(membership.Updated.Term) && m.catalog.Membership.Includes(membership) && m.worksWithoutLaterEra()
+func (r *Replica) ofLostEra(membership *catalog.Membership) bool {
+	return r.beginsEra(membership.Updated.Term) && r.catalog.Membership.Includes(membership) && r.worksWithoutLaterEra()
 }
 
 // forgetLostEra drops what this member heard of a lost era at a time when the store did not work, as during a restart or an
 // election. It is then as if that message had come now.
-func (m *Member) forgetLostEra() {
-	if m.ofLostEra(&m.latest) {
-		m.latest = m.catalog.Membership
-		m.updatePeers()
+func (r *Replica) forgetLostEra() {
+	if r.ofLostEra(&r.latest) {
+		r.latest = r.catalog.Membership
+		r.updatePeers()
 	}
 }
 
@@ -131,74 +125,74 @@ func (m *Member) forgetLostEra() {
 // cluster. That disk need not say that the entry is committed: the only member that knows so may be unable to save it. A name
 // that no disk holds is not passed on, since it could keep the members from ever forming. A member with an empty disk may be
 // the only one to know the latest membership, and a restart that needs it counts it only once the others agree with it.
-func (m *Member) tellMembership(to ids.Address) {
-	p := m.peers.At(to)
-	holds := m.log.Holds(m.latest.Since) || p != nil && m.peers.Reachable(p) && !p.Heartbeat.Last.Before(m.latest.Since)
-	if m.savedMembership != (ids.Position{}) || m.cluster != 0 && holds {
-		m.send(to, &msg.Message{Membership: new(m.latest)})
+func (r *Replica) tellMembership(to ids.Address) {
+	p := r.peers.At(to)
+	holds := r.log.Holds(r.latest.Since) || p != nil && r.peers.Reachable(p) && !p.Heartbeat.Last.Before(r.latest.Since)
+	if r.savedMembership != (ids.Position{}) || r.cluster != 0 && holds {
+		r.Send(to, &msg.Message{Membership: new(r.latest)})
 	}
 }
 
 // handleOutsider answers a heartbeat from a process that is not a peer. To a process of another cluster, the
 // answer's cluster ID shows its mistake.
-func (m *Member) handleOutsider(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
-	maps.DeleteFunc(m.outsiders, func(a ids.Address, heard clock.Instant) bool {
-		return a == from || !heard.Within(peers.ReachTimeout, m.now)
+func (r *Replica) handleOutsider(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
+	maps.DeleteFunc(r.outsiders, func(a ids.Address, heard clock.Instant) bool {
+		return a == from || !heard.Within(peers.ReachTimeout, r.now)
 	})
-	foreign := wire.Foreign(cluster, m.cluster)
+	foreign := wire.Foreign(cluster, r.cluster)
 	if foreign {
-		m.hear(from, witness.Testimony{Cluster: cluster})
-	} else if len(m.outsiders) < maxOutsiders {
-		m.outsiders[from] = m.now
+		r.Hear(from, witness.Testimony{Cluster: cluster})
+	} else if len(r.outsiders) < maxOutsiders {
+		r.outsiders[from] = r.now
 	}
-	removed := m.serving() && slices.Contains(m.catalog.FormerMembers, from) // It passes callers on to members that answer it.
-	if foreign || removed || heartbeat.Membership.Latest != m.latest.Updated {
-		m.tellMembership(from)
+	removed := r.Serving() && slices.Contains(r.catalog.FormerMembers, from) // It passes callers on to members that answer it.
+	if foreign || removed || heartbeat.Membership.Latest != r.latest.Updated {
+		r.tellMembership(from)
 	}
 }
 
-// tellSilentServers tells the members' addresses to the servers in the catalog that are silent. Such a server may have
+// TellSilentServers tells the members' addresses to the servers in the catalog that are silent. Such a server may have
 // been cut off, or stopped, while every member that it knows of was replaced. Or it is this member that is out of date,
 // and the server, which renews with later members, answers with its testimony. Or this member has a new IP, which
 // the server learns from the connection.
-func (m *Member) tellSilentServers() {
+func (r *Replica) TellSilentServers() {
 	heard := map[ids.Address]bool{}
-	for _, c := range m.detector.All() {
+	for _, c := range r.config.Detector.All() {
 		// A contact counts as heard when it is made, and a member that has just started must not wait for that to wear off.
-		heard[c.Address] = heard[c.Address] || c.Round != 0 && c.Heard.Within(time.Second, m.now)
+		heard[c.Address] = heard[c.Address] || c.Round != 0 && c.Heard.Within(time.Second, r.now)
 	}
-	for _, s := range m.catalog.ServersWhere(func(s *catalog.Server) bool { return !heard[s.Address] }) {
-		m.tellMembership(s.Address)
+	for _, s := range r.catalog.ServersWhere(func(s *catalog.Server) bool { return !heard[s.Address] }) {
+		r.tellMembership(s.Address)
 	}
 }
 
 // outsiderError says why an outsider does nothing, and what its operator can do.
-func (m *Member) outsiderError() error {
-	if m.peers.MostlyForeign(m.config.Peers) {
-		return fmt.Errorf("this data directory belongs to cluster %x, whose members are %v, and most of --peers to another; check --peers and --data", m.cluster, m.latest.Members)
+func (r *Replica) outsiderError() error {
+	if r.peers.MostlyForeign(r.config.Peers) {
+		return fmt.Errorf("this data directory belongs to cluster %x, whose members are %v, and most of --peers to another; check --peers and --data", r.cluster, r.latest.Members)
 	}
-	members := m.latest.Members
-	if other := m.unlistedBy(); other != nil {
+	members := r.latest.Members
+	if other := r.unlistedBy(); other != nil {
 		members = other
 	}
 	return fmt.Errorf("this process is not one of the store's members, %v: add it with `tso member add %s`; or, if it was removed, stop it and destroy its data directory",
-		members, m.peers.Self.Address)
+		members, r.peers.Self.Address)
 }
 
 // applyMembership acts on an entry that has updated the catalog's membership, which was old before.
-func (m *Member) applyMembership(old catalog.Membership) {
-	current := m.catalog.Membership
-	m.learnMembership(m.catalog.Cluster, current)
+func (r *Replica) applyMembership(old catalog.Membership) {
+	current := r.catalog.Membership
+	r.learnMembership(r.catalog.Cluster, current)
 	if old.Members != nil { // The entry that forms the cluster lists the members with which Raft began.
-		m.reconfigureRaft(old, current)
+		r.reconfigureRaft(old, current)
 	}
 	if current.Since != old.Since {
 		// A restart goes by what a disk knows to be committed, so for once a new commit index is worth a sync.
-		node, w := m.node, raftlog.Write{HardState: m.log.Hard()}
-		m.log.Enqueue(&w, func() {
-			if m.node == node {
-				m.log.Store(w)
-				m.savedMembership = current.Since
+		node, w := r.node, raftlog.Write{HardState: r.log.Hard()}
+		r.log.Enqueue(&w, func() {
+			if r.node == node {
+				r.log.Store(w)
+				r.savedMembership = current.Since
 			}
 		})
 	}
@@ -206,9 +200,9 @@ func (m *Member) applyMembership(old catalog.Membership) {
 
 // reconfigureRaft tells Raft how the membership has changed. The entries are ordinary ones, so Raft does not check that
 // only one change is under way; the leader's own rules in members.go are stricter.
-func (m *Member) reconfigureRaft(old, current catalog.Membership) {
+func (r *Replica) reconfigureRaft(old, current catalog.Membership) {
 	change := func(kind pb.ConfChangeType, address ids.Address) {
-		m.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(peers.RaftID(address))})
+		r.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(peers.RaftID(address))})
 	}
 	for _, address := range current.Followers() {
 		switch {
@@ -226,10 +220,10 @@ func (m *Member) reconfigureRaft(old, current catalog.Membership) {
 }
 
 // confStateOf returns a catalog's membership in Raft's terms.
-func (m *Member) confStateOf(c *catalog.Catalog) *pb.ConfState {
+func (r *Replica) confStateOf(c *catalog.Catalog) *pb.ConfState {
 	membership, state := c.Membership, new(pb.ConfState)
 	if c.Cluster == 0 {
-		membership.Members = m.latest.Members
+		membership.Members = r.latest.Members
 	}
 	for _, address := range membership.Followers() {
 		if membership.Has(address) {
@@ -252,36 +246,46 @@ func (s startingStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return hard, s.members, err
 }
 
-// membershipPending reports whether a leader's log holds an update of the membership that the leader has not applied.
+// unapplied returns the entries that are saved, and not yet applied.
+func (r *Replica) unapplied() []*pb.Entry { return r.log.After(r.catalog.Applied.Revision) }
+
+// loggedMembers returns the members after each change that this member's log holds, and that it does not know to be committed.
+func (r *Replica) loggedMembers() [][]ids.Address {
+	if r.stale() {
+		return nil
+	}
+	return r.membersAfterLatest(r.unapplied())
+}
+
+func (r *Replica) membersAfterLatest(entries []*pb.Entry) (sets [][]ids.Address) {
+	for _, e := range entries {
+		command, _ := storage.CommandOf(e)
+		if command.Membership != nil && r.latest.Updated.Before(storage.PositionOf(e)) {
+			sets = append(sets, command.Membership.Members)
+		}
+	}
+	return sets
+}
+
+// MembershipPending reports whether a leader's log holds an update of the membership that the leader has not applied.
 // The leader proposes nothing meanwhile. Raft would commit such a proposal by a majority of the old members, but a
 // restart that finds the update waits only for the new ones, of which a single one might hold the proposal.
-func (m *Member) membershipPending() bool {
-	if m.catalog.Applied.Term == m.log.Term() || m.catalog.Applied.Revision >= m.log.LastSaved().Revision {
-		return m.role.duties.membership
+// Proposed says whether this leader has proposed such an update itself.
+func (r *Replica) MembershipPending(proposed bool) bool {
+	if r.catalog.Applied.Term == r.log.Term() || r.catalog.Applied.Revision >= r.log.LastSaved().Revision {
+		return proposed
 	}
-	return slices.ContainsFunc(m.unapplied(), func(e *pb.Entry) bool {
+	return slices.ContainsFunc(r.unapplied(), func(e *pb.Entry) bool {
 		command, _ := storage.CommandOf(e)
 		return command.Membership != nil || command.Restart != nil
 	})
 }
 
-// unapplied returns the entries that are saved, and not yet applied.
-func (m *Member) unapplied() []*pb.Entry { return m.log.After(m.catalog.Applied.Revision) }
-
-// loggedMembers returns the members after each change that this member's log holds, and that it does not know to be committed.
-func (m *Member) loggedMembers() [][]ids.Address {
-	if m.stale() {
-		return nil
+// TellIfMisled tells a server that has just renewed where the members are, if it should not be renewing with this process. A server
+// whose view is from a later era than this member's may be following a second store. Told is when it was last told.
+func (r *Replica) TellIfMisled(server ids.Address, view ids.Position, told *clock.Instant) {
+	misled := r.Outsider() || r.stale() || ids.EraOf(view.Term) > r.catalog.Era
+	if misled && told.TryReset(joinInterval, r.now) {
+		r.tellMembership(server)
 	}
-	return m.membersAfterLatest(m.unapplied())
-}
-
-func (m *Member) membersAfterLatest(entries []*pb.Entry) (sets [][]ids.Address) {
-	for _, e := range entries {
-		command, _ := storage.CommandOf(e)
-		if command.Membership != nil && m.latest.Updated.Before(storage.PositionOf(e)) {
-			sets = append(sets, command.Membership.Members)
-		}
-	}
-	return sets
 }

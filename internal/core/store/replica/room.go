@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"cmp"
@@ -55,92 +55,94 @@ type diskTest struct {
 }
 
 // tickRoom tests this member's disk, once a restart has been awaited for longer than an election takes.
-func (m *Member) tickRoom() {
-	r := &m.start.room
-	if !m.grantingMajorityHasNewcomer() {
-		r.awaitedSince, r.catchUpBytes, r.measured = 0, 0, 0
+func (r *Replica) tickRoom() {
+	room := &r.start.room
+	if !r.grantingMajorityHasNewcomer() {
+		room.awaitedSince, room.catchUpBytes, room.measured = 0, 0, 0
 		return
 	}
-	if m.restartAwaited() && r.measured.TryReset(listenTime/2, m.now) {
-		r.catchUpBytes = m.catchUpBytes()
+	if r.restartAwaited() && room.measured.TryReset(listenTime/2, r.now) {
+		room.catchUpBytes = r.catchUpBytes()
 	}
-	if !m.diskNeedsTest() {
+	if !r.diskNeedsTest() {
 		return
 	}
-	r.awaitedSince = cmp.Or(r.awaitedSince, m.now)
-	if tests := &m.diskTests; !tests.running && !r.awaitedSince.Within(listenTime, m.now) {
-		size := m.roomNeeded() * 5 / 4 // The others' logs grow meanwhile.
+	room.awaitedSince = cmp.Or(room.awaitedSince, r.now)
+	if tests := &r.diskTests; !tests.running && !room.awaitedSince.Within(listenTime, r.now) {
+		size := r.roomNeeded() * 5 / 4 // The others' logs grow meanwhile.
 		tests.running = true
-		m.log.Enqueue(&raftlog.Write{HardState: m.log.Hard(), Padding: size}, func() { tests.running, tests.passed = false, diskTest{m.now, size, m.catalog.Era} })
+		r.log.Enqueue(&raftlog.Write{HardState: r.log.Hard(), Padding: size}, func() { tests.running, tests.passed = false, diskTest{r.now, size, r.catalog.Era} })
 	}
 }
 
 // catchUpBytes returns the most that any unproven member would have to save, to get this member's log. It may be sent the entries
 // that it lacks and then compact them, or be sent a snapshot.
-func (m *Member) catchUpBytes() int {
-	last, from := m.log.LastSaved(), uint64(math.MaxUint64)
-	for _, p := range m.peers.Members {
-		if heartbeat := &p.Heartbeat; m.peers.Reachable(p) && !heartbeat.Proven && (heartbeat.Last.Before(last) || heartbeat.Membership.Stale) {
+func (r *Replica) catchUpBytes() int {
+	last, from := r.log.LastSaved(), uint64(math.MaxUint64)
+	for _, p := range r.peers.Members {
+		if heartbeat := &p.Heartbeat; r.peers.Reachable(p) && !heartbeat.Proven && (heartbeat.Last.Before(last) || heartbeat.Membership.Stale) {
 			from = min(from, uint64(heartbeat.Committed.Revision))
 		}
 	}
 	if from == math.MaxUint64 {
 		return 0
 	}
-	return m.log.BytesAfter(ids.Revision(from)) + m.nextSnapshotBytes()
+	return r.log.BytesAfter(ids.Revision(from)) + r.nextSnapshotBytes()
 }
 
 // nextSnapshotBytes errs high. The catalog's estimate leaves out its history, and the last snapshot what has been added since.
-func (m *Member) nextSnapshotBytes() int { return m.catalog.ApproximateBytes() + m.log.SnapshotBytes() }
+func (r *Replica) nextSnapshotBytes() int {
+	return r.catalog.ApproximateBytes() + r.log.SnapshotBytes()
+}
 
 // roomNeeded returns how many bytes a restart would have this member save.
-func (m *Member) roomNeeded() int {
-	own, fetched := roomBytes+roomServerBytes*len(m.catalog.Servers)+roomGroupBytes*len(m.catalog.Groups), 0
-	for _, p := range m.peers.Members {
-		if !m.life.IsProven() && p != m.peers.Self && m.peers.Reachable(p) {
+func (r *Replica) roomNeeded() int {
+	own, fetched := roomBytes+roomServerBytes*len(r.catalog.Servers)+roomGroupBytes*len(r.catalog.Groups), 0
+	for _, p := range r.peers.Members {
+		if !r.life.IsProven() && p != r.peers.Self && r.peers.Reachable(p) {
 			fetched = max(fetched, min(p.Heartbeat.CatchUpBytes, maxCatchUpBytes))
 		}
 	}
-	if fetched == 0 && m.log.Outgrows(own) {
-		return own + m.nextSnapshotBytes()
+	if fetched == 0 && r.log.Outgrows(own) {
+		return own + r.nextSnapshotBytes()
 	}
 	return own + fetched
 }
 
-func (m *Member) grantingMajorityHasNewcomer() bool {
-	return m.peers.Count(m.peers.Grants) >= m.peers.Majority() && m.peers.Count(m.peers.Reachable) > m.peers.Count(m.peers.Voter)
+func (r *Replica) grantingMajorityHasNewcomer() bool {
+	return r.peers.Count(r.peers.Grants) >= r.peers.Majority() && r.peers.Count(r.peers.Reachable) > r.peers.Count(r.peers.Voter)
 }
 
 // diskNeedsTest reports whether an awaited restart would stop a majority that grants, and this member has yet to show that it can save it.
 // A member that is saving another's log, or has none of its own, shows that by saving the other's.
-func (m *Member) diskNeedsTest() bool {
-	if !m.grantingMajorityHasNewcomer() || !m.restartAwaited() || m.life.Installing() || m.blank() {
+func (r *Replica) diskNeedsTest() bool {
+	if !r.grantingMajorityHasNewcomer() || !r.restartAwaited() || r.life.Installing() || r.blank() {
 		return false
 	}
-	test := m.diskTests.passed
-	return !test.at.Within(roomTime, m.now) || test.bytes < m.roomNeeded() || test.era != m.catalog.Era
+	test := r.diskTests.passed
+	return !test.at.Within(roomTime, r.now) || test.bytes < r.roomNeeded() || test.era != r.catalog.Era
 }
 
 // diskInDoubt reports whether a restart should not count on this member's disk.
-func (m *Member) diskInDoubt() bool { return m.diskNeedsTest() || m.saveIsStuck() }
+func (r *Replica) diskInDoubt() bool { return r.diskNeedsTest() || r.saveIsStuck() }
 
-func (m *Member) saveIsStuck() bool {
-	return m.log.SavingFor(peers.StallLimit, m.now)
+func (r *Replica) saveIsStuck() bool {
+	return r.log.SavingFor(peers.StallLimit, r.now)
 }
 
 // restartAwaitsDisks reports whether a majority is in reach, but too few of its disks are beyond doubt. This member's own test
 // must end first in any case, since by then the others have seen the need for theirs. One that has only just been
 // heard for the first time has not.
-func (m *Member) restartAwaitsDisks() bool {
-	tests := m.grantingMajorityHasNewcomer()
+func (r *Replica) restartAwaitsDisks() bool {
+	tests := r.grantingMajorityHasNewcomer()
 	saves := func(p *peers.Peer) bool {
-		justHeard := tests && p != m.peers.Self && p.Heartbeat.Origin.Sent.Sub(p.FirstSent) < listenTime
-		return m.peers.Reachable(p) && !p.Heartbeat.DiskInDoubt && !justHeard
+		justHeard := tests && p != r.peers.Self && p.Heartbeat.Origin.Sent.Sub(p.FirstSent) < listenTime
+		return r.peers.Reachable(p) && !p.Heartbeat.DiskInDoubt && !justHeard
 	}
-	return m.diskNeedsTest() || m.peers.Count(m.peers.Reachable) >= m.peers.Majority() && m.peers.Count(saves) < m.peers.Majority()
+	return r.diskNeedsTest() || r.peers.Count(r.peers.Reachable) >= r.peers.Majority() && r.peers.Count(saves) < r.peers.Majority()
 }
 
 // restartIsPutOff reports whether the disks hold a restart back, and have had the time for their tests.
-func (m *Member) restartIsPutOff() bool {
-	return !m.start.room.awaitedSince.Within(absentWait, m.now) && m.restartAwaitsDisks()
+func (r *Replica) restartIsPutOff() bool {
+	return !r.start.room.awaitedSince.Within(absentWait, r.now) && r.restartAwaitsDisks()
 }

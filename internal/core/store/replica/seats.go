@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"fmt"
@@ -18,25 +18,33 @@ const vacantSeat = 1<<62 + 1
 
 // addVacantSeat gives Raft the vacant seat. Call it whenever Raft may have taken its voters from a snapshot or a catalog,
 // before any other event.
-func (m *Member) addVacantSeat() {
-	m.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(vacantSeat))})
+func (r *Replica) addVacantSeat() {
+	r.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(vacantSeat))})
 }
 
 // stepNode hands Raft a message from another member.
-func (m *Member) stepNode(message *pb.Message) {
-	_ = m.node.Step(message) // Raft refuses only messages that no member should have sent.
+func (r *Replica) stepNode(message *pb.Message) {
+	_ = r.node.Step(message) // Raft refuses only messages that no member should have sent.
 	if message.GetType() == pb.MsgSnap {
-		m.addVacantSeat()
+		r.addVacantSeat()
 	}
 }
 
+// RefuseToForm says why this member and the others on its command line form no store though all are in reach, or returns nil.
+func (r *Replica) RefuseToForm() *catalog.Error {
+	if !r.forming() {
+		return nil
+	}
+	return r.oddStoreRefusal()
+}
+
 // oddStoreRefusal says why the members on the command line may not form a store, or returns nil.
-func (m *Member) oddStoreRefusal() *catalog.Error {
-	if !quorum.Of(len(m.config.Peers)).HasVacantSeat() {
+func (r *Replica) oddStoreRefusal() *catalog.Error {
+	if !quorum.Of(len(r.config.Peers)).HasVacantSeat() {
 		return nil
 	}
 	return &catalog.Error{
-		Problem: fmt.Sprintf("%d members form no new store, because an odd store counts as the next even one with a dead member", len(m.config.Peers)),
+		Problem: fmt.Sprintf("%d members form no new store, because an odd store counts as the next even one with a dead member", len(r.config.Peers)),
 		Next:    "list 4 or 6 in --peers",
 	}
 }

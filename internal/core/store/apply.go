@@ -1,0 +1,45 @@
+package store
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store/detector"
+	"github.com/ledgerline/tso/internal/core/store/feed"
+)
+
+// stateMachine is the member as its replica sees it. Every member applies every entry.
+type stateMachine struct{ m *Member }
+
+func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result catalog.Result) {
+	m := s.m
+	m.duties.applied(command)
+	if command.Proposal != nil {
+		m.servers().NoteClaimant(command.Proposal)
+	}
+	m.Outcomes = append(m.Outcomes, result.Outcomes...)
+	if result.Delta != nil {
+		m.publish(result.Delta)
+	}
+	if command.Dismissing != nil || len(entry.Data) == 0 {
+		m.tickAt = m.now // A failover's next step is this member's release of the server, or a new leader's proposal.
+	}
+	if p := command.Proposal; p != nil && p.Raise != nil {
+		m.sendRaised(p.Incarnation, result.Raised, command.Time)
+	}
+}
+
+func (s stateMachine) CatalogReplaced(c *catalog.Catalog) {
+	m := s.m
+	if m.catalog != nil && c.Changed.Before(m.catalog.Changed) {
+		// This member followed a second store. Its records of servers hold positions there, which no server will ever reach.
+		m.forgetContacts(func(*detector.Server) bool { return true })
+	}
+	m.logMissedOffsets(c)
+	m.catalog, m.feed = c, feed.Feed{}
+	for _, server := range c.ServersWhere(nil) {
+		m.expectRenewals(server)
+	}
+}
+
+func (s stateMachine) LeaderChanged() { s.m.duties = duties{} }

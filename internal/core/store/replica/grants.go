@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store/grant"
+	"github.com/ledgerline/tso/internal/core/store/walltime"
+)
+
+// standing returns what the grant path must know of this member.
+func (r *Replica) standing() grant.Standing {
+	c := r.ServedCatalog()
+	s := grant.Standing{
+		At: r.now, Cluster: r.cluster, Start: r.start.nonce,
+		Serving: (r.Serving() || r.IsProvisional()) && !r.hearsRival(), MembersSince: c.Membership.Since,
+		CanCommit: r.CanCommit(), Time: walltime.Reading{Wall: r.time(), At: r.now}, Changed: c.Changed, KeysAt: c.RevokedKeys.Revision,
+		DeliveredBy: r.deliveredBy,
+	}
+	if r.restartAwaited() && !r.restartIsPutOff() {
+		s.RestartWait = absentWait
+	}
+	return s
+}
+
+func (r *Replica) updateGrantPath() { r.config.Grants.UpdateServers(r.standing(), nil) }
+
+// Published gives the grant path the servers that an applied entry has changed, and the time by which that change should have
+// reached every server.
+func (r *Replica) Published(changed []catalog.Server, deliveredBy clock.Instant) {
+	r.deliveredBy = deliveredBy
+	r.config.Grants.UpdateServers(r.standing(), changed)
+}

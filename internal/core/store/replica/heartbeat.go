@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+)
+
+// Origin names this start of the member, and the present moment.
+func (r *Replica) Origin() msg.Origin { return msg.Origin{Nonce: r.start.nonce, Sent: r.now} }
+
+// tickHeartbeat brings this member's heartbeat up to date, and sends it if it is due or has news that others wait for.
+// The heartbeat carries this member's verdicts on servers to the leader.
+func (r *Replica) tickHeartbeat(judge Judge) {
+	steady := func(p *peers.Peer) bool { return r.peers.HeardSteadily(p, r.patience()) }
+	heartbeat := msg.Heartbeat{
+		Origin: r.Origin(), Wall: r.peers.Self.Heartbeat.Wall,
+		Membership: msg.MembershipReport{Latest: r.latest.Updated, Applied: r.catalog.Membership.Since, Saved: r.savedMembership, Stale: r.stale()},
+		Direct:     r.peers.Addresses(r.peers.HeardDirectly), Steady: r.peers.Addresses(steady), Healthy: r.selfHealthy(), SyncTime: r.log.SyncTime(r.now),
+		InRaft: r.life.InRaft() || r.life.Installing(), Proven: r.life.IsProven(), WasProven: r.life.WasProven(), CanCommit: r.CanCommit(),
+		Term: r.announcedTerm(), Last: r.log.LastSaved(), HasGroups: len(r.catalog.Groups) > 0, Committed: r.catalog.Applied, Build: version.Named(r.config.BuildName),
+	}
+	heartbeat.DiskInDoubt, heartbeat.CatchUpBytes = r.diskInDoubt(), r.start.room.catchUpBytes
+	heartbeat.Strict = r.config.Strict && r.catalog.Version >= version.SharedStrictness
+	heartbeat.Provisional = r.IsProvisional()
+	heartbeat.SinceStart, heartbeat.SinceGrantsEnded = r.config.Grants.SinceGrants(r.standing())
+	if r.cluster == 0 {
+		heartbeat.Peers = r.config.Peers
+	}
+	if r.latest.Joining == r.peers.Self.Address || r.peers.Count(func(p *peers.Peer) bool { return p.Heartbeat.DiskInDoubt }) > 0 {
+		heartbeat.ServersHeard = r.servers().ServersHeard()
+	}
+	if r.Serving() {
+		heartbeat.Suspects, heartbeat.Released = judge()
+		heartbeat.Suspects = append(heartbeat.Suspects, r.unknownSuspects()...)
+	} else if heartbeat.Provisional {
+		heartbeat.Suspects = r.secondedSuspects(func(p *peers.Peer) bool { return !p.Heartbeat.Provisional })
+	}
+	if !r.peers.SetOwn(&heartbeat) {
+		return
+	}
+	for _, p := range r.peers.All {
+		if p != r.peers.Self {
+			r.sendHeartbeat(p, &heartbeat)
+		}
+	}
+}
+
+// handleHeartbeat takes in a heartbeat, and reports whether it is fresh and lists any server.
+func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verdicts bool) {
+	if r.cluster == 0 && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, r.config.Peers) {
+		// Neither need be wrong: both may have lost their disks since a change of members. So this member waits.
+		if !p.OtherPeers {
+			r.config.Log.Error("ignoring an empty member with other --peers", "member", p.Address, "theirs", heartbeat.Peers, "ours", r.config.Peers)
+		}
+		p.OtherPeers = true
+		return false
+	}
+	if r.peers.KeepPaceWith(p, heartbeat.Origin, r.role.quietSince, r.role.leader == nil) {
+		r.tickBy(r.now)
+	}
+	echoed := peers.Echoed(heartbeat, r.start.nonce)
+	if !r.peers.Accept(p, heartbeat, echoed) {
+		return false
+	}
+	r.config.Clocks.NotePeer(r.now, p.Address, heartbeat.Wall, echoed, max(r.now.Sub(echoed)-peers.ReachTimeout, 0))
+	if r.leadsWithout(heartbeat.Committed) { // A restored leader may have nothing to propose, and so no other way to find out.
+		r.startAfresh("another member has applied an entry that this leader did not write")
+	}
+	return len(heartbeat.Suspects)+len(heartbeat.Released) > 0
+}
+
+// noteForeign records that p belongs to another cluster. If most of the members do, then this process is the one that
+// is misconfigured, and it must stop. An outsider only says so: it may be a removed member whose --peers another cluster has
+// taken since, and an operator may be adding it again.
+func (r *Replica) noteForeign(p *peers.Peer, why string) {
+	if !p.Foreign {
+		r.config.Log.Error("ignoring a member of another cluster", "member", p.Address, "why", why)
+	}
+	p.Foreign = true
+	if !r.Outsider() && r.peers.MostlyForeign(r.latest.Members) {
+		r.failure = fmt.Errorf("this member is not of the same cluster as %s: %s; check --peers and --data", p.Address, why)
+	}
+}

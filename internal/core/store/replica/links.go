@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+)
+
+// sendPeer sends a message to a member, by a detour if only a detour is known to work.
+func (r *Replica) sendPeer(p *peers.Peer, message *msg.Message) {
+	if via := r.peers.NextHop(p); via != nil && via != p {
+		r.detour(via, p, message)
+	} else {
+		r.Send(p.Address, message)
+	}
+}
+
+// sendHeartbeat sends p a heartbeat and a probe. Unless the direct link is known to work, it also sends the heartbeat
+// by every possible detour, which is how members learn which detours work.
+func (r *Replica) sendHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) {
+	r.Send(p.Address, &msg.Message{Heartbeat: heartbeat})
+	r.Send(p.Address, &msg.Message{Probe: &heartbeat.Origin})
+	if !r.agrees(p) || !r.peers.Reachable(p) && r.latest.Changes > 0 {
+		r.tellMembership(p.Address)
+	}
+	if r.peers.LinkWorks(p, r.peers.Self) {
+		return
+	}
+	for _, via := range r.peers.All {
+		if via != r.peers.Self && via != p && r.peers.LinkWorks(via, r.peers.Self) {
+			r.detour(via, p, &msg.Message{Heartbeat: heartbeat})
+		}
+	}
+}
+
+func (r *Replica) detour(via, to *peers.Peer, message *msg.Message) {
+	message.Cluster = r.cluster
+	r.Send(via.Address, &msg.Message{Detour: &msg.Detour{From: r.peers.Self.Address, To: to.Address, Message: message}})
+}
+
+// handleDetour handles a detoured message that is meant for this member, or passes it on to its destination.
+func (r *Replica) handleDetour(sender *peers.Peer, d *msg.Detour) (work Work) {
+	switch from, to := r.peers.At(d.From), r.peers.At(d.To); {
+	case from == nil || from == r.peers.Self || to == nil || d.Message == nil:
+	case to == r.peers.Self:
+		work = r.stepPeer(from, d.Message)
+	case from == sender:
+		r.Send(to.Address, &msg.Message{Detour: d})
+	}
+	return work
+}

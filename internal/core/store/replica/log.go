@@ -1,0 +1,74 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+// persist queues one of Raft's own writes. A new commit index alone is not worth a sync.
+func (r *Replica) persist(request *pb.Message) {
+	hard := r.log.Hard()
+	if request.Term != nil {
+		hard = &pb.HardState{Term: request.Term, Vote: request.Vote, Commit: request.Commit}
+	}
+	var w *raftlog.Write
+	if request.Snapshot != nil || len(request.Entries) > 0 ||
+		hard.GetTerm() != r.log.Term() || hard.GetVote() != r.log.Hard().GetVote() {
+		w = &raftlog.Write{Snapshot: request.Snapshot, Entries: request.Entries, HardState: hard}
+	}
+	r.log.SetHard(hard)
+	node := r.node
+	r.log.Enqueue(w, func() {
+		if r.life.Installing() {
+			return // The log is being replaced.
+		}
+		if w != nil {
+			r.log.Store(*w)
+		}
+		if request.Snapshot != nil {
+			c, err := catalog.Load(request.Snapshot.Data)
+			r.stopIfTooNew(err)
+			if r.failure != nil {
+				return
+			}
+			r.replaceCatalog(assert.Must(c, err))
+		}
+		if r.node == node { // A member that has left Raft meanwhile must still know what its disk holds.
+			r.deliver(request.Responses)
+		}
+	})
+}
+
+func (r *Replica) snapshotOf(c *catalog.Catalog) *pb.Snapshot {
+	return &pb.Snapshot{
+		Data:     c.Snapshot(),
+		Metadata: &pb.SnapshotMetadata{ConfState: r.confStateOf(c), Term: new(c.Applied.Term), Index: new(uint64(c.Applied.Revision))},
+	}
+}
+
+// TakeWrites removes and returns the next batch to save, in order, or nil. The shell calls Saved once the batch is
+// synced, and gets no other batch until then.
+func (r *Replica) TakeWrites() (writes []raftlog.Write) {
+	if !r.log.HasBatch() {
+		return nil
+	}
+	if r.log.Outgrows(0) && r.life.InRaft() && r.catalog.Applied.Revision > r.log.SnapshotRevision() {
+		writes = append(writes, r.log.Compact(r.snapshotOf(r.catalog)))
+	}
+	return r.log.TakeBatch(r.now, writes)
+}
+
+// Saved says that the last batch from TakeWrites is on the disk.
+func (r *Replica) Saved() { r.log.Saved(r.now) }
+
+// load makes an image this member's log. The catalog c must be the result of storage.Replay on that image.
+func (r *Replica) load(image raftlog.Image, c *catalog.Catalog) {
+	r.log.Load(image)
+	r.replaceCatalog(c)
+}
+
+// Image returns the saved log as a snapshot of the catalog and the entries after it.
+func (r *Replica) Image() raftlog.Image { return r.log.Image(r.snapshotOf(r.catalog)) }
