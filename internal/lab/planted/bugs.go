@@ -97,7 +97,7 @@ var bugs = []bug{
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("an empty disk counts toward a restart", "core/store/replica/restart.go",
 		"!r.blank() && disks >= r.peers.Majority()", "max(disks, r.peers.Count(r.peers.Reachable)) >= r.peers.Majority()").
-		and("core/store/replica/join.go", "&& r.blank()", "&& false"). // The member would leave Raft again at once.
+		and("core/store/replica/lifecycle.go", "&& r.blank()", "&& false"). // The member would leave Raft again at once.
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
 	plant("a strict restart does not wait for every member", "core/store/member.go",
 		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{").
@@ -117,7 +117,7 @@ var bugs = []bug{
 		caughtBy(simulator+"members", "TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor"),
 
 	// Changes of the store's members; tested_bugs.go has more.
-	plant("Raft goes on counting the members that it began with", "core/store/replica/membership.go",
+	plant("Raft goes on counting the members that it began with", "core/store/replica/voters.go",
 		"if old.Members != nil {", "if false {").
 		caughtBy(simulator+"members", "TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced"),
 	plant("a server goes on counting the members that it began with", "core/server/renew.go",

@@ -64,11 +64,11 @@ var storeBugs = []bug{
 	plant("an even store restarts by its slowest clock", "core/store/walltime/median.go",
 		"len(walls) > 2 {", "false {").
 		caughtBy(simulator+"restarts", "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
-	plant("an even store waits for a majority of disks that are not empty", "core/store/replica/join.go",
+	plant("an even store waits for a majority of disks that are not empty", "core/store/replica/empty.go",
 		"r.peers.Count(r.hasDisk) >= r.peers.Quorum().Half()", "false").
 		caughtBy(simulator+"restarts", "TestEvenStoreServesWithAMajorityOfWhichOneDiskIsEmpty").
 		caughtBy(simulator+"restarts", "TestStoreOfThreeSurvivesOneEmptyDisk"),
-	plant("an even store restarts from half of its disks", "core/store/replica/join.go",
+	plant("an even store restarts from half of its disks", "core/store/replica/empty.go",
 		"!r.disksHoldEveryEntry() && !r.overruled(r.peers.Self.Address)", "false").
 		caughtBy(simulator+"members", "TestOldDiskAndTwoFormerMembersStartNoSecondStore"),
 	plant("an even store's member answers a call for votes from before it started", "core/store/peers/health.go",

@@ -47,14 +47,14 @@ var testedBugs = []bug{
 	plant("a restore does not wait until the time is certain", "core/store/walltime/stamp.go",
 		"if !command.BoundsThePast() {", "if true {").
 		and("core/store/submit.go", "|| !m.clocks.InDoubt(m.now)", "|| true").caughtBy(simulator+"clocks", "TestRestoreWaitsUntilTheTimeIsCertain"),
-	plant("members that have begun to form restart a cluster from one disk", "core/store/replica/join.go",
+	plant("members that have begun to form restart a cluster from one disk", "core/store/replica/lifecycle.go",
 		"&& r.blank()", "&& false").caughtBy(simulator+"recovery", "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/replica/restart.go",
 		"r.catalog.Cluster != r.cluster && !r.precedesForming(last)", "false && !r.precedesForming(last)").caughtBy(simulator+"recovery", "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk once the cluster has restarted", "core/store/replica/restart.go",
 		"r.latest.Changes == 0 && last.Before(r.latest.Since)", "last.Before(r.latest.Updated)").
 		caughtBy(simulator+"recovery", "TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk"),
-	plant("a member that forms too late leaves Raft only at its next tick", "core/store/replica/raft.go",
+	plant("a member that forms too late leaves Raft only at its next tick", "core/store/replica/settle.go",
 		"&& r.formsTooLate()", "&& r.formsTooLate() && r.peers.Self.Heard == r.now").
 		caughtBy(simulator+"recovery", "TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick"),
 	plant("a member's shell says that it started long ago", "node/member.go",
@@ -103,9 +103,9 @@ var testedBugs = []bug{
 	plant("a restart goes by the members on the command line", "core/store/replica/membership.go",
 		"if heard.Supersedes(&r.latest) {", "if heard.Supersedes(&r.latest) && (r.life.IsProven() || heard.Changes == 0 || heard.Joining == r.config.Self) {").
 		and("core/store/witness/evidence.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
-		and("core/store/replica/membership.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !r.life.IsProven() && c.Boots[r.config.Self] != r.start.nonce { membership = r.latest }").
+		and("core/store/replica/voters.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !r.life.IsProven() && c.Boots[r.config.Self] != r.start.nonce { membership = r.latest }").
 		and("core/store/replica/restart.go", "members := &r.catalog.Membership", "members := &r.latest").
-		and("core/store/replica/clones.go", "return r.catalog.Membership.Members", "return r.latest.Members").
+		and("core/store/replica/voters.go", "return r.catalog.Membership.Members", "return r.latest.Members").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").

@@ -43,14 +43,6 @@ func (r *Replica) askToReserve(request *msg.Reserve) {
 	}
 }
 
-// voters returns the members that Raft counts.
-func (r *Replica) voters() []ids.Address {
-	if r.catalog.Cluster == 0 {
-		return r.latest.Members
-	}
-	return r.catalog.Membership.Members
-}
-
 // tickReservations repeats the requests that may have been lost, and the appends that Raft has refused.
 func (r *Replica) tickReservations() {
 	r.appendReserved()

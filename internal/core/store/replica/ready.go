@@ -76,3 +76,15 @@ func (r *Replica) joinWait() string {
 	}
 	return "it is waiting for the others to elect a leader, or for enough disks to restart the store from"
 }
+
+// warnIfWaiting logs now and then why this member grants no leases.
+func (r *Replica) warnIfWaiting() {
+	switch {
+	case r.Serving() && !r.hearsRival():
+		r.start.explained = 0
+	case r.start.explained == 0 && !r.Outsider():
+		r.start.explained = r.now // An ordinary start takes a moment, and needs no explanation.
+	case r.start.explained.TryReset(warnInterval, r.now):
+		r.config.Log.Warn("not taking part in the store", "why", r.Ready())
+	}
+}

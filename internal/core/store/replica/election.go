@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+)
+
+const (
+	// electionTimeout is the leader's silence after which members take turns at calling an election. No lease needs a
+	// leader, so tenants do not notice this wait. A failover does need one, and while a failover is waiting the
+	// timeout is urgentTimeout. So a brief stall of the leader alone causes no election.
+	electionTimeout = 200 * time.Millisecond
+	urgentTimeout   = 2 * raftHeartbeatInterval
+)
+
+func (r *Replica) resetElection() { r.role.quietSince = r.now }
+
+// elections returns how many elections have begun since the last entry in this member's log.
+func (r *Replica) elections() uint64 {
+	term := r.log.Term()
+	return term - min(term, max(r.log.Last().Term, ids.EraOf(term).FirstTerm())) // Nobody campaigns in an era's first term.
+}
+
+// leaderTimeout returns the silence after which this member gives up its leader, or an election that is under way.
+func (r *Replica) leaderTimeout() time.Duration {
+	elections, patience := r.elections(), r.patience()+r.peers.Distance()/2
+	switch {
+	case elections > 0: // An election is under way, and a vote takes two syncs and a round trip.
+		// Turns that are shorter than a message takes can split the vote in every term, so a split makes them longer.
+		// Three times as long, a turn outlasts the one-way delay of any link that can keep an adaptive lease.
+		return max(electionTimeout+3*patience, electionTimeout*time.Duration(min(elections, 3)))
+	case r.FailoverWaits():
+		return urgentTimeout + patience
+	}
+	return electionTimeout + patience
+}
+
+// FailoverWaits reports whether this member suspects a server, or has released one.
+func (r *Replica) FailoverWaits() bool {
+	return len(r.peers.Self.Heartbeat.Suspects)+len(r.peers.Self.Heartbeat.Released) > 0
+}
+
+// awaitsSlowVote reports whether an election is under way that a slow disk may yet decide. If every majority has such a
+// disk, members with quick ones would begin the next term before its vote was saved, in every term. A vote may wait for the
+// save that is under way, and then takes its own. The wait is bounded, since the disk may be quick again by now.
+func (r *Replica) awaitsSlowVote() bool {
+	syncTime := r.peers.VotersSyncTime()
+	return r.elections() > 0 && syncTime >= peers.SlowSync && r.role.quietSince.Within(electionTimeout+2*min(syncTime, peers.StallLimit), r.now)
+}
+
+// nextTurn returns the first moment after the given one at which this member may campaign.
+//
+// Random waits, as in plain Raft, are sometimes nearly equal and split the vote, and the more often the shorter they
+// are. So each timeout after the first is divided into one turn for each member. Members count from the same event, the
+// leader's last message or the last vote, and so agree on the turns. The order rotates with the term.
+func (r *Replica) nextTurn(after clock.Instant, timeout time.Duration) clock.Instant {
+	members := uint64(len(r.peers.Members))
+	place := (uint64(slices.Index(r.peers.Members, r.peers.Self)+1) + r.log.Term()) % members
+	cycle := r.turnCycle(timeout)
+	first := r.role.quietSince.Add(timeout + cycle*time.Duration(place)/time.Duration(members))
+	if after < first {
+		return first
+	}
+	return after.Add(cycle - after.Sub(first)%cycle)
+}
+
+// takeTurn reports whether a turn to campaign has come, by this member's clock or by the others', and begins the wait for the next.
+func (r *Replica) takeTurn(timeout time.Duration) bool {
+	come := r.now >= r.nextTurn(r.role.looked, timeout) || r.peers.TurnIsOverdue(r.role.quietSince, timeout+r.turnCycle(timeout))
+	r.role.looked = r.now
+	r.tickBy(r.nextTurn(r.now, timeout))
+	if come {
+		r.peers.AwaitNextTurn()
+	}
+	return come
+}
+
+// turnCycle returns the time in which every member has one turn. A turn must outlast a message's way to the next member.
+func (r *Replica) turnCycle(timeout time.Duration) time.Duration {
+	return timeout + r.peers.Distance()*time.Duration(len(r.peers.Members))/2
+}
+
+// HandOverLead asks Raft to make the member that is furthest along the leader. This member must be leading.
+func (r *Replica) HandOverLead() {
+	var successor *peers.Peer
+	progress := r.node.Status().Progress
+	for _, p := range r.peers.Members {
+		if p != r.peers.Self && r.peers.Voter(p) && (successor == nil || progress[p.ID].Match > progress[successor.ID].Match) {
+			successor = p
+		}
+	}
+	if successor != nil {
+		r.node.TransferLeader(successor.ID)
+	}
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/life"
+	"github.com/ledgerline/tso/internal/core/store/reserve"
+	"github.com/ledgerline/tso/internal/core/store/storage"
+)
+
+// Settle carries out all the work that Raft has ready, and the queued steps that need no write. Every event ends with
+// it, and so with the grant path up to date.
+func (r *Replica) Settle() {
+	defer r.updateGrantPath()
+	for {
+		switch {
+		case r.life.InRaft() && r.formsTooLate():
+			r.withdraw(life.FormedTooLate)
+		case r.life.InRaft() && r.node.HasReady():
+			r.handle(r.node.Ready())
+		case !r.log.RunStep():
+			return
+		}
+	}
+}
+
+func (r *Replica) handle(ready raft.Ready) {
+	if ready.SoftState != nil {
+		r.setLeader(ready.Lead)
+	}
+	if ready.GetVote() != raft.None && (ready.GetVote() != r.log.Hard().GetVote() || ready.GetTerm() != r.log.Term()) {
+		r.resetElection() // Give the candidate time.
+	}
+	r.deliver(ready.Messages)
+	r.finishReads()
+}
+
+func (r *Replica) setLeader(id uint64) {
+	leader := r.peers.WithID(id)
+	if leader == r.role.leader {
+		return
+	}
+	if r.Leading() {
+		r.resetElection()
+	}
+	r.role.leader, r.role.progress = leader, r.now
+	r.role.unreserved = reserve.Queue{}
+	r.role.sawEveryLog = leader == r.peers.Self && r.seesEveryLog()
+	r.config.StateMachine.LeaderChanged()
+	if leader == r.peers.Self && r.restarting() {
+		r.config.Clocks.Forget(r.now)
+	}
+	if leader != nil {
+		r.config.Log.Info("the store has a leader", "leader", leader.Address)
+	}
+}
+
+// deliver takes each of Raft's messages to its place: the disk, the catalog, Raft itself or a peer.
+func (r *Replica) deliver(messages []*pb.Message) {
+	for _, message := range messages {
+		switch to := message.GetTo(); to {
+		case raft.LocalAppendThread:
+			r.persist(message)
+		case raft.LocalApplyThread:
+			for _, e := range message.Entries {
+				r.apply(e)
+			}
+			r.deliver(message.Responses)
+		case r.peers.Self.ID:
+			err := r.node.Step(message)
+			assert.That(err == nil || errors.Is(err, raft.ErrStepPeerNotFound), "Raft refused its own message") // This member may have been removed.
+		default:
+			p := r.peers.WithID(to)
+			if p == nil || r.Leading() && r.hung() {
+				continue
+			}
+			if message.GetType() == pb.MsgAppResp && ids.EraOf(message.GetTerm()) < ids.EraOf(r.log.Term()) {
+				continue // The save has ended since this member entered a restart, which may have gone ahead without the entries.
+			}
+			if message.GetType() == pb.MsgSnap {
+				p.SnapshotSent = r.now
+			}
+			r.sendPeer(p, &msg.Message{Raft: &msg.Raft{Origin: r.Origin(), Subject: r.subjectOf(message), Data: assert.Must(proto.Marshal(message))}})
+		}
+	}
+}
+
+// apply applies a committed entry to the catalog. Every member applies every entry.
+func (r *Replica) apply(e *pb.Entry) {
+	if r.failure != nil {
+		return
+	}
+	command, membership := assert.Must(storage.CommandOf(e)), r.catalog.Membership
+	result := r.catalog.ApplyEntry(storage.PositionOf(e), command, e.Data)
+	r.stopIfTooNew(r.catalog.Version.Check())
+	if r.catalog.Membership.Updated != membership.Updated {
+		r.applyMembership(membership)
+	}
+	r.role.progress = r.now
+	r.updateProven()
+	r.config.StateMachine.Applied(e, command, result)
+	if command.Boot != nil {
+		r.applyBoot(command.Boot)
+	}
+}
+
+// replaceCatalog switches to a catalog that came from a snapshot or a loaded log, not from applying one more entry.
+func (r *Replica) replaceCatalog(c *catalog.Catalog) {
+	r.endProvisional()
+	r.catalog, r.savedMembership, r.deliveredBy = c, c.Membership.Since, 0
+	r.learnMembership(c.Cluster, c.Membership)
+	r.updateProven()
+	r.config.StateMachine.CatalogReplaced(c)
+	r.config.Grants.ReplaceServers(r.standing(), c.ServersWhere(nil))
+}
