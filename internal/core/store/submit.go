@@ -158,7 +158,8 @@ const electionsFailed = 3 * time.Second
 func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
 	m.begin(now)
 	defer m.replica.Settle()
-	if !m.replica.MayRead(reads.OnlyEra) || !m.Leading() && m.replica.Led().Within(electionsFailed, now) || m.replica.ReadsAreFull() {
+	anotherMayLead := !m.Leading() && m.replica.Led().Within(electionsFailed, now)
+	if anotherMayLead || !m.replica.MayRead(reads.OnlyEra) || m.replica.ReadsAreFull() {
 		done(raftlog.Image{}, m.NotLeader())
 		return
 	}
@@ -235,7 +236,8 @@ func (m *Member) refuseForClocks(op catalog.Operation) *catalog.Error {
 // form for that reason refuse too, so that the operator is told at once.
 func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
 	empty := m.peers.Count(func(p *peers.Peer) bool { return m.peers.Reachable(p) && p.Heartbeat.Last == storage.Genesis }) >= m.peers.Majority()
-	if op.Kind != catalog.Init && op.Kind != catalog.Restore || len(m.catalog.Groups) > 0 || !empty && !m.Leading() {
+	starts := (op.Kind == catalog.Init || op.Kind == catalog.Restore) && len(m.catalog.Groups) == 0
+	if speaksForStore := empty || m.Leading(); !starts || !speaksForStore {
 		return nil
 	}
 	witnesses := m.Witnesses()

@@ -49,7 +49,7 @@ func (j Judge) fallingSilent(s *catalog.Server) bool {
 // silent too. But a claim would count as its failure, and the other servers would have to do without it.
 func (j Judge) newlyOverloaded(s *catalog.Server) bool {
 	c := j.byIncarnation[s.Incarnation]
-	if c == nil || !c.worseSince.Within(reliefTime, j.now) || c.bad <= sharedMargin || c.Heard.Sub(c.keptUpAt) > claimedBehindLimit {
+	if c == nil || !c.worseSince.Within(reliefTime, j.now) || c.bad <= sharedMargin || c.behind() > claimedBehindLimit {
 		return false
 	}
 	return c.recentRate(j.now) > j.surveyFleet().bearableFor(c, j.now)
@@ -59,9 +59,10 @@ func (j Judge) newlyOverloaded(s *catalog.Server) bool {
 // completes no round of renewals. Its clients and that standby have been waiting for a second already, so it is not compared
 // with the other servers first.
 func (j Judge) holdsUpClaim(c *Server) bool {
-	behind := c.Heard.Sub(c.keptUpAt) > claimedBehindLimit
+	behind := c.behind() > claimedBehindLimit
 	// Load may be a busy server's trouble, and under a short lease the usual comparison is quick enough.
-	unready := !c.Ready && c.Heard.Sub(c.readinessSince) > claimedBehindLimit && c.Length > lease.AdaptiveCap && c.recentRate(j.now) <= harmlessRate
+	quietUnderLongLease := c.Length > lease.AdaptiveCap && c.recentRate(j.now) <= harmlessRate
+	unready := quietUnderLongLease && !c.Ready && c.Heard.Sub(c.readinessSince) > claimedBehindLimit
 	return (behind || unready) && slices.ContainsFunc(j.catalog.Transfers, func(t *catalog.Transfer) bool {
 		claim := t.Kind == catalog.Handover && t.Automatic && t.Force
 		stuck := behind && t.Sealed > c.View.Revision || unready && t.Sealed > c.Confirmed

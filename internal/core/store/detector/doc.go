@@ -52,7 +52,7 @@
 // Silence is excused while this member was stalled itself, and during the transit time of a change to the catalog.
 // journal/decisions/judging.md has the evidence for these rules.
 // A primary that the store hears well, but its clients and standbys do not, is left to them: see claim.go in package server,
-// and claims.go here.
+// and claim_lines.go here.
 //
 // A wrong suspicion costs a failover and never a wrong timestamp, because a dismissal waits out the server's lease.
 // The catalog separately counts the dismissals at each address: see catalog.Server.Steady.

@@ -28,7 +28,8 @@ func (j Judge) ServersToCover() int {
 	heard, grants := map[ids.Address]bool{}, false
 	for _, c := range j.all {
 		s := j.Record(c)
-		known := s != nil && s.State == catalog.Live && c.Round != 0 && (c.Heard.Within(renewingWindow, j.now) || j.renewsOnTime(c, s))
+		renewing := c.Round != 0 && (c.Heard.Within(renewingWindow, j.now) || j.renewsOnTime(c, s))
+		known := renewing && s != nil && s.State == catalog.Live
 		if known || j.renewsUnknownTo(j.catalog, c) {
 			heard[c.Address], grants = true, grants || known
 		}
@@ -46,7 +47,8 @@ func (j Judge) HearsServerMissingFrom(known *catalog.Catalog) bool {
 
 // renewsUnknownTo reports whether a server renews, and has seen a registration of its own that a catalog lacks.
 func (j Judge) renewsUnknownTo(known *catalog.Catalog, c *Server) bool {
-	return c.Round != 0 && c.Heard.Within(renewingWindow, j.now) && known.Changed.Before(c.View) && known.Incarnation(c.Address, c.Incarnation) == nil
+	renewing := c.Round != 0 && c.Heard.Within(renewingWindow, j.now)
+	return renewing && known.Changed.Before(c.View) && known.Incarnation(c.Address, c.Incarnation) == nil
 }
 
 // FailoverPending reports whether a primary has fallen silent, within the time in which its tenants must be served. A round's

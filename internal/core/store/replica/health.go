@@ -32,7 +32,8 @@ func (r *Replica) Ailing() bool {
 	ahead := func(p *peers.Peer) bool {
 		return p != r.peers.Self && r.peers.Voter(p) && r.ServedCatalog().Applied.Before(p.Heartbeat.Committed)
 	}
-	return r.barredFromLeading(r.peers.Self) || (r.saveIsStuck() || r.IsProvisional()) && r.peers.Count(ahead) > 0
+	cannotSave := r.saveIsStuck() || r.IsProvisional()
+	return r.barredFromLeading(r.peers.Self) || cannotSave && r.peers.Count(ahead) > 0
 }
 
 // barredFromLeading reports whether p is unhealthy, and a healthy majority could elect one of its own instead. The

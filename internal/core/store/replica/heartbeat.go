@@ -19,9 +19,11 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	heartbeat := msg.Heartbeat{
 		Origin: r.Origin(), Wall: r.peers.Self.Heartbeat.Wall,
 		Membership: msg.MembershipReport{Latest: r.latest.Updated, Applied: r.catalog.Membership.Since, Saved: r.savedMembership, Stale: r.stale()},
-		Direct:     r.peers.Addresses(r.peers.HeardDirectly), Steady: r.peers.Addresses(steady), Healthy: r.selfHealthy(), SyncTime: r.log.SyncTime(r.now),
+		Direct:     r.peers.Addresses(r.peers.HeardDirectly), Steady: r.peers.Addresses(steady),
+		Healthy: r.selfHealthy(), SyncTime: r.log.SyncTime(r.now),
 		InRaft: r.life.InRaft() || r.life.Installing(), Proven: r.life.IsProven(), WasProven: r.life.WasProven(), CanCommit: r.CanCommit(),
-		Term: r.announcedTerm(), Last: r.log.LastSaved(), HasGroups: len(r.catalog.Groups) > 0, Committed: r.catalog.Applied, Build: version.Named(r.config.BuildName),
+		Term: r.announcedTerm(), Last: r.log.LastSaved(), HasGroups: len(r.catalog.Groups) > 0, Committed: r.catalog.Applied,
+		Build: version.Named(r.config.BuildName),
 	}
 	heartbeat.DiskInDoubt, heartbeat.CatchUpBytes = r.diskInDoubt(), r.start.room.catchUpBytes
 	heartbeat.Strict = r.config.Strict && r.catalog.Version >= version.SharedStrictness

@@ -56,10 +56,9 @@ func (r *Replica) join(p *peers.Peer, nonce ids.Nonce) {
 	}
 }
 
-// handleJoin returns the command that commits a joining member's nonce, or sends it the log.
-// The joining member repeats its Join while a
-// large log is on its way, and all other events wait while a log is encoded. So a repeat is ignored until the log must have been
-// lost.
+// handleJoin returns the command that commits a joining member's nonce, or sends it the log. The joining member repeats its Join
+// while a large log is on its way, and all other events wait while a log is encoded. So a repeat is ignored until the log must
+// have been lost.
 func (r *Replica) handleJoin(p *peers.Peer, join *msg.Join) (forward *catalog.Command) {
 	onItsWay := p.LogSentAt.Within(time.Duration(r.catalog.ApproximateBytes())*logTransitPerByte, r.now)
 	switch {

@@ -122,7 +122,8 @@ func (r *Replica) forgetLostEra() {
 // the only one to know the latest membership, and a restart that needs it counts it only once the others agree with it.
 func (r *Replica) tellMembership(to ids.Address) {
 	p := r.peers.At(to)
-	holds := r.log.Holds(r.latest.Since) || p != nil && r.peers.Reachable(p) && !p.Heartbeat.Last.Before(r.latest.Since)
+	otherHolds := p != nil && r.peers.Reachable(p) && !p.Heartbeat.Last.Before(r.latest.Since)
+	holds := otherHolds || r.log.Holds(r.latest.Since)
 	if r.savedMembership != (ids.Position{}) || r.cluster != 0 && holds {
 		r.Send(to, &msg.Message{Membership: new(r.latest)})
 	}

@@ -123,7 +123,8 @@ func (r *Replica) hasWaited(wait time.Duration) bool {
 	ranThroughout := func(p *peers.Peer) bool {
 		return r.peers.Reachable(p) && walltime.Surely(p.Heartbeat.SinceStart) >= wait
 	}
-	return stretch >= wait || stretch >= listenTime && s.earlier+stretch >= wait && r.peers.Count(ranThroughout) >= r.peers.Majority()
+	addsUp := stretch >= listenTime && s.earlier+stretch >= wait
+	return stretch >= wait || addsUp && r.peers.Count(ranThroughout) >= r.peers.Majority()
 }
 
 // restartWait reports whether a restart can go ahead with this member's disk, and how long to wait first.
@@ -149,7 +150,10 @@ func (r *Replica) restartWait() (wait time.Duration, possible bool) {
 // earliest logs lack its name too. They end before the entry that formed it, which is Since until the members change.
 func (r *Replica) blank() bool {
 	last := r.log.LastSaved()
-	return last == storage.Genesis || r.catalog.Cluster != r.cluster && !r.precedesForming(last) && !r.log.Holds(r.latest.Since)
+	if last == storage.Genesis {
+		return true
+	}
+	return r.catalog.Cluster != r.cluster && !r.precedesForming(last) && !r.log.Holds(r.latest.Since)
 }
 
 func (r *Replica) precedesForming(last ids.Position) bool {
@@ -198,7 +202,8 @@ func (r *Replica) restartIsUnneeded() bool {
 	unheard := r.restarting() && r.unheardByLeader()
 	return slices.ContainsFunc(r.peers.All, func(p *peers.Peer) bool {
 		era := ids.EraOf(p.Heartbeat.Term)
-		return (era < own || era == own && unheard) && r.peers.HealthyMajority(func(q *peers.Peer) bool {
+		withoutIt := era < own || era == own && unheard
+		return withoutIt && r.peers.HealthyMajority(func(q *peers.Peer) bool {
 			// This member's own heartbeat is a tick old, and may be from before it entered the new era.
 			return q != r.peers.Self && q.Heartbeat.Proven && q.Heartbeat.CanCommit && ids.EraOf(q.Heartbeat.Term) == era
 		})
@@ -217,7 +222,10 @@ func (r *Replica) unheardByLeader() bool {
 // needsNewcomers reports whether the store cannot commit, or has a healthy majority only by counting newcomers. A
 // newcomer is a member for which in returns false.
 func (r *Replica) needsNewcomers(in func(*peers.Peer) bool) bool {
-	return !r.CanCommit() && len(r.peers.Committing()) == 0 || r.peers.HealthyMajority(peers.Anyone) && !r.peers.HealthyMajority(in)
+	if !r.CanCommit() && len(r.peers.Committing()) == 0 {
+		return true
+	}
+	return r.peers.HealthyMajority(peers.Anyone) && !r.peers.HealthyMajority(in)
 }
 
 // restartAwaited reports whether some member is waiting to begin a restart.
@@ -240,7 +248,10 @@ func (r *Replica) electable(term uint64, last ids.Position) bool {
 	// so a leader that cannot get its entries across does not become the only one who may lead.
 	holder := r.holderOfLogAfter(last)
 	ofThisRestart := func(p ids.Position) bool { return ids.EraOf(p.Term) == ids.EraOf(term) }
-	return (holder == nil || ofThisRestart(last) && ofThisRestart(holder.Heartbeat.Last)) && len(r.witnessesAgainst(last)) == 0
+	if holder != nil && (!ofThisRestart(last) || !ofThisRestart(holder.Heartbeat.Last)) {
+		return false
+	}
+	return len(r.witnessesAgainst(last)) == 0
 }
 
 // lacksLoggedMember reports whether this member's log adds a member, in an entry that may have been committed, and that member is missing.
@@ -282,7 +293,8 @@ func (r *Replica) askForLaterLog() {
 // the earlier leader that wrote the entry may have passed over some log.
 func (r *Replica) seesEveryLog() bool {
 	compared := func(p *peers.Peer) bool {
-		return p == r.peers.Self || r.peers.Connected(p) && (r.credible(p) || p.Heartbeat.Last == storage.Genesis)
+		known := r.credible(p) || p.Heartbeat.Last == storage.Genesis
+		return p == r.peers.Self || r.peers.Connected(p) && known
 	}
 	return !r.beginsEra(r.log.Last().Term) && r.peers.Every(compared) && r.holderOfLogAfter(r.log.Last()) == nil
 }

@@ -35,7 +35,7 @@ func (r *Replica) applyMembership(old catalog.Membership) {
 }
 
 // reconfigureRaft tells Raft how the membership has changed. The entries are ordinary ones, so Raft does not check that
-// only one change is under way; the leader's own rules in members.go are stricter.
+// only one change is under way; the leader's own rules in package store are stricter.
 func (r *Replica) reconfigureRaft(old, current catalog.Membership) {
 	change := func(kind pb.ConfChangeType, address ids.Address) {
 		r.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(peers.RaftID(address))})

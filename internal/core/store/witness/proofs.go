@@ -67,7 +67,10 @@ func (e *Evidence) proofsAgainst(last ids.Position, c *catalog.Catalog) (found [
 	wentBack := e.Loss(c) != nil // A halted store can check no further proof.
 	for witness, shown := range e.proofs {
 		entry := shown.mark.Position
-		lacks := last.Before(entry) || wentBack && (last.Revision < entry.Revision || c.Compare(shown.mark) == catalog.Contradicted)
+		lacks := last.Before(entry)
+		if wentBack {
+			lacks = lacks || last.Revision < entry.Revision || c.Compare(shown.mark) == catalog.Contradicted
+		}
 		if lacks && shown.needsOperator(c) {
 			found = append(found, Witness{witness, fmt.Sprintf("revision %d, and has a member's signature for it", entry.Revision)})
 		}
