@@ -8,7 +8,7 @@ import (
 )
 
 // A cluster that serves saves ceilings every few seconds, so a long gap between two entries shows that it was stopped. The
-// catalog keeps such gaps, to tell a restore that has replaced it from one that was made beside it: see store/superseded.go.
+// catalog keeps such gaps, to tell a restore that has replaced it from one that was made beside it: see store/witness/successors.go.
 
 const (
 	maxOutages = 16

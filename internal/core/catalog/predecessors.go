@@ -12,7 +12,7 @@ import (
 const maxPredecessors = 3 * MaxMembers
 
 // Predecessor is a member of a cluster that this one has replaced. Its disk may still exist, so this cluster's members keep
-// calling its address: see store/superseded.go.
+// calling its address: see store/witness/successors.go.
 type Predecessor struct {
 	_       struct{} `cbor:",toarray"`
 	Cluster ids.ClusterID
