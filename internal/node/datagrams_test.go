@@ -30,9 +30,15 @@ func newTestReader(t *testing.T) (*reader, *server.Server) {
 	core := assert.Must(server.New(server.Config{Store: []ids.Address{"127.0.0.1:1"}, Rand: entropy.NewRand(), Log: quiet}))
 	s := &shell{core: core, outbox: &core.Outbox, after: func() {}, log: quiet}
 	s.endpoint = assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet}))
-	r := &reader{shell: s, socket: assert.Must(udp.Open())}
-	t.Cleanup(func() { s.endpoint.Close(); r.socket.Close() })
+	r := s.newReader(assert.Must(udp.Open()), nil).(*reader)
+	t.Cleanup(func() { s.endpoint.Close(); r.replier.socket.Close() })
 	return r, core
+}
+
+// handle is one turn of a reader.
+func (r *reader) handle(packets []udp.Packet, backlog bool) {
+	r.Take(packets)
+	r.Finish(backlog)
 }
 
 func malformed(id wire.RequestID, tenant ids.TenantID) wire.Request {
@@ -101,7 +107,9 @@ func TestLateAnswersShareADatagramInWhateverOrderTheyCome(t *testing.T) {
 	clients := []testClient{newTestClient(t), newTestClient(t)}
 	var senders []*sender
 	for _, c := range clients {
-		senders = append(senders, &sender{socket: r.socket, peer: c.packet(parking(0)).Peer, room: wire.LeastRoom})
+		to := r.replier.newSender()
+		to.peer, to.room, to.requests, to.holds = c.packet(parking(0)).Peer, wire.LeastRoom, maxInlineAnswers/2+1, maxInlineAnswers/2+1
+		senders = append(senders, to)
 	}
 	var answers []msg.Answer
 	want := []verdicts{{}, {}}
@@ -109,7 +117,7 @@ func TestLateAnswersShareADatagramInWhateverOrderTheyCome(t *testing.T) {
 		answers = append(answers, msg.Answer{Asker: senders[id%2], Reply: wire.Reply{ID: id, Verdict: wire.Issued}}, msg.Answer{Asker: func(wire.Reply) {}})
 		want[id%2][id] = wire.Issued
 	}
-	deliver(answers)
+	deliver(answers, nil)
 	clients[0].expect(want[0])
 	clients[1].expect(want[1])
 }
