@@ -122,7 +122,7 @@ func (h *holder) beginRound(now clock.Instant, early bool) {
 	var buffer [256]byte
 	payload := (&msg.Message{Cluster: h.cluster, Renew: &renew}).AppendLease(buffer[:0])
 	for i, member := range h.members {
-		if !early || !h.windows[i].Full() {
+		if !early || !h.windows[i].Full(0) {
 			h.windows[i].NoteSent(renew.Round)
 			h.send(member, payload)
 		}
@@ -175,7 +175,7 @@ func (h *holder) receive(member int, datagram []byte) {
 
 // renewEarly begins an early round when the pacer allows, if the last round has been granted by then.
 func (h *holder) renewEarly(now clock.Instant) {
-	switch wait := h.pacer.Due().Sub(now); {
+	switch wait := max(h.pacer.Due(), h.pacer.Paused(1)).Sub(now); {
 	case !h.confirming.Load() || !h.lease.Confirmed(h.lease.Next()-1):
 	case wait <= 0:
 		h.beginRound(now, true)
