@@ -42,6 +42,9 @@ const (
 	// ClosingCeilings makes a planned change carry a bound on what its source took, and not the running ceiling.
 	ClosingCeilings = Third
 
+	// Lanes lets servers ask members on how many cores they answer renewals, and renew so much more often.
+	Lanes = Third
+
 	// Witnesses lets processes that remember more than the store stop it.
 	Witnesses = Third
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -20,9 +22,12 @@ func (s *fixture) takeRenewals() (renewals []msg.Addressed) {
 // grantEach answers some renewals, as their members would.
 func (s *fixture) grantEach(renewals []msg.Addressed) {
 	for _, m := range renewals {
-		r := m.Message.Renew
-		s.Step(s.at, m.To, &msg.Message{Grant: &msg.Grant{Incarnation: r.Incarnation, Round: r.Round, Nonce: r.Nonce, Link: r.Links.Last(), CanCommit: true}})
+		s.Step(s.at, m.To, &msg.Message{Grant: grantOf(m.Message.Renew)})
 	}
+}
+
+func grantOf(r *msg.Renew) *msg.Grant {
+	return &msg.Grant{Incarnation: r.Incarnation, Round: r.Round, Nonce: r.Nonce, Link: r.Links.Last(), CanCommit: true}
 }
 
 // askTogether makes some requests in one batch, and returns the renewals that they bring.
@@ -128,4 +133,38 @@ func TestPauseBehindAQueueEndsOnceARoundIsFull(t *testing.T) {
 	}
 	s.grantEach(s.askTogether(20))
 	s.expectIssued(30)
+}
+
+func TestServerRenewsAsOftenAsAMajorityHasLanesFor(t *testing.T) {
+	roundsWith := func(v version.Cluster, lanes map[ids.Address]uint64) (rounds int) {
+		s := beginAtRest(t)
+		s.view.Version = v
+		for end := s.at.Add(10 * time.Millisecond); s.at < end; s.at = s.at.Add(2 * time.Microsecond) {
+			renewals := s.askTogether(1)
+			rounds += min(len(renewals), 1)
+			for _, m := range renewals {
+				grant := grantOf(m.Message.Renew)
+				if m.Message.Renew.AsksLanes {
+					grant.Lanes = lanes[m.To]
+				}
+				s.Step(s.at, m.To, &msg.Message{Grant: grant})
+			}
+		}
+		return rounds
+	}
+	const share = lease.LaneRate / 100 / 2 // Of one lane, in 10 ms, among two servers.
+	for _, c := range []struct {
+		version version.Cluster
+		lanes   map[ids.Address]uint64
+		want    int
+	}{
+		{version.Lanes - 1, map[ids.Address]uint64{"a": 4, "b": 4, "c": 4, "d": 4}, share},
+		{version.Lanes, map[ids.Address]uint64{"a": 1, "b": 1, "c": 4, "d": 4}, share},
+		{version.Lanes, map[ids.Address]uint64{"a": 4, "b": 3, "c": 3, "d": 3}, 3 * share},
+		{version.Lanes, map[ids.Address]uint64{"a": 99, "b": 99, "c": 99, "d": 99}, lease.MaxLanes * share},
+	} {
+		if got := roundsWith(c.version, c.lanes); got < c.want*9/10 || got > c.want*11/10 {
+			t.Errorf("at version %d, with the lanes %v: %d rounds; want about %d", c.version, c.lanes, got, c.want)
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -36,6 +37,7 @@ type holder struct {
 	lease    *lease.Holder
 	pacer    lease.Pacer
 	windows  []lease.Window // One for each member.
+	lanes    []uint64       // Likewise.
 	cluster  ids.ClusterID
 	seen     ids.Position
 	proposed clock.Instant // When the holder last tried to register.
@@ -70,7 +72,7 @@ func newHolder(all *holders) (*holder, error) {
 	}
 	return &holder{
 		holders: all, conn: conn, address: conn.LocalAddr().String(), incarnation: ids.Incarnation(rand.Uint64() | 1),
-		lease: lease.NewHolder(len(all.members)), windows: make([]lease.Window, len(all.members)),
+		lease: lease.NewHolder(len(all.members)), windows: make([]lease.Window, len(all.members)), lanes: make([]uint64, len(all.members)),
 	}, nil
 }
 
@@ -116,9 +118,10 @@ func (h *holder) register(now clock.Instant) {
 func (h *holder) beginRound(now clock.Instant, early bool) {
 	renew := msg.Renew{
 		Incarnation: h.incarnation, Length: h.length, Nonce: lease.Nonce(rand.Uint64()), Completed: h.lease.Completed(), View: h.seen, Ready: true,
+		AsksLanes: true,
 	}
 	renew.Round, h.began = h.lease.Begin(now, renew.Nonce, h.length), now
-	h.pacer.NoteBegun(now, h.count)
+	h.pacer.NoteBegun(now, h.count, quorum.Highest(slices.Clone(h.lanes)))
 	var buffer [256]byte
 	payload := (&msg.Message{Cluster: h.cluster, Renew: &renew}).AppendLease(buffer[:0])
 	for i, member := range h.members {
@@ -159,6 +162,7 @@ func (h *holder) receive(member int, datagram []byte) {
 	}
 	h.cluster, h.seen = cluster, ids.Later(h.seen, grant.Changed)
 	h.windows[member].NoteGranted(grant.Round)
+	h.lanes[member] = grant.Lanes
 	now := clock.Now()
 	gap := lease.Interval(h.length) + h.lease.Delay(now)
 	completed := h.lease.CountGrant(now, member, grant.Round, grant.Nonce)
