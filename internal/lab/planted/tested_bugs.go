@@ -181,8 +181,8 @@ var testedBugs = []bug{
 		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
 	plant("values that were taken by a frozen clock are not taken again", "core/server/ask.go",
 		" && !s.outdated(&p.taken)", "").caughtBy("internal/core/server", "TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind"),
-	plant("busy servers renew as fast as the store answers", "core/server/renew.go",
-		"return s.store.pacer.Due()", "return 0").caughtBy(simulator+"overload", "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
+	plant("busy servers renew as fast as the store answers", "core/server/early.go",
+		"max(s.store.pacer.Due(), h.OverlapDue())", "h.OverlapDue()").caughtBy(simulator+"overload", "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
 
 	// Copies of a server's memory.
 	plant("values are taken only after their round", "core/server/ask.go",
