@@ -1,0 +1,420 @@
+package com.ledgerline.tso;
+
+import com.ledgerline.tso.TsoException.Kind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The connection to the agent, and its thread. The thread connects, reads answers and ends the calls whose deadlines
+ * pass. Nothing blocks but its select, so a stopped agent delays no deadline, and no interrupt closes the channel.
+ *
+ * <p>While the thread sleeps, a caller writes its own call, which spares a lone call a switch of threads. While it is
+ * awake, or callers that it has woken have yet to run, calls gather, and are written together. That spares the agent
+ * and the cluster many small requests. See journal/decisions/libraries.md.
+ */
+final class Connection {
+    private static final int MAX_CALLS = 65_536;
+    private static final long MILLISECOND = 1_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
+    /** The least time between two attempts to connect. */
+    private static final long DIAL_PAUSE = 20 * MILLISECOND;
+    /** The agent is told to give up a sixteenth early, and at most this much, so that its reason arrives in time. */
+    private static final long REASON_MARGIN = 10 * MILLISECOND;
+    /** The longest that calls gather, if a woken caller is slow to run. */
+    private static final long GATHER_LIMIT = MILLISECOND;
+    private static final long ORIGIN = System.nanoTime();
+
+    /** One socket. A writer that is late for its end can harm no later one. */
+    private static final class Link {
+        final SocketChannel channel;
+        final SelectionKey key;
+        /** {@code lastWritten} when the connection was made. */
+        final long writtenBefore;
+        final ByteBuffer input = Frame.newBuffer();
+        final ByteBuffer output = Frame.newBuffer();
+        /** Somebody is using {@code output} without the lock. */
+        boolean writing;
+        boolean welcomed;
+
+        Link(SocketChannel channel, SelectionKey key, long writtenBefore) {
+            this.channel = channel;
+            this.key = key;
+            this.writtenBefore = writtenBefore;
+        }
+    }
+
+    private final UnixDomainSocketAddress address;
+    private final Selector selector;
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    /** It only rises, so no two calls of a client ever share an ID. */
+    private long lastId;
+    /** No call up to this ID is still to be put in a link's output. */
+    private long lastWritten;
+    /** No deadline is before this. */
+    private long earliest = NEVER;
+    /** Null while there is no connection. Only the thread changes it. */
+    private Link link;
+    /** The thread will do nothing before {@code earliest}, unless it is woken or can read. */
+    private boolean asleep;
+    /** Calls that have ended, and whose callers have yet to run. */
+    private int woken;
+    /** Nothing is written before this. It is 0 unless calls are gathering. */
+    private long gatherUntil;
+    private boolean closing;
+
+    // The rest is the thread's own.
+    private long cluster;
+    private long nextDial;
+    private IOException dialError;
+    /** Calls to complete once the lock has been released. */
+    private final List<Call> ended = new ArrayList<>();
+    /** It runs the program's code. Its threads are daemons, and it adds one for each that waits for a future. */
+    private final ForkJoinPool completer = new ForkJoinPool(Runtime.getRuntime().availableProcessors(),
+            ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+
+    private Connection(UnixDomainSocketAddress address, long cluster) throws IOException {
+        this.address = address;
+        this.cluster = cluster;
+        this.selector = Selector.open();
+    }
+
+    static Connection start(UnixDomainSocketAddress address, long cluster) throws IOException {
+        Connection connection = new Connection(address, cluster);
+        Thread thread = new Thread(connection::run, "tso");
+        thread.setDaemon(true);
+        thread.start();
+        return connection;
+    }
+
+    /** Returns a time in nanoseconds that, unlike System.nanoTime, never overflows. */
+    static long now() {
+        return System.nanoTime() - ORIGIN;
+    }
+
+    private static long ceilingMillis(long nanos) {
+        return (nanos + MILLISECOND - 1) / MILLISECOND;
+    }
+
+    void begin(Call call) throws TsoException {
+        lock.lock();
+        try {
+            if (closing || calls.size() == MAX_CALLS) {
+                throw new TsoException(closing ? Kind.CLOSED : Kind.TOO_MANY_CALLS);
+            }
+            calls.put(++lastId, call);
+            if (call.deadlineNanos < earliest || link == null) {
+                earliest = Math.min(earliest, call.deadlineNanos);
+                wake();
+            }
+            offerToWrite();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Notes that a call's caller runs again. An interrupted one does so before the call has ended. */
+    void resume(Call call) {
+        lock.lock();
+        try {
+            call.resumed = true;
+            if (call.woken) {
+                gatherUntil = --woken == 0 ? 0 : gatherUntil;
+                offerToWrite();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void close() {
+        lock.lock();
+        try {
+            closing = true;
+            wake();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void run() {
+        lock.lock();
+        try (selector) {
+            while (!closing) {
+                if (awaitWork()) {
+                    read();
+                }
+                endLateCalls();
+                deliver();
+                if (wantsConnection() && now() >= nextDial) {
+                    dial();
+                }
+                gatherUntil = now() < gatherUntil ? gatherUntil : 0;
+                if (canWrite()) {
+                    write(link);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally { // However the thread ends, no call is left to wait for it.
+            closing = true;
+            lastWritten = lastId;
+            disconnect(Kind.CLOSED);
+            deliver();
+            lock.unlock();
+            completer.shutdown();
+        }
+    }
+
+    // The methods from here on are called with the lock held. Those that write, sleep, read or deliver release it for
+    // a while.
+
+    private void wake() {
+        if (asleep) {
+            selector.wakeup();
+        }
+        asleep = false;
+    }
+
+    /** A caller writes once at most, and leaves the rest to the thread. */
+    private void offerToWrite() {
+        if (asleep && canWrite()) {
+            write(link);
+        }
+        if (canWrite()) {
+            wake();
+        }
+    }
+
+    private boolean canWrite() {
+        return link != null && !link.writing && gatherUntil == 0
+                && (link.output.position() > 0 || lastWritten < lastId);
+    }
+
+    private boolean wantsConnection() {
+        return link == null && !calls.isEmpty();
+    }
+
+    private void fill(ByteBuffer output) {
+        long now = now();
+        while (lastWritten < lastId && output.remaining() >= Frame.SIZE) {
+            Call call = calls.get(++lastWritten);
+            if (call != null && call.deadlineNanos > now) {
+                long left = call.deadlineNanos - now;
+                int timeoutMillis = (int) ceilingMillis(left - Math.min(left / 16, REASON_MARGIN));
+                Frame.putCall(output, lastWritten, call.tenant, call.count, timeoutMillis);
+            }
+        }
+    }
+
+    private void write(Link to) {
+        fill(to.output);
+        to.writing = true;
+        lock.unlock();
+        try {
+            to.channel.write(to.output.flip());
+        } catch (IOException e) {
+            shutInput(to.channel); // The thread reads the end.
+        } finally {
+            to.output.compact();
+            lock.lock();
+            to.writing = false;
+        }
+    }
+
+    /** Sleeps until there is work, and returns whether that includes reading. */
+    private boolean awaitWork() throws IOException {
+        if (link != null) {
+            link.key.interestOps(canWrite() ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
+        }
+        long until = Math.min(earliest, wantsConnection() ? nextDial : NEVER);
+        until = Math.min(until, gatherUntil != 0 ? gatherUntil : NEVER);
+        long timeoutMillis = until == NEVER ? 0 : Math.max(1, ceilingMillis(until - now()));
+        asleep = true;
+        lock.unlock();
+        try {
+            Thread.interrupted(); // An interrupt would end every later select at once.
+            return selector.select(key -> {}, timeoutMillis) > 0 && link.key.isReadable();
+        } finally {
+            lock.lock();
+            asleep = false;
+        }
+    }
+
+    private void dial() {
+        nextDial = now() + DIAL_PAUSE;
+        SocketChannel channel = null;
+        try {
+            channel = SocketChannel.open(StandardProtocolFamily.UNIX);
+            channel.configureBlocking(false);
+            if (!channel.connect(address) && !channel.finishConnect()) {
+                throw new IOException("the agent accepts no connection");
+            }
+            link = new Link(channel, channel.register(selector, 0), lastWritten);
+            Frame.putHello(link.output, cluster);
+            dialError = null;
+        } catch (IOException e) {
+            dialError = e;
+            closeQuietly(channel);
+        }
+    }
+
+    private void read() {
+        ByteBuffer input = link.input;
+        if (receive(link.channel, input) < 0) {
+            disconnect(Kind.DISCONNECTED);
+            return;
+        }
+        input.flip();
+        while (input.remaining() >= Frame.SIZE) {
+            boolean valid = link.welcomed ? takeAnswer(Frame.takeAnswer(input)) : Frame.takeWelcome(input);
+            if (!valid) {
+                disconnect(Kind.PROTOCOL);
+                return;
+            }
+            link.welcomed = true;
+        }
+        input.compact();
+    }
+
+    private int receive(SocketChannel channel, ByteBuffer input) {
+        lock.unlock();
+        try {
+            return channel.read(input);
+        } catch (IOException e) {
+            return -1;
+        } finally {
+            lock.lock();
+        }
+    }
+
+    /** Returns false if the answer cannot have come from a working agent. */
+    private boolean takeAnswer(Frame.Answer answer) {
+        if (!answer.reserves() || answer.id() < 1 || answer.id() > lastWritten) {
+            return false;
+        }
+        Call call = calls.get(answer.id());
+        if (call == null) {
+            return true; // It is late.
+        }
+        if (answer.count() != call.count) {
+            return false;
+        }
+        if (answer.failure() == null) {
+            if (answer.first() == 0 || Long.compareUnsigned(answer.first() + call.count - 1, answer.first()) < 0) {
+                return false;
+            }
+            cluster = cluster == 0 ? answer.cluster() : cluster;
+            call.first = answer.first();
+            call.failure = cluster == answer.cluster() ? null : new TsoException(Kind.WRONG_CLUSTER);
+        } else if (answer.failure() == Kind.TIMED_OUT && call.deadlineNanos - now() <= REASON_MARGIN) {
+            call.reason = answer.reason(); // No call times out before its deadline.
+            return true;
+        } else {
+            call.failure = new TsoException(answer.failure(), answer.retryable(), answer.reason(), null);
+        }
+        ended.add(calls.remove(answer.id()));
+        return true;
+    }
+
+    /**
+     * Calls that have not been written wait for the next connection. So do those of one that ends before its welcome: a
+     * dying agent's socket still takes connections for a moment.
+     */
+    private void disconnect(Kind why) {
+        if (link != null) {
+            if (why == Kind.DISCONNECTED && !link.welcomed) {
+                lastWritten = link.writtenBefore;
+            }
+            closeQuietly(link.channel);
+            link = null;
+        }
+        for (Iterator<Map.Entry<Long, Call>> all = calls.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Long, Call> entry = all.next();
+            if (entry.getKey() <= lastWritten) {
+                fail(entry.getValue(), new TsoException(why));
+                all.remove();
+            }
+        }
+    }
+
+    private void endLateCalls() {
+        long now = now();
+        if (now < earliest) {
+            return;
+        }
+        earliest = NEVER;
+        for (Iterator<Call> all = calls.values().iterator(); all.hasNext(); ) {
+            Call call = all.next();
+            if (now < call.deadlineNanos) {
+                earliest = Math.min(earliest, call.deadlineNanos);
+            } else {
+                Kind why = link == null ? Kind.NO_AGENT : Kind.TIMED_OUT;
+                fail(call, new TsoException(why, true, call.reason, dialError));
+                all.remove();
+            }
+        }
+    }
+
+    private void fail(Call call, TsoException failure) {
+        call.failure = failure;
+        ended.add(call);
+    }
+
+    private void deliver() {
+        for (Call call : ended) {
+            call.woken = !call.resumed;
+            if (call.woken && woken++ == 0) {
+                gatherUntil = now() + GATHER_LIMIT;
+            }
+        }
+        lock.unlock();
+        try {
+            for (Call call : ended) {
+                if (call.exposed) {
+                    completer.execute(() -> {
+                        resume(call);
+                        call.complete();
+                    });
+                } else {
+                    call.complete();
+                }
+            }
+            ended.clear();
+        } finally {
+            lock.lock();
+        }
+    }
+
+    private static void shutInput(SocketChannel channel) {
+        try {
+            channel.shutdownInput();
+        } catch (IOException e) {
+            // It has ended already.
+        }
+    }
+
+    private static void closeQuietly(SocketChannel channel) {
+        try {
+            if (channel != null) {
+                channel.close();
+            }
+        } catch (IOException e) {
+            // The descriptor is gone all the same.
+        }
+    }
+}
