@@ -51,9 +51,9 @@ func asksForCluster(m *msg.Message) bool {
 func (s *shell) hedges(m *msg.Message) bool {
 	switch core := s.core.(type) {
 	case *server.Server:
-		return m.Proposal != nil && core.View().Version >= version.Third
+		return m.Proposal != nil && core.View().Version >= version.Hedges
 	case *store.Member:
-		return (m.Raised != nil || m.Deltas != nil) && core.Catalog().Version >= version.Third
+		return (m.Raised != nil || m.Deltas != nil) && core.Catalog().Version >= version.Hedges
 	}
 	return false
 }

@@ -57,6 +57,9 @@ const (
 	// EarlyMilestones makes a change of members a milestone when it is committed, and not only when it has settled.
 	EarlyMilestones = Third
 
+	// Hedges sends what a primary needs in datagrams too, in fragments, while its link is stuck.
+	Hedges = Third
+
 	// PackedOwners stores and sends the tenants as an owners.Table, and so allows 20 million of them.
 	PackedOwners = Third
 

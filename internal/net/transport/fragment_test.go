@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -48,4 +49,11 @@ func TestFragmentsThatFitNoMessageAreRefusedAndFewAreKept(t *testing.T) {
 	if len(f.byPeer) > maxIncomplete {
 		t.Errorf("%d incomplete messages are kept", len(f.byPeer))
 	}
+}
+
+func TestLargestMessageArrivesInFragmentsUnderTLS(t *testing.T) {
+	_, server, member := acquainted(t)
+	payload := strings.Repeat("0123456789", maxFragmentedBytes)[:maxFragmentedBytes]
+	server.postFragments(member.Address(), []byte(payload))
+	member.expect(t, server, payload)
 }
