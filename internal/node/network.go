@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
@@ -24,19 +25,38 @@ type Network struct {
 	TicketLife  time.Duration // How long the tickets that a store member issues are valid.
 }
 
-// checkedAddress checks the settings for a process with the given role, and returns the process's address.
-func (n Network) checkedAddress(role trust.Role) (ids.Address, error) {
-	flag, address := "--advertise", n.Advertise
-	if address == "" {
-		flag, address = "--listen", n.Listen
+// checkedAddress reads and checks the settings for a process with the given role and store, and returns the process's
+// address. That is spelled as in the list of members, or else as in the certificate, since that is how others know it.
+func (n *Network) checkedAddress(role trust.Role, members []ids.Address) (self ids.Address, err error) {
+	port := address.ServerPort
+	if role == trust.Store {
+		port = address.StorePort
 	}
-	if err := CheckAddress(address); err != nil {
+	n.Listen, err = address.ParseListen(port, n.Listen)
+	if err != nil {
+		return "", fmt.Errorf("--listen: %w", err)
+	}
+	flag, typed := "--advertise", n.Advertise
+	if typed == "" {
+		flag, typed = "--listen", n.Listen
+	}
+	_, port, _ = net.SplitHostPort(n.Listen)
+	typed, err = address.Parse(port, typed)
+	if err != nil {
 		return "", fmt.Errorf("%s: %w", flag, err)
 	}
 	if n.Credentials == nil {
-		return ids.Address(address), n.checkExposure()
+		self = address.AsIn(members, ids.Address(typed))
+		err = n.checkExposure()
+	} else {
+		certified, _ := n.Credentials.Self() // checkCertificate reports an error.
+		self = address.AsIn(members, ids.Address(address.AsIn([]string{certified.Name}, typed)))
+		err = n.checkCertificate(trust.Identity{Role: role, Name: string(self)})
 	}
-	return ids.Address(address), n.checkCertificate(trust.Identity{Role: role, Name: address})
+	if err != nil {
+		return "", err
+	}
+	return self, n.checkReach(self, members)
 }
 
 // checkCertificate reports a wrong certificate at startup. Otherwise the mistake would show only in other processes'
@@ -67,19 +87,4 @@ func (n Network) checkExposure() error {
 	}
 	return fmt.Errorf("--listen %s reaches beyond this machine, and without TLS anyone there could corrupt every tenant\n"+
 		"make certificates with `tso cert` and pass --tls, or pass --insecure if you trust the whole network", n.Listen)
-}
-
-// CheckAddress returns an error unless address is a host and port that other processes could dial.
-func CheckAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return fmt.Errorf("%q is not a host:port", address)
-	}
-	if number, err := net.LookupPort("tcp", port); err != nil || number == 0 {
-		return fmt.Errorf("%q has no usable port", address)
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("%q names no one machine; give the address that others reach this process by", address)
-	}
-	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/net/convert"
@@ -77,16 +78,16 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	// The echoes and --pd put the same load on something else, which shows how much of a wait is the machines' own: a
 	// bare echo needed 9 µs of CPU a request, and 0.5 ms. They are off because they need those servers, and more time
 	// or load. Turn them on before you quote a figure. See journal/decisions/datagrams.md.
-	flags.StringSliceVar(&options.Rivals.EchoAt, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
-	flags.StringSliceVar(&options.ThinEcho.Addresses, "thin-echo", nil, "meanwhile put a light load on these running tso echo servers, and give its waits too")
+	addressesFlag(flags, &options.Rivals.EchoAt, "echo-at", address.NoPort, "afterwards put the same load on these running tso echo servers, and compare")
+	addressesFlag(flags, &options.ThinEcho.Addresses, "thin-echo", address.NoPort, "meanwhile put a light load on these running tso echo servers, and give its waits too")
 	flags.Float64Var(&options.ThinEcho.Rate, "thin-rate", 0, "the thin echo's requests a second, from all clients together (default: 2% of --rate)")
 	flags.IntVar(&options.Busiest, "busiest", 0, "also give the waits of this many most popular tenants, and of the rest")
-	flags.StringSliceVar(&options.clientZones, "client-zones", nil, "zones to put the clients in, by turns; with --share, each generator may name its own")
+	wordsFlag(flags, &options.clientZones, "client-zones", "zones to put the clients in, by turns; with --share, each generator may name its own")
 	// --home-zones and --zone-rtt gain nothing: they measure a region. They are off because every packet then passes a
 	// relay. Turn them on to measure placement. See journal/decisions/zones-on-one-machine.md.
 	flags.BoolVar(&options.Workload.HomeZones, "home-zones", false, "put all of a tenant's clients in one zone")
 	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
-	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
+	addressesFlag(flags, &options.Store, "store", address.StorePort, "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)
 	tlsFlag(flags, &options.Credentials)
 	options.ClusterFlags().VisitAll(func(flag *pflag.Flag) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/fleet"
 )
@@ -23,7 +24,7 @@ type shareOptions struct {
 func (o *shareOptions) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&o.share, "share", "", "i/n: be generator i (from 0) of n that share --rate and --clients")
-	flags.StringSliceVar(&o.Peers, "generators", nil, "with --share: every generator's host:port (UDP), in the order of their shares")
+	addressesFlag(flags, &o.Peers, "generators", address.NoPort, "with --share: every generator's host:port (UDP), in the order of their shares")
 	flags.StringVar(&o.start, "start", "", "with --share: when timing begins, in Unix seconds or RFC 3339; all before it is warm-up")
 	flags.StringVar(&o.reportPath, "report", "", "with --share: write the report to this file, for tso check")
 	flags.IntVar(&o.reportKiB, "report-kib", 256, "with --share: the most that the report may take")

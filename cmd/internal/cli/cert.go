@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -13,12 +14,14 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const defaultCertDir = "certs"
+
+var rangeDash = regexp.MustCompile(`\s*-\s*`)
 
 type certOptions struct {
 	dir                                                    string
@@ -46,9 +49,9 @@ the cluster's machines. docs/security.md says how to use another authority.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.dir, "dir", defaultCertDir, "where the authority is, and the certificates go")
-	flags.StringSliceVar(&o.members, "members", nil, "store members, by the addresses that they advertise")
-	flags.StringSliceVar(&o.aliases, "aliases", nil, "other host names that those members are reached by, such as a load balancer's")
-	flags.StringSliceVar(&o.servers, "servers", nil, "timestamp servers, by the addresses that they advertise")
+	addressesFlag(flags, &o.members, "members", address.StorePort, "store members, by the addresses that they advertise")
+	hostsFlag(flags, &o.aliases, "aliases", "other host names that those members are reached by, such as a load balancer's")
+	addressesFlag(flags, &o.servers, "servers", address.ServerPort, "timestamp servers, by the addresses that they advertise")
 	flags.StringArrayVar(&o.clients, "client", nil, "a client's `NAME[=TENANTS]`; may be repeated")
 	flags.StringArrayVar(&o.operators, "operator", nil, "an operator's `NAME`; may be repeated")
 	flags.StringArrayVar(&o.viewers, "viewer", nil, "the `NAME` of someone who may read the status, its page and the metrics, and change nothing; may be repeated")
@@ -104,25 +107,27 @@ func listCertificates(issued []trust.Certificate) result {
 	return result{text.String(), map[string]any{"certificates": rows}}
 }
 
-func (o certOptions) identities() (all []trust.Identity, err error) {
-	add := func(role trust.Role, names []string) {
+func (o certOptions) identities() (all []trust.Identity, _ error) {
+	add := func(role trust.Role, names ...string) {
 		for _, name := range names {
-			all = append(all, trust.Identity{Role: role, Name: strings.TrimSpace(name), Expires: time.Now().Add(o.life)})
+			all = append(all, trust.Identity{Role: role, Name: address.Trim(name), Expires: time.Now().Add(o.life)})
 		}
 	}
-	add(trust.Store, o.members)
-	add(trust.Server, o.servers)
-	add(trust.Operator, o.operators)
-	add(trust.Viewer, o.viewers)
+	add(trust.Store, o.members...)
+	add(trust.Server, o.servers...)
+	add(trust.Operator, o.operators...)
+	add(trust.Viewer, o.viewers...)
 	for _, client := range o.clients {
-		name, tenants, limited := strings.Cut(client, "=")
-		add(trust.Client, []string{name})
-		if limited {
-			all[len(all)-1].Tenants, err = trust.ParseTenants(strings.ReplaceAll(tenants, ", ", ","))
-			if err != nil {
-				return nil, fmt.Errorf("--client %s: %w", name, err)
-			}
+		name, list, limited := strings.Cut(client, "=")
+		add(trust.Client, name)
+		if !limited {
+			continue
 		}
+		tenants, err := trust.ParseTenants(strings.Join(address.Split(rangeDash.ReplaceAllString(list, "-")), ","))
+		if err != nil {
+			return nil, fmt.Errorf("--client %s: %w", name, err)
+		}
+		all[len(all)-1].Tenants = tenants
 	}
 	return all, nil
 }
@@ -150,7 +155,7 @@ func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) erro
 	for i, id := range identities {
 		requests[i].Identity = id
 		if id.Role == trust.Store {
-			requests[i].Aliases = report.List(o.aliases, strings.TrimSpace)
+			requests[i].Aliases = o.aliases
 		}
 	}
 	dirs, err := authority.IssueAll(requests...)

@@ -14,8 +14,10 @@ import (
 
 // --members "a:1, b:1" must not certify the host " b".
 func TestASpaceAfterACommaIsNoPartOfACertifiedName(t *testing.T) {
-	o := certOptions{dir: t.TempDir(), members: []string{" b:1"}, aliases: []string{" lb"}, clients: []string{"app=7, 10-19"}, life: time.Hour}
+	o := certOptions{dir: t.TempDir(), members: []string{" b:1"}, clients: []string{"app=7, 10-19"}, life: time.Hour}
 	cmd := new(cobra.Command)
+	hostsFlag(cmd.Flags(), &o.aliases, "aliases", "")
+	assert.NoError(cmd.Flags().Set("aliases", " lb"))
 	cmd.SetOut(io.Discard)
 	cmd.SetErr(io.Discard)
 	if err := o.run(cmd); err != nil {

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"fmt"
 	"runtime"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/lab/echo"
 )
 
@@ -20,6 +22,10 @@ It shows what a request costs on this machine and network with no oracle behind 
   tso bench --store db1:7001 --echo-at db2:7200`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			listen, err := address.ParseListen(address.NoPort, listen)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
 			readers = max(readers, 1)
 			// Without spare processors, Go's scheduler keeps taking a reader's processor while the reader blocks in
 			// the kernel.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/ledgerline/tso/internal/base/address"
 )
 
 // selfContained lists the commands that start a cluster of their own. Their environment variables include the
@@ -23,11 +25,12 @@ func variable(cmd *cobra.Command, flag *pflag.Flag) string {
 	return "TSO_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
 }
 
-// fromEnvironment sets each flag that the command line left out from the flag's environment variable.
+// fromEnvironment sets each flag that the command line left out from the flag's environment variable. A file of
+// variables that was saved on Windows leaves a carriage return after each value.
 func fromEnvironment(cmd *cobra.Command, _ []string) (err error) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		name := variable(cmd, flag)
-		if value := os.Getenv(name); value != "" && !flag.Changed && flag.Name != "help" && err == nil {
+		if value := address.Trim(os.Getenv(name)); value != "" && !flag.Changed && flag.Name != "help" && err == nil {
 			err = cmd.Flags().Set(flag.Name, value)
 			if err != nil {
 				err = fmt.Errorf("%s: %w", name, err)

@@ -32,7 +32,8 @@ events of each kind, through changes of leader and restarts.
   tso events --json | jq '.events[] | select(.result == "refused")'`,
 	}
 	subject := subjectFlags(cmd, "tenant", "group", "server")
-	kinds := cmd.Flags().StringSlice("kind", nil, "only these `KINDS`, with commas between")
+	kinds := new([]string)
+	wordsFlag(cmd.Flags(), kinds, "kind", "only these `KINDS`, with commas between")
 	// --all keeps like events apart; there is nothing to measure. It is off because one failure can then fill the
 	// screen. Turn it on to follow single events. journal/decisions/activity.md describes the history.
 	all := cmd.Flags().Bool("all", false, "print every event on a line of its own, as --json does")
@@ -41,6 +42,9 @@ events of each kind, through changes of leader and restarts.
 			if !slices.Contains(catalog.EventKinds[:], kind) {
 				return result{}, fmt.Errorf("--kind is %q; it takes %s", kind, strings.Join(catalog.EventKinds[:], ", "))
 			}
+		}
+		if err := respell(ctx, store, subject); err != nil {
+			return result{}, err
 		}
 		activity, err := store.Activity(ctx, *subject)
 		if activity.Unconfirmed {

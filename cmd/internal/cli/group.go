@@ -59,6 +59,10 @@ func groupHandover() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the address of the `SERVER`")
 	return change(cmd, func(req *draft, args []string) (string, error) {
+		to, err := serverNamed(to, req.before)
+		if err != nil {
+			return "", err
+		}
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_HandOverGroups{HandOverGroups: &tsov1.HandOverGroups{Groups: groups, To: to}}
 		return fmt.Sprintf("handed %s over to %s", report.Some("group", groups), to), err

@@ -31,7 +31,7 @@ func TestTheCommandLineOutranksTheEnvironment(t *testing.T) {
 		{"serve --zone west", "zone", "west"},
 		{"serve", "log-level", "warn"},
 		{"tenant move", "store", "a:1"},
-		{"bench", "store", "[]"}, // TSO_STORE must not stop bench from starting its own cluster.
+		{"bench", "store", ""}, // TSO_STORE must not stop bench from starting its own cluster.
 		{"bench", "rate", "7"},
 	} {
 		cmd, args, _ := root.Find(strings.Fields(want.command))

@@ -21,6 +21,9 @@ func tenantList() *cobra.Command {
 	}
 	subject := subjectFlags(cmd, "group", "server")
 	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		if err := respell(ctx, store, subject); err != nil {
+			return result{}, err
+		}
 		l, _, err := listGroups(ctx, cmd, store, *subject, true)
 		if wantsJSON(cmd) {
 			return result{json: long{l, l.WriteTenantsJSON}}, err
@@ -39,6 +42,9 @@ func groupList() *cobra.Command {
 	}
 	subject := subjectFlags(cmd, "server")
 	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		if err := respell(ctx, store, subject); err != nil {
+			return result{}, err
+		}
 		l, _, err := listGroups(ctx, cmd, store, *subject, wantsJSON(cmd))
 		switch {
 		case err != nil:

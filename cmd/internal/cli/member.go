@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -29,6 +30,10 @@ member to restart from those, if the others are gone for good and none of those 
 		Example: `  tso member overrule 127.0.0.1:7101
   tso member overrule $(tso status --json | jq -r '.store.witnesses | keys[]')     # all of them`,
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		args, err := address.ParseList(address.NoPort, args...)
+		if err != nil {
+			return result{}, err
+		}
 		missed, err := store.Overrule(ctx, args)
 		text := "overruled " + strings.Join(args, ", ")
 		if errors.Is(err, admin.ErrOthersUnknown) {

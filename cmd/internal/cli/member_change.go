@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
-	"github.com/ledgerline/tso/internal/node"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -68,28 +68,24 @@ func (c memberChange) remove(address, replacement string) *tsov1.ChangeRequest {
 	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveMember{RemoveMember: remove}}
 }
 
-// splitAddresses reads addresses that have commas or spaces between them.
-func splitAddresses(words []string) []string {
-	return strings.Fields(strings.ReplaceAll(strings.Join(words, " "), ",", " "))
-}
-
 // changeMembers makes cmd a command that changes the store's members, in the steps that plan returns. Each is safe to repeat.
 func changeMembers(cmd *cobra.Command, plan func(memberChange) (steps []*tsov1.ChangeRequest, effect string, _ error)) *cobra.Command {
 	// --destroyed lets a change of members finish while one is dead; the gain was not measured. It is off because a
 	// disk that is named falsely can help to start a second store. Give it only after you have destroyed that disk.
 	// See journal/bugs/removal-assumed-a-disk-destroyed.md.
-	destroyed := cmd.Flags().StringSlice("destroyed", nil, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
+	var destroyed []string
+	addressesFlag(cmd.Flags(), &destroyed, "destroyed", address.NoPort, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
 	return change(cmd, func(req *draft, args []string) (string, error) {
-		args = splitAddresses(args)
+		args, err := address.ParseList(address.NoPort, args...) // A change of members is no place for a guess.
+		if err != nil {
+			return "", err
+		}
 		if err := cmd.ValidateArgs(args); err != nil {
 			return "", err
 		}
-		for i, address := range args {
-			if err := node.CheckAddress(address); err != nil {
-				return "", err
-			}
-			if slices.Contains(args[:i], address) {
-				return "", fmt.Errorf("%s is named twice; to keep a member's address, start the new machine there on an empty directory, with no command", address)
+		for i, named := range args {
+			if slices.Contains(args[:i], address.AsIn(args[:i], named)) {
+				return "", fmt.Errorf("%s is named twice; to keep a member's address, start the new machine there on an empty directory, with no command", named)
 			}
 		}
 		before, err := req.before()
@@ -98,7 +94,9 @@ func changeMembers(cmd *cobra.Command, plan func(memberChange) (steps []*tsov1.C
 		}
 		warnIfUnconfirmed(cmd, before)
 		warn := func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
-		steps, effect, err := plan(memberChange{args, splitAddresses(*destroyed), before.Store, !before.Unconfirmed, warn})
+		listed := report.List(before.Store.Members, func(m report.Member) string { return string(m.Address) })
+		asListed := func(typed string) string { return address.AsIn(listed, typed) }
+		steps, effect, err := plan(memberChange{report.List(args, asListed), report.List(destroyed, asListed), before.Store, !before.Unconfirmed, warn})
 		if err != nil {
 			return "", err
 		}

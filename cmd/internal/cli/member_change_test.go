@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/address"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -39,7 +41,7 @@ func TestChangeOfMembersSaysWhatItDoes(t *testing.T) {
 
 func TestMembersMayBeListedAsInPeers(t *testing.T) {
 	for _, args := range [][]string{{"a:1,b:1"}, {"a:1,", "b:1"}, {" a:1", "b:1\n"}, {"a:1, b:1"}} {
-		if got := strings.Join(splitAddresses(args), "|"); got != "a:1|b:1" {
+		if got := strings.Join(assert.Must(address.ParseList(address.NoPort, args...)), "|"); got != "a:1|b:1" {
 			t.Errorf("%q is read as %q", args, got)
 		}
 	}

@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"strings"
 	"time"
 
@@ -15,6 +13,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/listing"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -33,16 +32,13 @@ const (
 // context that ends after --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
 	var store admin.Client
-	addresses := cmd.Flags().String("store", "", "the store's addresses, A,B,C,D (default: those of tso dev)")
+	addressesFlag(cmd.Flags(), &store.Members, "store", address.StorePort, "the store's addresses, A,B,C,D (default: those of tso dev)")
 	clusterFlag(cmd, &store.Cluster)
 	tlsFlag(cmd.Flags(), &store.Credentials)
 	timeout := cmd.Flags().Duration("timeout", operatorTimeout, "how long to keep trying")
 	return printing(cmd, func(args []string) (result, error) {
-		store.Members = report.List(strings.Split(cmp.Or(*addresses, devStore), ","), strings.TrimSpace)
-		for _, member := range store.Members {
-			if _, _, err := net.SplitHostPort(member); err != nil {
-				return result{}, fmt.Errorf("--store or TSO_STORE holds %q; it takes host:port addresses, with commas between", member)
-			}
+		if store.Members == nil {
+			store.Members = address.Split(devStore)
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()

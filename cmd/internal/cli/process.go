@@ -1,10 +1,9 @@
 package cli
 
 import (
-	"strings"
-
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/internal/node"
@@ -19,7 +18,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	// reaches the port could then issue timestamps or delete tenants. Turn it on only for a trial, or on a network that
 	// admits nobody else. See journal/decisions/security.md.
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
-	cmd.Flags().StringSliceVar(&network.Hosts, "http-host", nil, "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
+	hostsFlag(cmd.Flags(), &network.Hosts, "http-host", "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
 	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", transport.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
 }
 
@@ -31,20 +30,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 func clusterFlag(cmd *cobra.Command, cluster *ids.ClusterID) {
 	usage := "use only the cluster with this `ID`, as tso status prints it (default: the one that has had the addresses in --store)"
 	cmd.Flags().Func("cluster", usage, func(text string) (err error) {
-		*cluster, err = ids.ParseCluster(text)
+		*cluster, err = ids.ParseCluster(address.Trim(text))
 		return err
-	})
-}
-
-// addressesFlag adds a flag that takes the addresses of other processes, with commas between.
-func addressesFlag(cmd *cobra.Command, addresses *[]ids.Address, name, usage string) {
-	cmd.Flags().Func(name, usage, func(list string) error {
-		for address := range strings.SplitSeq(list, ",") {
-			if err := node.CheckAddress(address); err != nil {
-				return err
-			}
-			*addresses = append(*addresses, ids.Address(address))
-		}
-		return nil
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/address"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -53,7 +54,7 @@ lost its disks. If the key is a member's or an authority's, copy it to clients a
 	// nothing. Turn it on to check a name first, since a revocation is for good. See journal/decisions/revocation.md.
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the revocation, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		return r.run(ctx, store, args[0], cmd.ErrOrStderr())
+		return r.run(ctx, store, address.Trim(args[0]), cmd.ErrOrStderr())
 	})
 }
 

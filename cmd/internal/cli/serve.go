@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/node"
 )
@@ -23,6 +24,7 @@ It remembers its cluster across a restart, in one small file, and so can stop a 
 back to old disks. It serves all the same if that file is lost, or cannot be read or written.`,
 		Example: `  tso serve --listen 127.0.0.1:7101 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004 --zone east`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Zone = address.Trim(config.Zone)
 			dirs := []string{dir}
 			if dir == "" {
 				dirs = node.StateDirs()
@@ -31,7 +33,7 @@ back to old disks. It serves all the same if that file is lost, or cannot be rea
 		},
 	}
 	networkFlags(cmd, &network)
-	addressesFlag(cmd, &config.Store, "store", "`ADDRESSES` of the store's members")
+	addressesFlag(cmd.Flags(), &config.Store, "store", address.StorePort, "`ADDRESSES` of the store's members")
 	clusterFlag(cmd, &config.Cluster)
 	cmd.Flags().StringVar(&dir, "data", "", "`DIRECTORY` in which the server remembers its cluster (default: ~/.local/state/tso, or else /var/tmp/tso-UID)")
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's servers are kept in different ones")

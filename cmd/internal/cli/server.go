@@ -16,16 +16,18 @@ The server stays drained, even if it restarts, until it is undrained or removed.
 A plain restart does not need it: SIGTERM hands over too.`,
 		Example: `  tso server drain 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_DrainServer{DrainServer: &tsov1.DrainServer{Address: args[0]}}
-		return "drained " + args[0], nil
+		server, err := serverNamed(args[0], req.before)
+		req.Operation = &tsov1.ChangeRequest_DrainServer{DrainServer: &tsov1.DrainServer{Address: server}}
+		return "drained " + server, err
 	})
 	undrain := change(&cobra.Command{
 		Use:     "undrain SERVER",
 		Short:   "Let a drained server be given primaries again",
 		Example: `  tso server undrain 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: args[0]}}
-		return "undrained " + args[0], nil
+		server, err := serverNamed(args[0], req.before)
+		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: server}}
+		return "undrained " + server, err
 	})
 	remove := change(&cobra.Command{
 		Use:   "remove SERVER",
@@ -34,8 +36,9 @@ A plain restart does not need it: SIGTERM hands over too.`,
 Drain the server and stop it first. If it is ever started again, it registers as a new server.`,
 		Example: `  tso server remove 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_RemoveServer{RemoveServer: &tsov1.RemoveServer{Address: args[0]}}
-		return "forgotten " + args[0], nil
+		server, err := serverNamed(args[0], req.before)
+		req.Operation = &tsov1.ChangeRequest_RemoveServer{RemoveServer: &tsov1.RemoveServer{Address: server}}
+		return "forgotten " + server, err
 	})
 	root.AddCommand(family("server", "List, show, drain, undrain and remove timestamp servers", serverList(), serverShow(), drain, undrain, remove))
 }

@@ -43,6 +43,9 @@ func show(cmd *cobra.Command) *cobra.Command {
 	all := cmd.Flags().Bool("all", false, "cut no list short")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		subject, err := report.ParseSubject(cmd.Parent().Name(), args[0])
+		if err == nil {
+			err = respell(ctx, store, &subject)
+		}
 		if err != nil {
 			return result{}, err
 		}

@@ -30,6 +30,9 @@ the longest that a request waited inside its server, and how many were refused.
 		if *rows < 1 || *rows > msg.BusiestTenants {
 			return result{}, fmt.Errorf("--rows is %d; it takes 1 to %d, and `tso group list` has every group's rate", *rows, msg.BusiestTenants)
 		}
+		if err := respell(ctx, store, subject); err != nil {
+			return result{}, err
+		}
 		if *subject != (report.Subject{}) {
 			if _, err := findDetail(ctx, cmd, store, *subject); err != nil {
 				return result{}, err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/net/frame"
 )
 
@@ -28,13 +29,17 @@ func Local(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Co
 }
 
 // ListenLocally listens for this machine alone, at a loopback host:port or at unix:PATH.
-func ListenLocally(address string) (net.Listener, error) {
-	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+func ListenLocally(typed string) (net.Listener, error) {
+	if path, isUnix := strings.CutPrefix(address.Trim(typed), "unix:"); isUnix {
 		return bindUnix(path)
 	}
-	at, err := net.ResolveTCPAddr("tcp", address)
+	parsed, err := address.ParseListen(address.NoPort, typed)
+	if err != nil {
+		return nil, fmt.Errorf("%w; give a loopback host:port, or unix:PATH", err)
+	}
+	at, err := net.ResolveTCPAddr("tcp", parsed)
 	if err != nil || !at.IP.IsLoopback() {
-		return nil, fmt.Errorf("%q is not a loopback host:port, or unix:PATH; whoever can connect is trusted, so no other machine may", address)
+		return nil, fmt.Errorf("%q is not a loopback host:port, or unix:PATH; whoever can connect is trusted, so no other machine may", typed)
 	}
 	return net.ListenTCP("tcp", at)
 }

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/address"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/net/convert"
+)
+
+// listValue is a flag that takes a list, and may be repeated.
+type listValue[Item ~string] struct {
+	items *[]Item
+	read  func(list string) ([]string, error)
+}
+
+func (v listValue[Item]) Set(list string) error {
+	items, err := v.read(list)
+	if err == nil && len(items) == 0 && list != "" {
+		return errors.New("the list is empty")
+	}
+	*v.items = append(*v.items, convert.Strings[Item](items)...)
+	return err
+}
+
+func (v listValue[Item]) String() string { return strings.Join(convert.Strings[string](*v.items), ",") }
+func (listValue[Item]) Type() string     { return "list" }
+
+// addressesFlag adds a flag that takes the addresses of processes.
+func addressesFlag[Address ~string](flags *pflag.FlagSet, addresses *[]Address, name, defaultPort, usage string) {
+	flags.Var(listValue[Address]{addresses, func(list string) ([]string, error) { return address.ParseList(defaultPort, list) }}, name, usage)
+}
+
+// hostsFlag adds a flag that takes host names.
+func hostsFlag(flags *pflag.FlagSet, hosts *[]string, name, usage string) {
+	flags.Var(listValue[string]{hosts, func(list string) ([]string, error) { return address.ParseHosts(list) }}, name, usage)
+}
+
+// wordsFlag adds a flag that takes a list of words.
+func wordsFlag(flags *pflag.FlagSet, words *[]string, name, usage string) {
+	flags.Var(listValue[string]{words, func(list string) ([]string, error) { return address.Split(list), nil }}, name, usage)
+}
+
+// serverNamed reads a server's address. Unless that has the usual spelling, it is looked for among the cluster's servers.
+func serverNamed(text string, outline func(...uint64) (report.Status, error)) (string, error) {
+	typed, malformed := address.Parse(address.ServerPort, text)
+	if malformed == nil && typed == address.Plain(typed) {
+		return typed, nil
+	}
+	status, err := outline()
+	servers := report.List(status.Servers, func(s report.Server) string { return string(s.Address) })
+	if slices.Contains(servers, text) { // Whatever a server has registered as, an operator can name it.
+		return text, nil
+	}
+	return address.AsIn(servers, typed), cmp.Or(malformed, err)
+}
+
+// respell is serverNamed for the server of a subject, if it has one.
+func respell(ctx context.Context, store admin.Client, subject *report.Subject) error {
+	if subject.Server == "" {
+		return nil
+	}
+	server, err := serverNamed(string(subject.Server), func(...uint64) (report.Status, error) { return store.Outline(ctx, report.Focus{}) })
+	subject.Server = ids.Address(server)
+	return err
+}
