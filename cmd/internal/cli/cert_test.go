@@ -2,6 +2,8 @@ package cli
 
 import (
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -26,5 +28,26 @@ func TestASpaceAfterACommaIsNoPartOfACertifiedName(t *testing.T) {
 	issued := assert.Must(trust.Register(o.dir).Issued())
 	if member := issued[0]; member.Name != "b:1" || !slices.Equal(member.X509.DNSNames, []string{"b", "lb"}) || issued[1].Tenants.String() != "7,10-19" {
 		t.Errorf("it certified %q as %q, and the tenants %v", member.Name, member.X509.DNSNames, issued[1].Tenants)
+	}
+}
+
+func TestTheNextCommandRemovesTheKeysThatAKilledOneLeft(t *testing.T) {
+	o := certOptions{dir: t.TempDir(), operators: []string{"alice"}, life: time.Hour}
+	stays := map[string]bool{
+		"authority/tls.key.ABCDEFGH23": false, "client-app/tls.key.ZYXWVUTS76": false, "issued.crt.ABCDEFGH23": false,
+		"client-app/tls.key.backup": true, "client-app/notes.ABCDEFGH23": true,
+	}
+	for name := range stays {
+		assert.NoError(os.MkdirAll(filepath.Dir(filepath.Join(o.dir, name)), 0o700))
+		assert.NoError(os.WriteFile(filepath.Join(o.dir, name), []byte("secret"), 0o600))
+	}
+	cmd := new(cobra.Command)
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	assert.NoError(o.run(cmd))
+	for name, want := range stays {
+		if _, err := os.Stat(filepath.Join(o.dir, name)); (err == nil) != want {
+			t.Errorf("%s: %v; should it stay: %v", name, err, want)
+		}
 	}
 }

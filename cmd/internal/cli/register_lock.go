@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
 // lockRetry is how often a command tries for a lock that another holds. A blocking call would ignore Ctrl-C and --timeout.
@@ -25,7 +27,7 @@ func changeRegister(ctx context.Context, dir string, change func() error) error 
 		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		switch {
 		case err == nil:
-			return change()
+			return errors.Join(trust.Register(dir).RemoveLeftovers(), change())
 		case !errors.Is(err, syscall.EWOULDBLOCK):
 			return fmt.Errorf("cannot lock %s: %w", dir, err)
 		}

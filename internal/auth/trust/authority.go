@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -53,8 +54,10 @@ func OpenAuthority(dir string) (a *Authority, err error) {
 		}
 	}
 	a = &Authority{register: Register(dir)}
-	a.root, err = tls.LoadX509KeyPair(filepath.Join(home, CertificateFile), filepath.Join(home, KeyFile))
-	if err != nil {
+	certificate, certificateErr := readPEM(filepath.Join(home, CertificateFile))
+	key, keyErr := readPEM(filepath.Join(home, KeyFile))
+	a.root, err = keyPair(certificate, key)
+	if err := cmp.Or(certificateErr, keyErr, err); err != nil {
 		return nil, fmt.Errorf("cannot read the authority in %s: %w", home, err)
 	}
 	return a, nil
@@ -111,6 +114,9 @@ func (a *Authority) sign(id Identity, aliases []string) (certificate, secret []b
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: id.String()}, NotAfter: id.Expires,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if template.NotAfter.After(a.root.Leaf.NotAfter) { // It would stop working then, whatever it said.
+		template.NotAfter = a.root.Leaf.NotAfter
 	}
 	template.URIs = append(template.URIs, id.uri())
 	if id.Role.In(Process) {

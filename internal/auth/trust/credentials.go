@@ -1,23 +1,19 @@
 package trust
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
@@ -53,7 +49,8 @@ type Credentials struct {
 	log       *slog.Logger
 	reloading sync.Mutex // Guards loaded, and is held while a read is awaited.
 	loaded    time.Time  // When the last read of the files began.
-	reading   sync.Mutex // Held by the read under way.
+	reading   sync.Mutex // Held by the read under way. It guards warned.
+	warned    time.Time  // When files that cannot be used were last logged.
 
 	supplier *supplier // Nil unless the certificate comes from the program's GetClientCertificate.
 }
@@ -62,7 +59,8 @@ type Credentials struct {
 type contents struct {
 	config                    *tls.Config
 	expires, authorityExpires time.Time
-	tenants                   Tenants
+	self                      Identity // As the certificate claims. Zero if the program supplies it.
+	digest                    [sha256.Size]byte
 	tenantsChanged            bool // An earlier certificate was for other tenants.
 }
 
@@ -92,71 +90,13 @@ func Load(dir string, log *slog.Logger) (*Credentials, error) {
 	return c, nil
 }
 
-func read(dir string) (*contents, error) {
-	own, err := tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
-	if err != nil {
-		return nil, err
-	}
-	self, err := identify(own.Leaf)
-	if err != nil {
-		return nil, err
-	}
-	authorities, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
-	if err != nil {
-		return nil, err
-	}
-	roots, expiries := x509.NewCertPool(), []time.Time(nil)
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
-		if authority, err := x509.ParseCertificate(block.Bytes); err == nil && block.Type == "CERTIFICATE" {
-			roots.AddCert(authority)
-			expiries = append(expiries, authority.NotAfter)
-		}
-	}
-	if expiries == nil {
-		return nil, fmt.Errorf("%s holds no certificate", AuthorityFile)
-	}
-	// By default, crypto/tls withholds a certificate whose authority the other side does not list. The holder would
-	// then be told that it has no certificate, which is misleading, so always send it.
-	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
-	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show, Rand: entropy.Reader}
-	return &contents{config: config, expires: own.Leaf.NotAfter, authorityExpires: slices.MinFunc(expiries, time.Time.Compare), tenants: self.Tenants}, nil
-}
-
-// reload reads the files again if reloadInterval has passed, and returns the current contents. If the files cannot
-// be used, as when they are half replaced, the old contents stay in use.
-func (c *Credentials) reload() *contents {
-	c.reloading.Lock()
-	defer c.reloading.Unlock()
-	if c.dir != "" && time.Since(c.loaded) >= reloadInterval && c.reading.TryLock() {
-		// Every handshake waits for the read, since the old contents may be hours old. The wait ends reloadInterval after
-		// the read began, so a hung disk delays only the first handshakes.
-		c.loaded = time.Now()
-		wait, done := context.WithTimeout(context.Background(), reloadInterval)
-		go c.readAgain(done)
-		<-wait.Done()
-	}
-	return c.current.Load()
-}
-
-func (c *Credentials) readAgain(done func()) {
-	defer done()
-	defer c.reading.Unlock()
-	if files, err := read(c.dir); err == nil {
-		old := c.current.Load()
-		files.tenantsChanged = old.tenantsChanged || !slices.Equal(old.tenants, files.tenants)
-		c.current.Store(files)
-	} else {
-		c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err)
-	}
-}
-
 // NowCovers reports whether the certificate covers a tenant, and has replaced one that may not have.
 func (c *Credentials) NowCovers(tenant ids.TenantID) bool {
 	if c.supplier != nil {
 		return c.supplier.nowCovers(tenant)
 	}
 	files := c.reload()
-	return files.tenantsChanged && files.tenants.Allow(tenant)
+	return files.tenantsChanged && files.self.Tenants.Allow(tenant)
 }
 
 // config returns a configuration for one handshake.
@@ -174,19 +114,38 @@ func identityIn(config *tls.Config) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	return verify(chain, config.RootCAs, x509.ExtKeyUsageClientAuth)
+	id, err := verify(chain, config.RootCAs, x509.ExtKeyUsageClientAuth)
+	if err == nil && id.Role.In(Process) {
+		_, err = verify(chain, config.RootCAs, x509.ExtKeyUsageServerAuth)
+	}
+	return id, explainOwn(err)
+}
+
+// explainOwn adds the usual cause to a fault in the holder's own certificate.
+func explainOwn(err error) error {
+	if _, is := errors.AsType[x509.UnknownAuthorityError](err); is {
+		return fmt.Errorf("%w; %s must hold each intermediate authority after the certificate, and %s the root", err, CertificateFile, AuthorityFile)
+	}
+	if invalid, is := errors.AsType[x509.CertificateInvalidError](err); is && invalid.Reason == x509.IncompatibleUsage {
+		return fmt.Errorf("%w; every certificate needs clientAuth, and that of a member or a server also serverAuth", err)
+	}
+	return err
 }
 
 func verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (Identity, error) {
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	chains, err := chain[0].Verify(options)
+	chains, err := chainsOf(chain, roots, usage)
 	if err != nil {
 		return Identity{}, err
 	}
 	return identifyChains(chains)
+}
+
+func chainsOf(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return chain[0].Verify(options)
 }
 
 // Accepting returns the configuration for one incoming connection. It accepts a peer with no certificate, such as a
@@ -205,9 +164,9 @@ func (c *Credentials) Accepting() *tls.Config {
 //
 // Processes can share a host, so the usual check of a host name is not enough: the certificate must
 // name the exact address. Only a store member may be reached by another name, such as a load balancer's.
-func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
+func (c *Credentials) Dialing(dialed string, roles Role) *tls.Config {
 	config := c.config()
-	host, _, _ := net.SplitHostPort(address) // If the address is malformed, host is empty and no certificate matches.
+	host, _, _ := net.SplitHostPort(dialed) // If the address is malformed, host is empty and no certificate matches.
 	config.ServerName, config.InsecureSkipVerify, config.NextProtos = host, true, nil
 	further := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -216,8 +175,8 @@ func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
 		switch {
 		case err != nil:
 			return err
-		case !id.Role.In(roles&Process) || (id.Name != address && !alias):
-			return fmt.Errorf("expected the %v at %s, but found the certificate of %v", roles, address, id)
+		case !id.Role.In(roles&Process) || (!address.Same(id.Name, dialed) && !alias):
+			return fmt.Errorf("expected the %v at %s, but found the certificate of %v", roles, dialed, id)
 		case further != nil:
 			return further(state)
 		}

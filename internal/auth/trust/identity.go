@@ -59,9 +59,9 @@ const scheme = "tso"
 // Identity is what a certificate says about its holder.
 type Identity struct {
 	Role    Role
-	Name    string  // For a process, its advertised address.
-	Tenants Tenants // The tenants that a client may ask for. Other roles are never limited.
-	Expires time.Time
+	Name    string    // For a process, its advertised address.
+	Tenants Tenants   // The tenants that a client may ask for. Other roles are never limited.
+	Expires time.Time // Once the certificate is verified, that is no later than its authorities' expiry.
 
 	Key     ids.KeyID
 	Issuers []ids.KeyID // The keys of the authorities above the certificate, intermediate ones included.
@@ -107,6 +107,7 @@ func Describe(certificate *x509.Certificate) (Identity, error) {
 // identifyChains reads the identity of a certificate that has been verified, given its chains to trusted authorities.
 func identifyChains(chains [][]*x509.Certificate) (Identity, error) {
 	id, err := identify(chains[0][0])
+	id.Expires = lastExpiry(chains)
 	for _, chain := range chains {
 		for _, issuer := range chain[1:] {
 			id.Issuers = append(id.Issuers, KeyOf(issuer))

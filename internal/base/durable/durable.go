@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 )
 
@@ -26,6 +28,21 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// temporaryName matches the name of WriteFile's temporary file, and captures the name that it was to get.
+var temporaryName = regexp.MustCompile(`^(.+)\.[A-Z2-7]{10}$`)
+
+// RemoveLeftovers removes what WriteFile has left of some files in a directory, when its process was killed. Nobody may be
+// writing them. A directory that cannot be listed is another user's, and is left alone.
+func RemoveLeftovers(dir string, names ...string) (err error) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if match := temporaryName.FindStringSubmatch(entry.Name()); match != nil && slices.Contains(names, match[1]) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
 }
 
 // MkdirAll is like os.MkdirAll, but syncs each new directory's parent so that the directory survives a power cut.
