@@ -18,7 +18,7 @@ import (
 
 // A PD client calls its member's GetClusterInfo before each lookup, and also every 3 s, which is the poll. It turns to
 // another member only when a poll has failed. So a member holds each poll before it answers: if the member falls silent,
-// the poll that will fail is then usually under way, and the client turns within 5 s and not 7.
+// the poll that will fail is then usually under way, and the client turns within 5 s and not 7. See also losses.go.
 //
 // If the client's server is hidden too, no time is left to try other servers. So the member that the client turns to gives
 // it a detour: the member names itself as the server, and forwards. The client is sure to reach that process.

@@ -22,6 +22,7 @@ type discovery struct {
 	keyspacepb.UnimplementedKeyspaceServer
 	meta_storagepb.UnimplementedMetaStorageServer
 	Config
+	losses losses
 }
 
 var errAiling = notPrimary("this member is unhealthy")
@@ -71,6 +72,7 @@ func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRe
 		earlier, _ = d.Member.Membership()
 		select {
 		case <-hold:
+		case <-d.losses.next():
 		case <-d.Closing:
 		}
 	}

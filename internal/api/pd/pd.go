@@ -88,6 +88,7 @@ func Register(server grpc.ServiceRegistrar, c Config) {
 	tsopb.RegisterTSOServer(server, &timestamps{Config: c})
 	if c.Member != nil {
 		d := &discovery{Config: c}
+		d.losses.fleet, _ = c.Member.(Fleet)
 		pdpb.RegisterPDServer(server, d)
 		keyspacepb.RegisterKeyspaceServer(server, d)
 		meta_storagepb.RegisterMetaStorageServer(server, d)
