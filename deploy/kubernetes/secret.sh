@@ -1,25 +1,43 @@
 #!/bin/sh
-# Prints the Secret that the pods mount: certificates for the store and a number of servers, and the revoked ones.
+# Prints the Secrets that the pods mount: the store's certificates, those of a number of servers, and the revoked ones.
 # It makes in ./certs the certificates that are missing. With "renew" it replaces them all, and the old keys
-# go on working until they expire or are revoked.
+# go on working until they expire or are revoked. A plain apply would copy each Secret into an annotation, which is
+# too small for 200 servers.
 #
-#	deploy/kubernetes/secret.sh 3 [renew] | kubectl apply -f -
+#	deploy/kubernetes/secret.sh 3 [renew] | kubectl apply --server-side -f -
 set -eu
 servers=${1:?how many servers?}
 renew=${2:-}
+limit=1048576 # What Kubernetes allows the files of one Secret.
 
-certify() { # A flag of tso cert, a role, a number of pods, and their port.
+certify() { # A flag of tso cert, a role, a number of pods, and their port. It sets files to a list of KEY=PATH.
+	missing='' files=''
 	for pod in $(seq -f "tso-$2-%g" 0 $(($3 - 1))); do
 		host=$pod.tso-$2.tso.svc
 		dir=certs/$2-$host-$4
 		if [ "$renew" = renew ] || [ ! -e "$dir/tls.crt" ]; then
-			tso cert --dir certs "$1" "$host:$4" >/dev/null
+			missing="$missing $host:$4"
 		fi
-		files="${files:---from-file=$dir/ca.crt --from-file=$dir/revoked.crt} --from-file=$pod.crt=$dir/tls.crt --from-file=$pod.key=$dir/tls.key"
+		files="${files:-ca.crt=$dir/ca.crt} $pod.crt=$dir/tls.crt $pod.key=$dir/tls.key"
+	done
+	[ -z "$missing" ] || tso cert --dir certs "$1" "$missing" >/dev/null
+}
+
+secret() { # A name, a list of KEY=PATH, and what to do if they are too large.
+	bytes=$(for file in $2; do cat "${file#*=}"; done | wc -c)
+	if [ "$bytes" -gt $limit ]; then
+		echo "secret.sh: $1 would hold $bytes bytes, and Kubernetes allows $limit; $3" >&2
+		exit 1
+	fi
+	printf -- '---\napiVersion: v1\nkind: Secret\nmetadata: {name: %s, namespace: tso}\ndata:\n' "$1"
+	for file in $2; do
+		printf '  %s: "%s"\n' "${file%%=*}" "$(base64 <"${file#*=}" | tr -d '\n')"
 	done
 }
-files=
+
 certify --members store 6 7001
+revoked=$(secret tso-revoked "revoked.crt=$dir/revoked.crt" "remove the expired certificates from $dir/revoked.crt")
+members=$(secret tso-store-tls "$files" "remove the old authorities from ca.crt")
 certify --servers server "$servers" 7101
-# shellcheck disable=SC2086 # The list is meant to be split.
-kubectl create secret generic tso-tls --namespace tso $files --dry-run=client --output yaml
+servers=$(secret tso-server-tls "$files" "run fewer servers")
+printf '%s\n' "$revoked" "$members" "$servers" # All or nothing.

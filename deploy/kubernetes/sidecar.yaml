@@ -46,4 +46,4 @@ spec:
     - name: tso-socket
       emptyDir: {}
     - name: tso-tls
-      secret: {secretName: tso-client, defaultMode: 0440}
+      secret: {secretName: tso-client, defaultMode: 0440} # It may be one that cert-manager renews: see deploy/README.md.
