@@ -2,7 +2,10 @@ package store
 
 import (
 	"testing"
+	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -14,6 +17,34 @@ func TestOnlyANewServersUpstreamEncodesTheWholeView(t *testing.T) {
 		m.TakeRenewals(2)
 		if encoded := len(m.Outbox.Messages) > 0; encoded != upstream {
 			t.Errorf("a member encoded the view: %t; it is the server's upstream: %t", encoded, upstream)
+		}
+	}
+}
+
+// thinLinks stands for links on which a large message is, or is not, still moving.
+type thinLinks bool
+
+func (moving thinLinks) Sending(ids.Address) bool { return bool(moving) }
+func (moving thinLinks) Receiving() bool          { return bool(moving) }
+
+func TestAViewIsRepeatedOnlyOnceItHasStoppedMoving(t *testing.T) {
+	for _, moving := range []thinLinks{false, true} {
+		m := fullSized(t)
+		join(t, m)
+		m.Outbox.Links = moving
+		views := 0
+		for now := clock.Instant(2); now < clock.Instant(8*time.Second); now = now.Add(100 * time.Millisecond) {
+			m.Grants.Answer(now, "new:1", 0, &msg.Renew{Incarnation: 1000, Follow: true})
+			m.TakeRenewals(now)
+			for _, sent := range m.Outbox.Messages {
+				if sent.To == "new:1" && len(sent.Message.Encode()) > 8<<10 {
+					views++
+				}
+			}
+			m.Outbox.Reset()
+		}
+		if views == 0 || (views == 1) != bool(moving) {
+			t.Errorf("the view was sent %d times; it was still moving: %t", views, moving)
 		}
 	}
 }

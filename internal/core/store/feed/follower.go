@@ -25,6 +25,16 @@ type Follower struct {
 // proportion to the square of the fleet's size.
 func (to *Follower) Confirmed() bool { return !to.View.Before(to.sent) }
 
+// resendDelay is how long a repeat is put off at a time, while the link to the server still has much to deliver.
+const resendDelay = time.Second
+
+// AllowForLink puts off a repeat that is due, if the deltas are still being sent. Their link is then thinner than Transit allows for.
+func (to *Follower) AllowForLink(now clock.Instant, sending func() bool) {
+	if !to.Confirmed() && now >= to.resendAt && sending() {
+		to.resendAt = now.Add(resendDelay)
+	}
+}
+
 // ConcernedBy returns the servers that a delta changes, and the members of the groups that it changes.
 func ConcernedBy(d *catalog.Delta) map[ids.Address]bool {
 	concerned := map[ids.Address]bool{}
