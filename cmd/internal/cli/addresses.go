@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -37,6 +39,27 @@ func (listValue[Item]) Type() string     { return "list" }
 // addressesFlag adds a flag that takes the addresses of processes.
 func addressesFlag[Address ~string](flags *pflag.FlagSet, addresses *[]Address, name, defaultPort, usage string) {
 	flags.Var(listValue[Address]{addresses, func(list string) ([]string, error) { return address.ParseList(defaultPort, list) }}, name, usage)
+}
+
+// storeFlag adds a flag that takes the addresses of the store's members.
+func storeFlag[Address ~string](flags *pflag.FlagSet, members *[]Address, name, usage string) {
+	flags.Var(listValue[Address]{members, readStore}, name, usage)
+}
+
+// readStore takes any name with a port, since DNS may be down or behind. But a list of bare words of which DNS knows none is
+// more likely a mistake, with which a process would run and never serve.
+func readStore(list string) ([]string, error) {
+	members, err := address.ParseList(address.StorePort, list)
+	if err != nil || len(members) == 0 || strings.Contains(list, ":") {
+		return members, err
+	}
+	for _, host := range address.Split(list) {
+		_, err = net.LookupHost(host)
+		if err == nil {
+			return members, nil
+		}
+	}
+	return nil, fmt.Errorf("that is not a host:port, nor a host that is known: %w", err)
 }
 
 // hostsFlag adds a flag that takes host names.

@@ -87,7 +87,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	// relay. Turn them on to measure placement. See journal/decisions/zones-on-one-machine.md.
 	flags.BoolVar(&options.Workload.HomeZones, "home-zones", false, "put all of a tenant's clients in one zone")
 	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
-	addressesFlag(flags, &options.Store, "store", address.StorePort, "load the running cluster with these store addresses, instead of starting one")
+	storeFlag(flags, &options.Store, "store", "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)
 	tlsFlag(flags, &options.Credentials)
 	options.ClusterFlags().VisitAll(func(flag *pflag.Flag) {

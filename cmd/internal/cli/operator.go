@@ -32,7 +32,7 @@ const (
 // context that ends after --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
 	var store admin.Client
-	addressesFlag(cmd.Flags(), &store.Members, "store", address.StorePort, "the store's addresses, A,B,C,D (default: those of tso dev)")
+	storeFlag(cmd.Flags(), &store.Members, "store", "the store's addresses, A,B,C,D (default: those of tso dev)")
 	clusterFlag(cmd, &store.Cluster)
 	tlsFlag(cmd.Flags(), &store.Credentials)
 	timeout := cmd.Flags().Duration("timeout", operatorTimeout, "how long to keep trying")

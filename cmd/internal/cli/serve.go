@@ -33,7 +33,7 @@ back to old disks. It serves all the same if that file is lost, or cannot be rea
 		},
 	}
 	networkFlags(cmd, &network)
-	addressesFlag(cmd.Flags(), &config.Store, "store", address.StorePort, "`ADDRESSES` of the store's members")
+	storeFlag(cmd.Flags(), &config.Store, "store", "`ADDRESSES` of the store's members")
 	clusterFlag(cmd, &config.Cluster)
 	cmd.Flags().StringVar(&dir, "data", "", "`DIRECTORY` in which the server remembers its cluster (default: ~/.local/state/tso, or else /var/tmp/tso-UID)")
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's servers are kept in different ones")
