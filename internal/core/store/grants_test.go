@@ -131,15 +131,15 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 }
 
 func TestAServerThatANewCatalogLacksGetsNoGrant(t *testing.T) {
-	if !newGranting(t).renew(time.Second) {
-		t.Fatal("a live server got no grant")
-	}
-	g := &granting{Member: fullSized(t), at: clock.Instant(time.Minute)}
-	g.catalog.Servers[renewer].Incarnation += 1000 // The grant path has its own copy, until the member joins with this catalog.
-	join(t, g.Member)
-	g.Tick(g.at, stamp.Second)
-	if g.renew(time.Second) {
-		t.Error("a server that only lost entries knew of got a grant")
+	for _, lacks := range []bool{false, true} {
+		g := &granting{Member: fullSized(t), at: 1}
+		if lacks {
+			g.catalog.Servers[renewer].Incarnation += 1000 // The grant path has its own copy, until the member joins with this catalog.
+		}
+		join(t, g.Member)
+		if granted := g.renew(time.Second); granted == lacks {
+			t.Errorf("a server got a grant: %t; only lost entries knew of it: %t", granted, lacks)
+		}
 	}
 }
 

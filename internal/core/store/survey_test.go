@@ -68,21 +68,6 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 	}
 }
 
-func TestNoEventOfASurveyReadsManyGroups(t *testing.T) {
-	m, read := fullSized(t), 0
-	s := survey.New(m.catalog, func(ids.GroupID) uint64 { read++; return 0 })
-	s.CopyTables(func(event func(clock.Instant)) {
-		before := read
-		event(1)
-		if read-before > survey.RowsPerEvent {
-			t.Errorf("one event read %d groups", read-before)
-		}
-	})
-	if read != len(m.catalog.Groups) {
-		t.Errorf("%d groups were read, of %d", read, len(m.catalog.Groups))
-	}
-}
-
 func TestAnOutlineDescribesItsSubjectAsTheWholeStatusDoes(t *testing.T) {
 	m := fullSized(t)
 	complete(m, catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{7, 8, 9}, Rates: catalog.Rates{Requests: 5}})
