@@ -91,7 +91,7 @@ var bugs = []bug{
 
 	// Disks.
 	plant("a member acknowledges what it has not synced", "core/store/replica/log.go",
-		"\tnode := r.node\n", "\tnode := r.node\nfor _, r := range request.Responses { if r.GetTo() != r.peers.Self.ID { r.deliver([]*pb.Message{r}) } }\n"),
+		"\tnode := r.node\n", "\tnode := r.node\nfor _, m := range request.Responses { if m.GetTo() != r.peers.Self.ID { r.deliver([]*pb.Message{m}) } }\n"),
 	plant("a member votes before it has caught up", "core/store/replica/replica.go",
 		"\treturn recent, nil\n", "\tif c.Cluster != 0 { r.life.Enter(); r.life.Saved(); r.life.Prove(); r.startRaft() }\n\treturn recent, nil\n").
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
