@@ -172,6 +172,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Keeping the old client's tests](decisions/client-tests.md) †
 - [Tests in five minutes](decisions/quick-tests.md) †
 - [One queue for all of CI](decisions/one-queue.md)
+- [The store is several packages](decisions/store-packages.md)
 - [Tests in folders by subject, and one meaning for each word](decisions/tests-by-subject.md)
 - [Two tests that failed on busy machines](decisions/busy-machines.md)
 - [Changes before the first release](before-the-first-release.md)
