@@ -6,7 +6,7 @@ Date: 2027-01-08
   spread over flags. Nearly all its rules could be tested only through a whole simulated cluster.
 - **Choice.** Give each piece of state a package that sees only the facts that it needs, and returns decisions. The map
   is at the top of [`member.go`](../../internal/core/store/member.go).
-- **Deciding figure.** `Member` has 121 methods. For 300 seeds, the time of every simulated event, every value issued and
+- **Deciding figure.** `Member` has 115 methods. For 300 seeds, the time of every simulated event, every value issued and
   the set of log lines are the same before and after.
 
 ---
@@ -23,7 +23,7 @@ its test had been rewritten too weakly. Both were mended. That every edit still 
 
 | shape | where | why |
 |---|---|---|
-| arguments | `feed`, `walltime`, `reserve`, `witness`, `reads` | few calls, each with a few facts |
+| arguments | `feed`, `walltime`, `reconfig`, `reserve`, `witness`, `reads` | few calls, each with a few facts |
 | a value that binds the time and the catalog | `detector.Judge` | nearly every rule needs both, and the catalog is replaced now and then |
 | the time is set once an event | `peers.Table`, `replica` | their methods are passed as predicates, as in `Count(Reachable)` |
 

@@ -91,14 +91,14 @@ var testedBugs = []bug{
 		and("core/server/ask.go", " || s.current.exclusive < p.taken.round", "").
 		and("core/server/renew.go", "return s.store.quorum().ReachedBy(s.membersHeard())", "return s.membersHeard() >= 1").
 		caughtBy(simulator+"members", "TestNewcomersGrantMakesNoLease"),
-	plant("a change of members does not wait for the leases from before the last", "core/store/members.go",
-		"lease.GrantLength(m.longestLease())", "0*lease.Max").
+	plant("a change of members does not wait for the leases from before the last", "core/store/reconfig/reconfig.go",
+		"lease.GrantLength(l.LongestLease)", "0*lease.Max").
 		caughtBy(simulator+"members", "TestSecondChangeWaitsForLeasesFromBeforeTheFirst"),
-	plant("a change of members waits only for a majority to save the last", "core/store/members.go",
+	plant("a change of members waits only for a majority to save the last", "core/store/reconfig/reconfig.go",
 		"case len(current.Unsaved) > 0:", "case len(current.Unsaved) > 1:").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedAChangeStartNoSecondStore"),
-	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
-		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
+	plant("nothing waits for a removed member to save its removal", "core/store/reconfig/reconfig.go",
+		"\tif why := l.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := l.lacksMajority(next); why").
 		caughtBy(simulator+"members", "TestTwoOldDisksAndAMemberThatMissedItsRemovalStartNoSecondStore"),
 	plant("a restart goes by the members on the command line", "core/store/replica/membership.go",
 		"if heard.Supersedes(&r.latest) {", "if heard.Supersedes(&r.latest) && (r.life.IsProven() || heard.Changes == 0 || heard.Joining == r.config.Self) {").

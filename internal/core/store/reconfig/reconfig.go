@@ -1,0 +1,204 @@
+// Package reconfig decides the next step of a change of the store's members, or says what that waits for.
+//
+// The leader changes the store's members one at a time, in these log entries:
+//
+//	to add      the newcomer becomes Joining: it joins as any starting member does, and servers begin to renew with it;
+//	            once it has caught up, it becomes a member
+//	to remove   the member becomes Leaving: it counts no longer, but follows the log until it has saved that
+//	to replace  the newcomer catches up. It is added first if the old member is healthy and there is a seat for both, and
+//	            otherwise second, so that the store never depends on the newcomer when it need not
+//	after each  members are struck off Unsaved as they report that their disks hold the change
+//
+// Majorities of two memberships are sure to share two members only if the memberships are one change apart. Raft needs no
+// more than that, but leases are not in the log, and a disk may come back from the past. So the next change waits
+// until nothing can still act on the membership before the last:
+//
+//   - No lease. A member grants no round that a server began from an earlier membership (see package grant). So once a
+//     majority has applied a change, leases from the old members can only run out. spec/members.pml models this.
+//   - No disk. Every member, and one just removed, must have saved the change, unless the operator has declared its
+//     disk destroyed. Otherwise that disk and old copies of others could restart a second store beside the real
+//     one. spec/disks.pml models this, together with the rules in replica/restart.go.
+package reconfig
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+)
+
+// Spread is how far a leader has seen the last change spread. A new leader starts with the zero value.
+type Spread struct {
+	since   ids.Position  // The membership that applied is about.
+	applied clock.Instant // When this leader first saw that a majority had applied that membership, or zero.
+}
+
+// Follow takes in the members' heartbeats. It returns the membership to propose if more of them have saved the change, or nil.
+func (s *Spread) Follow(now clock.Instant, current catalog.Membership, members *peers.Table) *catalog.Membership {
+	if s.since != current.Since {
+		s.since, s.applied = current.Since, 0
+	}
+	hasApplied := func(p *peers.Peer) bool { return p.Heartbeat.Membership.Applied == current.Since }
+	if s.applied == 0 && members.Count(hasApplied) >= members.Majority() {
+		s.applied = now
+	}
+	hasSaved := func(address ids.Address) bool {
+		return members.ReachableAt(address) && members.At(address).Heartbeat.Membership.Saved == current.Since
+	}
+	if !slices.ContainsFunc(current.Unsaved, hasSaved) {
+		return nil
+	}
+	return new(withoutUnsaved(current, hasSaved))
+}
+
+// Leader is what a leader knows at one moment. Its catalog must have the latest membership, and no other may be on its way.
+type Leader struct {
+	Now     clock.Instant
+	Catalog *catalog.Catalog
+	Peers   *peers.Table
+	Spread  Spread
+
+	Hears        func(ids.Address) bool // Whether a process sends heartbeats, though it may be no peer yet.
+	ServersHeard int                    // How many live servers renew with the leader.
+	LongestLease time.Duration
+}
+
+// Step is what a leader should do next about an operation.
+type Step struct {
+	Propose  *catalog.Membership // Nil if the operation must wait.
+	WaitsFor string              // Why it must.
+	HandOver bool                // It is the leader that is to be removed, so another member must lead first.
+}
+
+const handingOver = "the leader is handing over to another member"
+
+// Toward returns the next step of an AddMember or a RemoveMember.
+func (l *Leader) Toward(op catalog.Operation) Step {
+	current, waitsFor := l.Catalog.Membership, ""
+	next := withoutUnsaved(current, func(address ids.Address) bool {
+		return slices.Contains(op.Members, address) && !l.Peers.HealthyVoter(address)
+	})
+	switch {
+	case op.Kind == catalog.AddMember && current.Has(op.Server): // Only the destroyed disks are left to strike off.
+	case op.Kind == catalog.AddMember:
+		next, waitsFor = l.stepToAdd(next, op.Server)
+	case current.Has(op.Server) && op.Replacement != "" && !current.Has(op.Replacement):
+		next, waitsFor = l.stepToReplace(next, op)
+	case current.Has(op.Server):
+		next, waitsFor = l.stepToRemove(next, op)
+	case current.Joining == op.Server:
+		next.Joining = ""
+	case next.Leaving == op.Server:
+		waitsFor = "it has not saved its removal yet. If it is down or failing, bring it back, or destroy its disk and name it with --destroyed"
+	}
+	if waitsFor != "" {
+		return Step{WaitsFor: waitsFor, HandOver: waitsFor == handingOver}
+	}
+	return Step{Propose: &next}
+}
+
+func (l *Leader) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ catalog.Membership, waitsFor string) {
+	if next.Joining != newcomer && next.Leaving != newcomer {
+		if l.Peers.ReachableAt(next.Joining) { // Two commands that took the place from each other would never finish.
+			return next, fmt.Sprintf("%s is being added. Finish that first, or call it off with `tso member remove`", next.Joining)
+		}
+		if !l.Hears(newcomer) {
+			return next, "the leader hears nothing from that address. Start `tso store` there, on an empty directory, with --peers naming the members and itself"
+		}
+		next.Joining = newcomer
+		return next, ""
+	}
+	if why := cmp.Or(l.unsettled(next), l.unfit(l.Peers.At(newcomer))); why != "" {
+		return next, why
+	}
+	next.Members, next.Joining = slices.Sorted(slices.Values(append(slices.Clone(next.Members), newcomer))), ""
+	next.Unsaved = next.Members
+	return next, l.lacksMajority(next)
+}
+
+func (l *Leader) stepToRemove(next catalog.Membership, op catalog.Operation) (_ catalog.Membership, waitsFor string) {
+	if why := l.unsettled(next); why != "" {
+		return next, why
+	}
+	next.Unsaved, next.Leaving = next.Members, op.Server
+	next.Members = slices.DeleteFunc(slices.Clone(next.Members), func(a ids.Address) bool { return a == op.Server })
+	if why := l.lacksMajority(next); why != "" {
+		return next, why
+	}
+	if op.Server == l.Peers.Self.Address {
+		return next, handingOver
+	}
+	return next, ""
+}
+
+// stepToReplace takes a removal's next step while the member's replacement does not count yet.
+func (l *Leader) stepToReplace(next catalog.Membership, op catalog.Operation) (_ catalog.Membership, waitsFor string) {
+	addsFirst := l.Peers.Quorum().HasVacantSeat() || len(next.Members) < catalog.MaxMembers && l.Peers.HealthyVoter(op.Server)
+	if addsFirst || next.Joining != op.Replacement {
+		return l.stepToAdd(next, op.Replacement)
+	}
+	if why := l.unfit(l.Peers.At(op.Replacement)); why != "" {
+		return next, fmt.Sprintf("%s cannot take its place yet: %s", op.Replacement, why)
+	}
+	// The addition waits until every member has saved the removal, and until then the store has one healthy member fewer.
+	down := slices.DeleteFunc(slices.Clone(next.Members), func(a ids.Address) bool { return l.Peers.ReachableAt(a) || slices.Contains(op.Members, a) })
+	if len(down) > 0 && l.Peers.HealthyVoter(op.Server) {
+		return next, fmt.Sprintf("%v are down, so it could not be finished. First bring them back or replace them, or destroy their disks and name them with --destroyed", down)
+	}
+	return l.stepToRemove(next, op)
+}
+
+// unsettled says why the last change does not allow another yet, or returns "".
+func (l *Leader) unsettled(current catalog.Membership) string {
+	switch {
+	case len(current.Unsaved) > 0:
+		return fmt.Sprintf("%v have yet to save the last change. Bring back any that is down, or destroy its disk and name it with --destroyed", current.Unsaved)
+	case l.Spread.since != current.Since || l.Spread.applied == 0:
+		return "a majority has yet to apply the last change"
+	case l.Spread.applied.Within(lease.GrantLength(l.LongestLease), l.Now):
+		return "leases from before the last change may not have run out"
+	}
+	return ""
+}
+
+// unfit says why a newcomer cannot count as a member yet, or returns "".
+func (l *Leader) unfit(p *peers.Peer) string {
+	switch heartbeat := &p.Heartbeat; {
+	case !l.Peers.Reachable(p):
+		return "it and the leader do not hear each other"
+	case !heartbeat.Proven || !heartbeat.CanCommit || heartbeat.Committed.Before(l.Catalog.Membership.Updated):
+		return "it is catching up with the log. If this lasts, its own log says why"
+	case heartbeat.Build.Newest < l.Catalog.Version:
+		return fmt.Sprintf("it runs %s, which cannot run cluster version %d", heartbeat.Build.Name, l.Catalog.Version)
+	case !l.Peers.Healthy(p):
+		return "its disk is slow, or it has not had steady links with a majority for a second"
+	case heartbeat.ServersHeard < l.ServersHeard:
+		return fmt.Sprintf("only %d servers reach it, and %d reach the leader", heartbeat.ServersHeard, l.ServersHeard)
+	}
+	return ""
+}
+
+// lacksMajority says why the store would stop under a membership, or returns "".
+func (l *Leader) lacksMajority(next catalog.Membership) string {
+	failing := slices.DeleteFunc(slices.Clone(next.Members), l.Peers.HealthyVoter)
+	if quorum.Among(next.Members, l.Peers.HealthyVoter) {
+		return ""
+	}
+	return fmt.Sprintf("it would leave the store without a healthy majority, since %v are down or failing", failing)
+}
+
+// withoutUnsaved returns a membership that no longer waits for the addresses that match.
+func withoutUnsaved(membership catalog.Membership, match func(ids.Address) bool) catalog.Membership {
+	membership.Unsaved = slices.DeleteFunc(slices.Clone(membership.Unsaved), match)
+	if !slices.Contains(membership.Unsaved, membership.Leaving) {
+		membership.Leaving = ""
+	}
+	return membership
+}
