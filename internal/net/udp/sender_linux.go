@@ -18,8 +18,9 @@ import (
 type sender struct {
 	local   *net.UDPAddr
 	ipv6    bool
-	owner   int  // The socket that receives.
-	steered bool // The port has a program that gives packets only to the sockets that were bound before any spare.
+	owner   int      // The socket that receives.
+	steered bool     // The port has a program that gives packets only to the sockets that were bound before any spare.
+	sources *sources // Nil unless the port is bound to every IP.
 
 	mu sync.RWMutex
 	fd int // The socket that sends: the owner, or the latest spare. Negative once closed.
@@ -42,6 +43,9 @@ func (s *sender) Write(b *Batch) {
 	for i, p := range b.Packets {
 		sys.setBuffer(i, p.Data)
 		s.encodeAddress(&sys.peers[i], p.Peer)
+		if s.sources != nil {
+			s.sources.attach(&sys.headers[i].Msghdr, p.Peer)
+		}
 	}
 	for sent := 0; sent < len(b.Packets); {
 		n, errno := s.send(func(fd uintptr) (n, _ uintptr, errno unix.Errno) {
@@ -59,7 +63,16 @@ func (s *sender) Write(b *Batch) {
 func (s *sender) WriteTo(data []byte, peer netip.AddrPort) error {
 	var raw unix.RawSockaddrInet6
 	s.encodeAddress(&raw, peer)
+	vector := unix.Iovec{Base: unsafe.SliceData(data)}
+	vector.SetLen(len(data))
+	header := unix.Msghdr{Name: (*byte)(unsafe.Pointer(&raw)), Namelen: unix.SizeofSockaddrInet6, Iov: &vector, Iovlen: 1}
+	if s.sources != nil {
+		s.sources.attach(&header, peer)
+	}
 	_, errno := s.send(func(fd uintptr) (n, _ uintptr, errno unix.Errno) {
+		if header.Control != nil {
+			return unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&header)), unix.MSG_DONTWAIT)
+		}
 		return unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
 			unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&raw)), unix.SizeofSockaddrInet6)
 	})
