@@ -1,7 +1,7 @@
-// Package socket reads and writes a socket of package net without waking the threads of an idle process.
+// Package socket reads and writes sockets without waking threads needlessly, which is most of what a request costs.
 //
-// Such a socket never blocks, but package net tells Go's scheduler of each system call as if it might. That wakes the
-// runtime's monitor thread, which costs more than the call. See journal/decisions/client-shell.md.
+// A socket of package net never blocks, but that package tells Go's scheduler of each system call as if it might. That
+// wakes the runtime's monitor thread, which costs more than the call. See journal/decisions/client-shell.md.
 package socket
 
 import "syscall"
@@ -26,21 +26,11 @@ func NewReader(conn syscall.RawConn) *Reader {
 	return r
 }
 
-// Read waits in Go's poller for a packet, or for some bytes of a stream. At the end of a stream it returns 0 and no error.
+// Read waits in Go's poller for a packet, and returns its size.
 func (r *Reader) Read(b []byte) (int, error) {
 	r.buffer = b
 	if err := r.conn.Read(r.try); err != nil {
 		return 0, err
 	}
 	return max(r.n, 0), r.err
-}
-
-// TryWrite writes as much as a socket takes without waiting, which is nothing if it fails.
-func TryWrite(conn syscall.RawConn, b []byte) (written int) {
-	_ = conn.Control(func(fd uintptr) {
-		if n, err := writeNow(fd, b); err == nil {
-			written = n
-		}
-	})
-	return written
 }

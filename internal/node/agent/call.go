@@ -39,11 +39,8 @@ func (c *call) End() async.Flusher {
 		answer.Status, answer.Reason = frame.WrongCluster, 0
 	case err == nil:
 		answer.First = c.call.First
-		s.agent.noteServed()
-	case doubtsCluster(err, answer.Reason):
-		s.agent.probes.Raise() // The caller chose the timeout, so only a probe can tell whether the agent is in trouble.
 	}
-	s.agent.metrics.observe(tso.Call{Wait: time.Since(c.began), Err: err})
+	s.server.observe(time.Since(c.began), err)
 	return s.finish(c, answer)
 }
 
@@ -69,9 +66,4 @@ func statusOf(err error) (frame.Status, wire.Reason) {
 		return frame.TimedOut, reason
 	}
 	return frame.Unavailable, reason
-}
-
-// doubtsCluster reports whether a failure may be the whole agent's, and not one tenant's or one caller's.
-func doubtsCluster(err error, reason wire.Reason) bool {
-	return errors.Is(err, tso.ErrRejected) || errors.Is(err, context.DeadlineExceeded) && (reason == 0 || reason == wire.NoStore)
 }

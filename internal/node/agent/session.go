@@ -3,9 +3,7 @@ package agent
 import (
 	"context"
 	"io"
-	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -22,8 +20,6 @@ const (
 	// maxWaiting is how many calls of all sessions may wait, beyond assuredCalls for each. It bounds the agent's memory.
 	maxWaiting   = 1 << 17
 	assuredCalls = 64
-	// maxBatch is how many calls a session begins in one event of the client, which other sessions must wait for.
-	maxBatch = 256
 	// A session may have so many calls a second refused at once, after a burst. Those wait for no reply, so a caller that
 	// sent nothing else could take a whole core.
 	refusalRate  = 100_000
@@ -33,144 +29,113 @@ const (
 	// shedGap is how often a crowded session looks for calls of tenants that have come to be held back since the calls
 	// began. A burst for one such tenant would otherwise fill the connection until its calls timed out.
 	shedGap = 20 * time.Millisecond
-	// helloTimeout is how long a caller may take over the rest of its hello.
-	helloTimeout = 10 * time.Second
 )
 
-// session serves one connection in the protocol of fixed frames. It has one goroutine, which reads. Whichever goroutine
-// ends calls also writes their answers, but never waits for the caller: what the socket will not take is left to drain.
+// session is one connection of a frameServer. Nothing in it waits for the caller: a session that is beyond a limit is
+// not read, and answers that the socket will not take are left to a goroutine.
 type session struct {
-	agent   *agent
-	conn    net.Conn
-	raw     syscall.RawConn
+	server  *frameServer
 	cluster ids.ClusterID   // The hello's.
 	life    context.Context // Ends with the connection.
+	end     context.CancelFunc
 
 	mu       sync.Mutex
-	waiting  []*call   // In no order.
-	inFlight int       // Calls that have been read, and whose answers have not been written.
-	room     sync.Cond // Signalled when inFlight falls.
-	out      []byte    // Answers to be written.
-	draining bool      // A goroutine runs drain, and no other may write.
-	broken   bool      // A write has failed.
+	stream   socket.Stream
+	closed   bool    // The stream must not be used.
+	broken   bool    // It has been shut down, and is yet to be closed.
+	paused   bool    // The poller does not watch it.
+	draining bool    // A goroutine runs drain, and no other may write.
+	partial  []byte  // The start of a frame.
+	waiting  []*call // In no order.
+	inFlight int     // Calls that have been read, and whose answers have not been written.
+	out      []byte  // Answers to be written.
 	refusals rate.Bucket
 	sweeper  *time.Timer
-	sweepAt  clock.Instant // When sweeper will fire, or clock.Never. Invariant: no later than a deadline that is still ahead.
+	sweepAt  clock.Instant // When sweeper will fire, or clock.Never.
 }
 
-// serveFrames serves a connection that began with some bytes, until it or ctx ends.
-func (a *agent) serveFrames(ctx context.Context, conn net.Conn, opening []byte) {
-	life, end := context.WithCancel(ctx)
-	defer end()
-	context.AfterFunc(life, func() { conn.Close() })
-	hello, welcomed := greet(conn, opening)
-	raw, err := conn.(syscall.Conn).SyscallConn()
-	if !welcomed || err != nil {
-		return
-	}
-	s := &session{agent: a, conn: conn, raw: raw, cluster: hello.Cluster, life: life, sweepAt: clock.Never}
-	s.room.L = &s.mu
+func newSession(server *frameServer, stream socket.Stream, cluster ids.ClusterID) *session {
+	s := &session{server: server, stream: stream, cluster: cluster, sweepAt: clock.Never}
+	s.life, s.end = context.WithCancel(context.Background())
 	s.sweeper = time.AfterFunc(frame.MaxTimeout, s.sweep)
-	s.read()
-	end()
-	a.calls.Cancel(context.Canceled, s.find(func(*call) bool { return true })...)
-	s.sweeper.Stop()
+	return s
 }
 
-// greet reads a hello and answers it, and reports whether calls may follow.
-func greet(conn net.Conn, opening []byte) (frame.Hello, bool) {
-	var f frame.Frame
-	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the connection is closed, and then so does the read.
-	_, err := io.ReadFull(conn, f[copy(f[:], opening):])
-	_ = conn.SetReadDeadline(time.Time{})
-	hello, isHello := frame.ParseHello(&f)
-	if err != nil || !isHello {
-		return hello, false
-	}
-	welcome := hello.Welcome()
-	_, err = conn.Write(welcome.Append(nil))
-	return hello, err == nil && welcome.Version != 0
-}
-
-// read begins the connection's calls, until it ends.
-func (s *session) read() {
-	reader, in, held := socket.NewReader(s.raw), make([]byte, maxBatch*frame.Size), 0
-	var begun []*async.Call
-	for {
-		room := s.awaitRoom()
-		if room == 0 {
-			return
-		}
-		n, err := reader.Read(in[held : room*frame.Size])
-		if err != nil || n == 0 {
-			return
-		}
-		held += n
-		whole := held - held%frame.Size
-		begun = s.admit(in[:whole], begun[:0])
-		held = copy(in, in[whole:held])
-		if len(begun) > 0 {
-			s.agent.calls.Begin(begun...)
-			clear(begun)
-		}
-	}
-}
-
-// awaitRoom returns how many calls may be read, once any may. It returns zero if the connection is broken.
-func (s *session) awaitRoom() int {
+// read reads as many frames as the limits allow, and appends their calls to begun. It reports whether the connection goes on.
+func (s *session) read(now clock.Instant, buffer []byte, begun []*async.Call) (_ []*async.Call, open bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.broken {
-		room := min(frame.MaxCalls-s.inFlight, max(maxWaiting-int(s.agent.framed.Load()), assuredCalls-s.inFlight))
-		if room > 0 {
-			return min(room, maxBatch)
-		}
-		s.room.Wait()
+	room, excess := s.room(), s.refusals.Debt(now)-refusalBurst
+	switch {
+	case s.broken:
+		return begun, false
+	case excess > 0:
+		s.sweepBy(now, now.Add(excess))
+		fallthrough
+	case room <= 0:
+		s.paused = true
+		s.server.poller.Unwatch(s.stream)
+		return begun, true
 	}
-	return 0
+	held := copy(buffer, s.partial)
+	n, err := s.stream.TryRead(buffer[held:min(room*frame.Size, len(buffer))])
+	frames, before := buffer[:held+n], len(s.waiting)
+	for ; len(frames) >= frame.Size; frames = frames[frame.Size:] {
+		begun = s.admit(now, (*frame.Frame)(frames), begun)
+	}
+	s.partial = append(s.partial[:0], frames...)
+	s.server.waiting.Add(int64(len(s.waiting) - before))
+	s.write()
+	return begun, err == nil
 }
 
-// admit answers those of some frames that are refused, and appends the calls of the others to begun.
-func (s *session) admit(frames []byte, begun []*async.Call) []*async.Call {
-	now := s.pace()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for ; len(frames) > 0; frames = frames[frame.Size:] {
-		s.inFlight++
-		asked, status := frame.ParseCall((*frame.Frame)(frames))
-		if status == frame.OK && asked.Tenant == 0 {
-			status = frame.UnknownTenant
-		}
-		if status != frame.OK {
-			s.out = frame.Answer{Kind: asked.Kind, Status: status, Count: asked.Count, ID: asked.ID}.Append(s.out)
-			s.refusals.Spend(now, rate.Cost(1, refusalRate))
-			continue
-		}
-		c := &call{session: s, id: asked.ID, began: time.Now(), deadline: now.Add(asked.Timeout()), index: len(s.waiting)}
-		c.call.Tenant, c.call.Count, c.call.Patience, c.call.Owner = asked.Tenant, asked.Count, asked.Timeout(), c
-		c.call.Impatient = len(s.waiting) >= patience.Crowd
-		s.waiting, begun = append(s.waiting, c), append(begun, &c.call)
-		s.sweepBy(now, c.deadline)
+// room returns how many more calls may be in flight.
+func (s *session) room() int {
+	return min(frame.MaxCalls-s.inFlight, max(maxWaiting-int(s.server.waiting.Load()), assuredCalls-s.inFlight))
+}
+
+// resume has a paused session read again. If it is still beyond a limit, read pauses it again.
+func (s *session) resume() {
+	if s.paused && !s.closed {
+		s.paused = s.server.poller.Watch(s.stream) != nil
 	}
-	if len(s.waiting) > patience.Crowd {
+}
+
+// admit refuses a frame, or appends its call to begun.
+func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) []*async.Call {
+	s.inFlight++
+	asked, status := frame.ParseCall(f)
+	if status == frame.OK && asked.Tenant == 0 {
+		status = frame.UnknownTenant
+	}
+	if status != frame.OK {
+		s.out = frame.Answer{Kind: asked.Kind, Status: status, Count: asked.Count, ID: asked.ID}.Append(s.out)
+		s.refusals.Spend(now, rate.Cost(1, refusalRate))
+		return begun
+	}
+	c := &call{session: s, id: asked.ID, began: time.Now(), deadline: now.Add(asked.Timeout()), index: len(s.waiting)}
+	c.call.Tenant, c.call.Count, c.call.Patience, c.call.Owner = asked.Tenant, asked.Count, asked.Timeout(), c
+	c.call.Impatient = len(s.waiting) >= patience.Crowd
+	s.waiting = append(s.waiting, c)
+	s.sweepBy(now, c.deadline)
+	if c.call.Impatient {
 		s.sweepBy(now, now.Add(shedGap))
 	}
-	s.agent.framed.Add(int64(len(begun)))
-	s.write()
-	return begun
+	return append(begun, &c.call)
 }
 
-// pace waits until the session is within its rate of refusals, and returns the time.
-func (s *session) pace() clock.Instant {
-	now := clock.Now()
+// close ends the connection, and gives up its calls. They must all have begun.
+func (s *session) close() {
 	s.mu.Lock()
-	excess := s.refusals.Debt(now) - refusalBurst
-	s.mu.Unlock()
-	if excess <= 0 {
-		return now
+	defer s.mu.Unlock()
+	s.closed = true
+	s.server.poller.Unwatch(s.stream)
+	s.stream.Close()
+	s.sweeper.Stop()
+	s.end()
+	if len(s.waiting) > 0 {
+		go func() { s.server.calls.Cancel(context.Canceled, s.find(func(*call) bool { return true })...) }()
 	}
-	time.Sleep(excess)
-	return clock.Now()
 }
 
 // sweepBy makes the sweeper fire no later than an instant. It is left set when calls end, so most calls touch no timer.
@@ -182,17 +147,18 @@ func (s *session) sweepBy(now, at clock.Instant) {
 }
 
 // sweep cancels the calls that have timed out, and sheds those beyond the crowd. One that has yet to reach the client is
-// found again by the next sweep.
+// found again by the next sweep. It also ends a pause for too many refusals.
 func (s *session) sweep() {
 	now := clock.Now()
 	if late := s.find(func(c *call) bool { return c.deadline <= now }); len(late) > 0 {
-		s.agent.calls.Cancel(context.DeadlineExceeded, late...)
+		s.server.calls.Cancel(context.DeadlineExceeded, late...)
 	}
 	if crowd := s.find(func(c *call) bool { return c.call.Impatient && !c.arrived().Within(shedGap, now) }); len(crowd) > 0 {
-		s.agent.calls.Shed(crowd...)
+		s.server.calls.Shed(crowd...)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.resume()
 	now, next := clock.Now(), clock.Never
 	if len(s.waiting) > patience.Crowd {
 		next = now.Add(shedGap)
@@ -218,7 +184,7 @@ func (s *session) find(wanted func(*call) bool) (found []*async.Call) {
 
 // finish queues the answer to a call. It returns the session, unless an earlier answer is queued, and so will be written.
 func (s *session) finish(c *call, answer frame.Answer) async.Flusher {
-	s.agent.framed.Add(-1)
+	s.server.waiting.Add(-1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := len(s.waiting) - 1
@@ -242,32 +208,42 @@ func (s *session) Flush() {
 
 // write writes the queued answers, or has them written. It does not wait. The caller holds mu.
 func (s *session) write() {
-	if len(s.out) == 0 || s.draining {
+	if len(s.out) == 0 || s.draining || s.broken || s.closed {
 		return
 	}
-	n := socket.TryWrite(s.raw, s.out)
-	if n < len(s.out) {
-		s.draining = true
-		go s.drain(s.out, n)
-		s.out = nil
+	n := s.stream.TryWrite(s.out)
+	if n == len(s.out) {
+		s.noteWritten(n, nil)
+		s.out = s.out[:0]
 		return
 	}
-	s.inFlight -= n / frame.Size
-	s.out = s.out[:0]
-	s.room.Signal()
+	writer, err := s.stream.Writer()
+	if err != nil {
+		s.noteWritten(0, err)
+		return
+	}
+	s.draining = true
+	go s.drain(writer, s.out, n)
+	s.out = nil
 }
 
 // drain writes answers of which some bytes have gone, however long the caller takes to read them.
-func (s *session) drain(answers []byte, written int) {
-	_, err := s.conn.Write(answers[written:])
+func (s *session) drain(writer io.WriteCloser, answers []byte, written int) {
+	_, err := writer.Write(answers[written:])
+	writer.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.inFlight -= len(answers) / frame.Size
-	s.room.Signal()
-	if err != nil {
-		s.broken = true // It stays draining, so that nothing follows a part of a frame.
-		return
-	}
 	s.draining = false
+	s.noteWritten(len(answers), err)
 	s.write()
+}
+
+// noteWritten makes room for more calls. After a failure it has the server's reader close the session.
+func (s *session) noteWritten(bytes int, err error) {
+	s.inFlight -= bytes / frame.Size
+	if err != nil && !s.closed {
+		s.broken = true
+		s.stream.Shutdown()
+	}
+	s.resume()
 }
