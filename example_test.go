@@ -72,6 +72,24 @@ func ExampleClient_Reserve() {
 	// true
 }
 
+// A database can plan a query while its start timestamp is on the way.
+func ExampleClient_NextAsync() {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+
+	client, err := tso.Dial(ctx, store)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer client.Close()
+
+	pending := client.NextAsync(ctx, 1)
+	plan := strings.Fields("SELECT balance FROM accounts")
+	start, err := pending.Wait()
+	fmt.Println(plan[0], start > 0, err)
+	// Output: SELECT true <nil>
+}
+
 // This exports the waits of calls, and so their number too, to Prometheus.
 func ExampleWithObserver() {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)

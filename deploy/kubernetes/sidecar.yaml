@@ -25,6 +25,9 @@ spec:
           value: tso-store-0.tso-store.tso.svc:7001,tso-store-1.tso-store.tso.svc:7001,tso-store-2.tso-store.tso.svc:7001,tso-store-3.tso-store.tso.svc:7001,tso-store-4.tso-store.tso.svc:7001,tso-store-5.tso-store.tso.svc:7001
         - {name: TSO_TLS, value: /etc/tso}
         - {name: TSO_LOG_FORMAT, value: json}
+        - {name: TSO_METRICS, value: ":7090"} # The waits of callers, for Prometheus. It has no TLS, and gives no timestamps.
+      ports:
+        - {name: tso-metrics, containerPort: 7090}
       resources:
         # No limit on CPU: every transaction would wait while the agent is throttled.
         requests: {cpu: 100m, memory: 64Mi}

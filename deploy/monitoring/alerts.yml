@@ -29,6 +29,16 @@ groups:
           summary: "{{ $value | humanizePercentage }} of requests are refused."
           runbook: docs/runbook.md#tsorefusing
 
+      - alert: TsoCallersWaiting
+        expr: >-
+          1 - sum by (job) (rate(tso_agent_wait_seconds_bucket{outcome="issued", le="0.1"}[1m]))
+          / sum by (job) (rate(tso_agent_wait_seconds_count{outcome=~"issued|timed_out"}[1m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the calls through agents time out, or wait over 100 ms."
+          runbook: docs/runbook.md#tsocallerswaiting
+
       - alert: TsoServerOverloaded
         expr: rate(tso_shed_total[1m]) > 0
         for: 2m

@@ -63,6 +63,23 @@ tests:
               summary: "a is shedding requests."
               runbook: docs/runbook.md#tsoserveroverloaded
 
+  # One agent's calls are slow, and another's time out. Calls for a tenant that does not exist do not count.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_agent_wait_seconds_bucket{job="tso", instance="a", outcome="issued", le="0.1"}', values: 0+1000x9 9900+900x60}
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="a", outcome="issued"}', values: 0+1000x70}
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="b", outcome="timed_out"}', values: 0x10 0+200x60}
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="b", outcome="failed"}', values: 0+500x70}
+    alert_rule_test:
+      - {alertname: TsoCallersWaiting, eval_time: 160s}
+      - alertname: TsoCallersWaiting
+        eval_time: 240s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "25% of the calls through agents time out, or wait over 100 ms."
+              runbook: docs/runbook.md#tsocallerswaiting
+
   # An election passes in silence.
   - interval: 5s
     input_series:

@@ -28,7 +28,7 @@ func TestEveryMetricThatIsNamedIsExported(t *testing.T) {
 	rig.Eventually(t, "the failover is counted", func() bool { return rig.Scrape(t, r.Leader())["tso_failovers_total"] > 0 })
 	r.Restart(victim)
 
-	exported := rig.Scrape(t, r.Processes()...)
+	exported := rig.Scrape(t, append(r.Processes(), r.RunAgent())...)
 	for _, path := range []string{alerts, dashboard, manual, runbook} {
 		for _, named := range selector.FindAllStringSubmatch(strings.ReplaceAll(rig.ReadFile(t, path), `\"`, `"`), -1) {
 			wanted := []string{""}
