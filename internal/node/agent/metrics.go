@@ -3,10 +3,12 @@ package agent
 import (
 	"context"
 	"errors"
+	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/address"
 )
 
 // metrics holds what the agent measures: the waits of its callers, whatever their protocol.
@@ -38,4 +40,12 @@ func (m *metrics) observe(call tso.Call) {
 	default:
 		m.failed.Observe(call.Wait.Seconds())
 	}
+}
+
+func listenForScrapes(at string) (net.Listener, error) {
+	at, err := address.ParseListen("", at)
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", at)
 }
