@@ -48,6 +48,7 @@ It exits 1 on a duplicate or backward timestamp.`,
 	flags.SortFlags = false
 	options.AddLoadFlags(flags)
 	flags.IntVar(&options.Callers, "callers", 256, "goroutines of each client, for callers and busy-tenant")
+	flags.IntVar(&options.Pending, "pending", 0, "calls that each of those keeps under way with NextAsync (default: one that blocks)")
 	for _, name := range []string{"members", "strict", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs", "via", "agents"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}

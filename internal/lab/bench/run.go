@@ -48,6 +48,8 @@ type Config struct {
 	Agents int
 	// Callers is how many goroutines of each client ask, in a measurement of RunLimit that has such.
 	Callers int
+	// Pending is how many calls each of those keeps under way without blocking, or 0 for one that blocks.
+	Pending int
 	// Dial makes the clients' Dialer from the store's addresses, or from the agents' if there are any. By default they are the library's.
 	Dial func(store []string) Dialer
 

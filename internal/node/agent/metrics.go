@@ -43,7 +43,7 @@ func (m *metrics) observe(call tso.Call) {
 }
 
 func listenForScrapes(at string) (net.Listener, error) {
-	at, err := address.ParseListen("", at)
+	at, err := address.ParseListen(address.NoPort, at)
 	if err != nil {
 		return nil, err
 	}
