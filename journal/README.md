@@ -104,6 +104,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 ### The network
 
+- [Networks, certificates and input as people have them](decisions/field-faults.md)
 - [Links that recover quickly](decisions/transport.md) †
 - [The encoding of logs and messages](decisions/encoding.md) †
 - [Serving where only TCP passes](decisions/fallback.md) †

@@ -22,7 +22,7 @@ import (
 
 // boundaries puts each boundary of a PEM block at the start of a line. Package pem skips in silence a block that is
 // indented, or that follows a file with no last newline.
-var boundaries = strings.NewReplacer("-----BEGIN ", "\n-----BEGIN ", "-----END ", "\n-----END ")
+var boundaries = strings.NewReplacer("\r\n", "\n", "\r", "\n", "-----BEGIN ", "\n-----BEGIN ", "-----END ", "\n-----END ")
 
 // readText returns a file as UTF-8. Windows saves text with a byte order mark, and often as UTF-16.
 func readText(path string) ([]byte, error) {

@@ -163,6 +163,7 @@ func TestCertificatesAreReadAsPeopleSaveThem(t *testing.T) {
 	}
 	for name, save := range map[string]func([]byte) []byte{
 		"CRLF":                      replacing("\n", "\r\n"),
+		"CR":                        replacing("\n", "\r"),
 		"indented":                  replacing("\n", "\n    "),
 		"joined with no newline":    replacing("-----\n-----", "----------"),
 		"joined, each with a BOM":   replacing("-----BEGIN", "\ufeff-----BEGIN"),
