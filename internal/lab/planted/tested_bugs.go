@@ -113,7 +113,7 @@ var testedBugs = []bug{
 	plant("a member calls any milestone false that it lacks", "core/store/requests.go",
 		"m.catalog.MilestoneKey.Sign(milestone) != milestone", "milestone.Number() > 0").
 		caughtBy(simulator+"members", "TestOneForwardedValueKeepsAClientOutOfASecondStore"),
-	plant("a client returns values without keeping their milestone", "../client.go",
+	plant("a client returns values without keeping their milestone", "../calls.go",
 		"(w.known || c.accept(w))", "true").
 		caughtBy(".", "TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver"),
 
@@ -255,7 +255,7 @@ var testedBugs = []bug{
 		"holder.Expires.Add(MaxSecretLife)", "holder.Expires").caughtBy("internal/auth/ticket", "TestFullListKeepsAServerWhoseCertificateHasJustExpired"),
 
 	// These were written by someone who had not seen the tests. journal/decisions/shell-bugs.md says how the tests fared.
-	plant("a cancelled call leaves its wake-up to the next", "../client.go",
+	plant("a cancelled call leaves its wake-up to the next", "../calls.go",
 		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").
 		caughtBy(".", "TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp"),
 	plant("a request that waits for a ticket is overwritten by a later one", "net/clientconn/conn.go",

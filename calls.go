@@ -1,0 +1,190 @@
+package tso
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
+	"github.com/ledgerline/tso/internal/net/clientconn"
+	"github.com/ledgerline/tso/internal/net/patience"
+)
+
+// waiter is a call in the core, and the channel on which its goroutine waits.
+type waiter struct {
+	call  async.Call
+	from  clientconn.Source // Of the reply that ended the call.
+	known bool              // The core has nothing to learn from where the call's values came from.
+	final bool              // The call's outcome needs no further check. See isFinal.
+	done  chan struct{}
+}
+
+var waiters = sync.Pool{New: func() any {
+	w := &waiter{done: make(chan struct{}, 1)}
+	w.call.Owner = w
+	return w
+}}
+
+// Next returns a timestamp larger than any that the tenant had received when the
+// call began. It follows redirects and retries refusals until ctx ends.
+func (c *Client) Next(ctx context.Context, tenant TenantID) (Timestamp, error) {
+	return c.Reserve(ctx, tenant, 1)
+}
+
+// Reserve is like Next, but takes count consecutive timestamps and returns the first.
+func (c *Client) Reserve(ctx context.Context, tenant TenantID, count int) (Timestamp, error) {
+	if c.observe == nil {
+		return c.reserve(ctx, tenant, count)
+	}
+	began := time.Now()
+	first, err := c.reserve(ctx, tenant, count)
+	c.observe(ctx, Call{Tenant: tenant, Count: count, Wait: time.Since(began), Err: err})
+	return first, err
+}
+
+// vet returns the error of a call that need not begin, or nil.
+func vet(ctx context.Context, tenant TenantID, count int) error {
+	switch {
+	case count < 1 || count > MaxCount:
+		return ErrInvalidCount
+	case tenant == 0:
+		return ErrUnknownTenant
+	}
+	return ctx.Err()
+}
+
+func (c *Client) reserve(ctx context.Context, tenant TenantID, count int) (Timestamp, error) {
+	if err := vet(ctx, tenant, count); err != nil {
+		return 0, err
+	}
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	w.call.Tenant, w.call.Count = ids.TenantID(tenant), uint32(count)
+	w.call.Impatient, w.call.Repeated = patience.IsImpatient(ctx), false
+	if err := c.await(ctx, w); err != nil {
+		return 0, err
+	}
+	return c.conclude(ctx, w)
+}
+
+// conclude returns the outcome of a call that the core has ended, once it has passed every check. If it fails one, conclude
+// asks again.
+func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
+	tenant := TenantID(w.call.Tenant)
+	for !w.final {
+		reason, throttled := w.call.Err.(wire.Reason)
+		switch {
+		case throttled: // There is no time to ask again.
+			<-ctx.Done()
+			return 0, c.timeoutError(ctx.Err(), tenant, reason)
+		case w.call.Err == ErrForbidden && c.conn.ShowNewCertificate(ctx, w.call.Tenant):
+			if ctx.Err() != nil {
+				return 0, c.timeoutError(ctx.Err(), tenant, 0)
+			}
+		case w.call.Err != errStartOver && c.conn.Believes(ctx, w.from) && c.mayReturn(w):
+			return Timestamp(w.call.First), w.call.Err
+		default:
+			c.findMembersIfUnchecked(w.call.Tenant)
+			if ctx.Err() != nil {
+				return 0, fmt.Errorf("tso: no timestamp for tenant %d, as the store has not confirmed that the process which answered is not revoked: %w", tenant, ctx.Err())
+			}
+		}
+		w.call.Impatient, w.call.Repeated = false, true
+		if err := c.await(ctx, w); err != nil {
+			return 0, err
+		}
+	}
+	return Timestamp(w.call.First), w.call.Err
+}
+
+func (c *Client) findMembersIfUnchecked(tenant ids.TenantID) {
+	now := c.beginEvent()
+	if !c.closed && c.conn.LacksCheck(now) {
+		c.core.FindMembers(now, tenant)
+	}
+	c.endEvent(now)
+}
+
+// mayReturn reports whether the outcome of a call, whose sender is believed, may go to the caller.
+func (c *Client) mayReturn(w *waiter) bool {
+	switch w.call.Err {
+	case nil:
+		return c.keepTo(w.call.Cluster) && (w.known || c.accept(w))
+	case ErrUnknownTenant: // It shows the cluster as well as a value does, and may be all that an agent's probe ever gets.
+		return c.keepTo(w.call.Cluster)
+	}
+	return true
+}
+
+// keepTo binds the client to a cluster for good, unless it is bound to another, and reports whether it is bound to this one.
+func (c *Client) keepTo(cluster ids.ClusterID) bool {
+	if c.served.Load() == 0 {
+		c.served.CompareAndSwap(0, uint64(cluster))
+	}
+	return c.served.Load() == uint64(cluster)
+}
+
+// accept gives the core the milestone of a call's values, and reports whether the values may go to the caller.
+func (c *Client) accept(w *waiter) bool {
+	now := c.beginEvent()
+	defer c.endEvent(now)
+	if !c.core.Accepts(w.call.Origin) {
+		return false
+	}
+	c.core.NoteServed(w.call.Origin)
+	return true
+}
+
+// await has the core make a call, and waits for it to end. It fails only if ctx ends first.
+func (c *Client) await(ctx context.Context, w *waiter) error {
+	callerLeft := patience.CallerLeft(ctx)
+	w.call.Patience, w.call.Relayed = patienceOf(ctx), callerLeft != nil
+	c.submit(&w.call)
+
+	select {
+	case <-w.done:
+		return nil
+	case <-ctx.Done():
+	case <-callerLeft:
+		if reason := c.heldBack(TenantID(w.call.Tenant)); reason.Throttling() {
+			if waiting, _ := c.cancel(w); waiting {
+				return reason
+			}
+			return nil
+		}
+		now := c.beginEvent()
+		c.core.NoteCallerLeft(now, &w.call.Call)
+		c.endEvent(now)
+		select {
+		case <-w.done:
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	if waiting, refused := c.cancel(w); waiting {
+		return c.timeoutError(ctx.Err(), TenantID(w.call.Tenant), refused)
+	}
+	return nil
+}
+
+// patienceOf returns how long a context has left, or zero if it has no deadline.
+func patienceOf(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline)
+	}
+	return 0
+}
+
+// cancel withdraws a call, and reports whether it was still waiting, and if so the last reason given for that.
+func (c *Client) cancel(w *waiter) (waiting bool, refused wire.Reason) {
+	now := c.beginEvent()
+	waiting, refused = c.core.Cancel(&w.call.Call)
+	c.endEvent(now)
+	if !waiting { // The call finished first. Its wake-up must not be left for the waiter's next user.
+		<-w.done
+	}
+	return waiting, refused
+}

@@ -1,0 +1,98 @@
+package tso
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/clientconn"
+)
+
+// handler gives the core what the connection receives. It is a type of its own to keep these methods out of the public API.
+type handler struct{ *Client }
+
+// ReceiveDatagram accepts a reply only from a process of the role that was asked, so that a
+// server cannot answer for the store. All servers share one key, so a datagram proves no more than a role.
+func (h handler) ReceiveDatagram(from trust.Role, under *ticket.Held, replies []wire.Reply) {
+	now := h.beginEvent()
+	h.source.Ticket = under
+	for i := range replies {
+		asked := h.core.Asked(replies[i].ID)
+		if from.In(clientconn.RoleOf(h.core.AskedStore(replies[i].ID))) {
+			clear(h.failures)
+			h.conn.CheckSender(asked, &replies[i])
+			h.receive(now, asked, &replies[i], false)
+		}
+	}
+	h.endEvent(now)
+}
+
+// ReceiveStreamed accepts a reply only from the very process that was asked.
+func (h handler) ReceiveStreamed(from ids.Address, who *trust.Identity, reply wire.Reply) {
+	now := h.beginEvent()
+	switch {
+	case who == nil:
+	case who.Role == trust.Server:
+		h.source.Server = who
+	case h.core.AskedStore(reply.ID):
+		h.source.Member = who
+		h.conn.NoteStreamed(from)
+	}
+	if h.core.Asked(reply.ID) == from {
+		clear(h.failures)
+		h.receive(now, from, &reply, true)
+	}
+	h.endEvent(now)
+}
+
+// receive gives the core a reply. A server that has no lease makes the core ask others, so that needs no revocation check.
+func (h handler) receive(now clock.Instant, from ids.Address, reply *wire.Reply, streamed bool) {
+	byStore, putOff := h.core.AskedStore(reply.ID), reply.Verdict == wire.Parked || reply.Verdict == wire.Refused
+	if byStore && reply.Verdict == wire.Issued { // Members give this client no values, so only a thief would.
+		return
+	}
+	if byStore && !putOff && !h.core.Unchanged(reply) {
+		h.conn.NoteWord(h.source, from)
+		h.conn.LookUp(reply.Route.Members)
+	}
+	if byStore && reply.Reason == wire.FalseMilestone && h.conn.BelievesMember(h.source, from) && h.core.DropMilestone(now, reply) {
+		h.log.Warn("a stolen key may have made up a change of the timestamp oracle's members, so the client has forgotten it")
+	}
+	h.core.Receive(now, reply, streamed)
+	if len(h.core.Done) == 0 && !byStore && !(putOff && reply.Reason == wire.NoLease) {
+		h.conn.NotePutOff(h.source)
+	}
+}
+
+// errStartOver ends the calls in a core that is being replaced. They begin again in the new one.
+var errStartOver = errors.New("the client starts over")
+
+// StartOver replaces the core. A client that has returned no answer may have had even its cluster's ID from the thief.
+func (h handler) StartOver(store []ids.Address) {
+	now := h.beginEvent()
+	h.core.Fail(errStartOver)
+	config, old := h.config, h.core
+	config.Cluster = cmp.Or(config.Cluster, ids.ClusterID(h.served.Load()))
+	h.core = client.New(config)
+	h.core.Done = old.Done
+	h.core.KeepMilestones(old)
+	h.core.KeepTransport(old)
+	if config.Cluster != 0 {
+		h.core.SetStore(store)
+	}
+	clear(h.failures)
+	h.endEvent(now)
+	h.log.Warn("a revoked key may have answered as the timestamp oracle's store, so the client has forgotten its routes")
+}
+
+func (h handler) Unreachable(address ids.Address, why error) {
+	h.Failed(address, why)
+	now := h.beginEvent()
+	h.core.Unreachable(now, address)
+	h.endEvent(now)
+}
