@@ -198,6 +198,33 @@ func TestCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone(t *testing.T) 
 	}
 }
 
+func TestPendingCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone(t *testing.T) {
+	c, nextRequest := dialSilentStore(t, WithCluster(7))
+	milestone := ids.MilestoneOf(3, ids.Position{Revision: 50})
+	c.mu.Lock()
+	c.core.Learn(clock.Now(), &client.Call{Tenant: 1}, wire.Route{Group: 1, Seen: ids.Position{Revision: 60}, Members: c.core.Store()})
+	c.mu.Unlock()
+	pending := c.NextAsync(t.Context(), 1)
+	early := nextRequest()
+	c.mu.Lock()
+	c.core.NoteServed(client.Origin{Milestone: milestone})
+	c.mu.Unlock()
+	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: early.ID, Verdict: wire.Issued, First: 1}})
+	select {
+	case <-pending.Done():
+		t.Fatal("the call has ended")
+	case <-time.After(200 * time.Millisecond):
+	}
+	later := nextRequest()
+	for later.Milestone != milestone || later.Mode == wire.Locate {
+		later = nextRequest()
+	}
+	handler{c}.ReceiveDatagram(trust.Unchecked.Role, nil, []wire.Reply{{ID: later.ID, Verdict: wire.Issued, First: 2, Milestone: milestone}})
+	if value, err := pending.Wait(); value != 2 || err != nil {
+		t.Errorf("Wait = %d, %v; want the value of the later request", value, err)
+	}
+}
+
 func TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed(t *testing.T) {
 	milestone, store := ids.MilestoneOf(1, ids.Position{Revision: 50}), []ids.Address{"member"}
 	config := client.Config{Store: store, Cluster: 7, Rand: entropy.NewRand()}

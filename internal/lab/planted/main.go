@@ -65,7 +65,7 @@ func main() {
 }
 
 func allBugs() []bug {
-	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs)
+	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, clientBugs)
 }
 
 func plantAll() error {
