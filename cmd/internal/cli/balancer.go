@@ -2,8 +2,6 @@ package cli
 
 import (
 	"github.com/spf13/cobra"
-
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 func init() {
@@ -14,16 +12,14 @@ func init() {
 Failovers and commands go on, tso rebalance among them.`,
 		Example: `  tso balancer pause`,
 	}, func(req *draft, _ []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_PauseBalancer{PauseBalancer: &tsov1.PauseBalancer{}}
-		return "paused the balancer", nil
+		return "paused the balancer", req.PauseBalancer(req.ctx)
 	})
 	resume := change(&cobra.Command{
 		Use:     "resume",
 		Short:   "Start automatic placement again",
 		Example: `  tso balancer resume`,
 	}, func(req *draft, _ []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_ResumeBalancer{ResumeBalancer: &tsov1.ResumeBalancer{}}
-		return "resumed the balancer", nil
+		return "resumed the balancer", req.ResumeBalancer(req.ctx)
 	})
 	root.AddCommand(family("balancer", "Pause and resume automatic placement", pause, resume))
 	root.AddCommand(change(&cobra.Command{
@@ -37,7 +33,6 @@ still leaves pinned groups alone, and merges none before the store's --merge-aft
 		Example: `  tso rebalance --dry-run
   tso rebalance`,
 	}, func(req *draft, _ []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_Rebalance{Rebalance: &tsov1.Rebalance{}}
-		return "rebalanced", nil
+		return "rebalanced", req.Rebalance(req.ctx)
 	}))
 }

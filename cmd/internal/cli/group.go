@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	public "github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 func init() {
@@ -26,8 +26,10 @@ func groupMerge() *cobra.Command {
 	groupFlag(cmd, &into, "into", "the `GROUP` that remains")
 	return change(cmd, func(req *draft, args []string) (string, error) {
 		sources, err := parseIDs("group", args)
-		req.Operation = &tsov1.ChangeRequest_MergeGroups{MergeGroups: &tsov1.MergeGroups{Sources: sources, Into: into}}
-		return fmt.Sprintf("merged %s into group %d", report.Some("group", sources), into), err
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("merged %s into group %d", report.Some("group", sources), into), req.MergeGroups(req.ctx, public.GroupID(into), asGroups(sources)...)
 	})
 }
 
@@ -44,8 +46,15 @@ func groupSplit() *cobra.Command {
 	return change(cmd, func(req *draft, args []string) (string, error) {
 		group, groupErr := ids.Parse("group", args[0])
 		tenants, tenantsErr := parseIDs("tenant", leaving)
-		req.Operation = &tsov1.ChangeRequest_SplitGroup{SplitGroup: &tsov1.SplitGroup{Group: group, Tenants: tenants}}
-		return fmt.Sprintf("split %s of group %d into a new group", report.Some("tenant", tenants), group), cmp.Or(groupErr, tenantsErr)
+		if err := cmp.Or(groupErr, tenantsErr); err != nil {
+			return "", err
+		}
+		made, err := req.SplitGroup(req.ctx, public.GroupID(group), asTenants(tenants)...)
+		effect := fmt.Sprintf("split %s of group %d into a new group", report.Some("tenant", tenants), group)
+		if made != 0 {
+			effect, req.json = fmt.Sprintf("%s: group %d", effect, made), map[string]any{"group": ids.GroupID(made)}
+		}
+		return effect, err
 	})
 }
 
@@ -64,8 +73,10 @@ func groupHandover() *cobra.Command {
 			return "", err
 		}
 		groups, err := parseIDs("group", args)
-		req.Operation = &tsov1.ChangeRequest_HandOverGroups{HandOverGroups: &tsov1.HandOverGroups{Groups: groups, To: to}}
-		return fmt.Sprintf("handed %s over to %s", report.Some("group", groups), to), err
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("handed %s over to %s", report.Some("group", groups), to), req.HandOverGroups(req.ctx, to, asGroups(groups)...)
 	})
 }
 
@@ -77,8 +88,10 @@ func groupPin() *cobra.Command {
 		Example: `  tso group pin 1 2`,
 	}, func(req *draft, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
-		req.Operation = &tsov1.ChangeRequest_PinGroups{PinGroups: &tsov1.PinGroups{Groups: groups}}
-		return "pinned " + report.Some("group", groups), err
+		if err != nil {
+			return "", err
+		}
+		return "pinned " + report.Some("group", groups), req.PinGroups(req.ctx, asGroups(groups)...)
 	})
 }
 
@@ -89,7 +102,9 @@ func groupUnpin() *cobra.Command {
 		Example: `  tso group unpin 1 2`,
 	}, func(req *draft, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
-		req.Operation = &tsov1.ChangeRequest_UnpinGroups{UnpinGroups: &tsov1.UnpinGroups{Groups: groups}}
-		return "unpinned " + report.Some("group", groups), err
+		if err != nil {
+			return "", err
+		}
+		return "unpinned " + report.Some("group", groups), req.UnpinGroups(req.ctx, asGroups(groups)...)
 	})
 }

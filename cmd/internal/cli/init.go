@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/core/report"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // --overrule lets init or restore go ahead while a running process remembers an earlier cluster, which would otherwise
@@ -15,7 +14,7 @@ import (
 const overruleUsage = "go ahead though running processes remember an earlier cluster"
 
 func init() {
-	var layout tsov1.Init
+	var groups, tenants uint64
 	cmd := &cobra.Command{
 		Use:   "init --groups G [--tenants T]",
 		Short: "Make a new cluster's groups and tenants",
@@ -23,11 +22,15 @@ func init() {
 tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 		Example: `  tso init --groups 2000 --tenants 40000`,
 	}
-	cmd.Flags().Uint64Var(&layout.Groups, "groups", 0, "groups to make")
-	cmd.Flags().Uint64Var(&layout.Tenants, "tenants", 0, "tenants to make")
+	cmd.Flags().Uint64Var(&groups, "groups", 0, "groups to make")
+	cmd.Flags().Uint64Var(&tenants, "tenants", 0, "tenants to make")
 	overrule := cmd.Flags().Bool("overrule", false, overruleUsage)
 	root.AddCommand(change(cmd, func(req *draft, _ []string) (string, error) {
-		req.Operation, req.overrule = &tsov1.ChangeRequest_Init{Init: &layout}, *overrule
-		return fmt.Sprintf("initialised with %s in %s", report.Count(int(layout.Tenants), "tenant"), report.Count(int(layout.Groups), "group")), nil
+		if *overrule && !req.dryRun {
+			if err := req.store.OverruleAll(req.ctx); err != nil {
+				return "", err
+			}
+		}
+		return fmt.Sprintf("initialised with %s in %s", report.Count(int(tenants), "tenant"), report.Count(int(groups), "group")), req.Init(req.ctx, groups, tenants)
 	}))
 }

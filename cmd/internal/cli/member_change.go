@@ -2,16 +2,13 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/address"
-	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
-	"github.com/ledgerline/tso/internal/base/version"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -24,48 +21,10 @@ earlier members started from such disks, cut off from the rest, they would run a
 const keepItEven = `End with 4 or 6 members. An odd number leaves a vacant seat, which counts as a dead member.
 To swap one member for another, use "tso member replace".`
 
-// memberChange is a command's arguments, and the store as the command found it.
+// memberChange is a change that a command plans, and says the effect of.
 type memberChange struct {
-	addresses, destroyed []string
-	report.Store
-	// known says that Store is the leader's word. Otherwise it may be out of date, or empty.
-	known bool
-	warn  func(string)
-}
-
-// counts reports whether an address is that of a member, and not of one that is joining or leaving.
-func (c memberChange) counts(address string) bool {
-	return slices.Contains(report.MemberStates, c.member(address).State)
-}
-
-// member returns the zero Member for an address that the store does not list.
-func (c memberChange) member(address string) report.Member {
-	for _, m := range c.Members {
-		if m.Address == ids.Address(address) {
-			return m
-		}
-	}
-	return report.Member{}
-}
-
-// named returns how many of the command's addresses are members'.
-func (c memberChange) named() (members int) {
-	for _, address := range c.addresses {
-		if c.counts(address) {
-			members++
-		}
-	}
-	return members
-}
-
-func (c memberChange) add(address string) *tsov1.ChangeRequest {
-	add := &tsov1.AddMember{Address: address, Destroyed: c.destroyed}
-	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddMember{AddMember: add}}
-}
-
-func (c memberChange) remove(address, replacement string) *tsov1.ChangeRequest {
-	remove := &tsov1.RemoveMember{Address: address, Destroyed: c.destroyed, Replacement: replacement}
-	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveMember{RemoveMember: remove}}
+	admin.MemberChange
+	warn func(string)
 }
 
 // changeMembers makes cmd a command that changes the store's members, in the steps that plan returns. Each is safe to repeat.
@@ -76,32 +35,24 @@ func changeMembers(cmd *cobra.Command, plan func(memberChange) (steps []*tsov1.C
 	var destroyed []string
 	addressesFlag(cmd.Flags(), &destroyed, "destroyed", address.NoPort, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
 	return change(cmd, func(req *draft, args []string) (string, error) {
-		args, err := address.ParseList(address.NoPort, args...) // A change of members is no place for a guess.
+		args, err := address.ParseList(address.NoPort, args...)
 		if err != nil {
 			return "", err
 		}
 		if err := cmd.ValidateArgs(args); err != nil {
 			return "", err
 		}
-		for i, named := range args {
-			if slices.Contains(args[:i], address.AsIn(args[:i], named)) {
-				return "", fmt.Errorf("%s is named twice; to keep a member's address, start the new machine there on an empty directory, with no command", named)
-			}
-		}
-		before, err := req.before()
+		prepared, before, err := req.store.PrepareMemberChange(req.ctx, args, destroyed)
 		if err != nil {
 			return "", err
 		}
 		warnIfUnconfirmed(cmd, before)
-		warn := func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
-		listed := report.List(before.Store.Members, func(m report.Member) string { return string(m.Address) })
-		asListed := func(typed string) string { return address.AsIn(listed, typed) }
-		steps, effect, err := plan(memberChange{report.List(args, asListed), report.List(destroyed, asListed), before.Store, !before.Unconfirmed, warn})
+		steps, effect, err := plan(memberChange{prepared, func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }})
 		if err != nil {
 			return "", err
 		}
-		req.Operation, req.then = steps[0].Operation, steps[1:]
-		return effect, nil
+		_, err = req.store.ChangeInSteps(req.ctx, steps...)
+		return effect, err
 	})
 }
 
@@ -121,10 +72,8 @@ members learn of them by themselves, and keep their command lines.
 }
 
 func planAddition(c memberChange) ([]*tsov1.ChangeRequest, string, error) {
-	if size := c.Size() + len(c.addresses) - c.named(); c.known && size > catalog.MaxMembers {
-		return nil, "", fmt.Errorf("the store would have %d members, and %d is the most that it can have; use `tso member replace`", size, catalog.MaxMembers)
-	}
-	return report.List(c.addresses, c.add), fmt.Sprintf("added %s to the store\n%s", strings.Join(c.addresses, " and "), oldCopies), nil
+	steps, err := c.Addition()
+	return steps, fmt.Sprintf("added %s to the store\n%s", strings.Join(c.Addresses, " and "), oldCopies), err
 }
 
 func memberRemove() *cobra.Command {
@@ -147,36 +96,26 @@ its disk, and then name it with --destroyed.
 // planRemoval lets the removal of an address that is no member's succeed, so that the command is safe to repeat. But it says
 // so, since the address may be another name for a member, whose disk must be kept.
 func planRemoval(c memberChange) (steps []*tsov1.ChangeRequest, effect string, _ error) {
-	switch size := c.Size() - c.named(); {
-	case c.named() == 0:
-	case size < quorum.FewestMembers:
-		return nil, "", fmt.Errorf("the store would have %d members, and %d is the fewest that it can have; add some first", size, quorum.FewestMembers)
-	case quorum.Of(size).HasVacantSeat():
-		c.warn("This will leave the store with " + report.CostOfAVacantSeat(size))
+	steps, err := c.Removal()
+	if err != nil {
+		return nil, "", err
+	}
+	if left, shrinks := c.Left(); shrinks && quorum.Of(left).HasVacantSeat() {
+		c.warn("This will leave the store with " + report.CostOfAVacantSeat(left))
 	}
 	var said []string
 	advice := ""
-	for _, address := range c.addresses {
-		member, at := c.member(address), len(steps)
-		if !member.Voter {
-			at = 0 // The store may need the other until this one is gone.
-		}
-		steps = slices.Insert(steps, at, c.remove(address, ""))
+	for _, address := range c.Addresses {
 		switch {
-		case !c.known:
+		case !c.Known:
 			said, advice = append(said, address+" is not a member of the store now\nIf it was one, stop it and destroy its data directory."), "\n"+oldCopies
-		case member.Address != "":
+		case c.Member(address).Address != "":
 			said, advice = append(said, "removed "+address+" from the store\nStop it and destroy its data directory."), "\n"+oldCopies
 		default:
-			said = append(said, "nothing was removed: "+c.notAMember(address))
+			said = append(said, "nothing was removed: "+c.NotAMember(address))
 		}
 	}
 	return steps, strings.Join(said, "\n") + advice, nil
-}
-
-func (c memberChange) notAMember(address string) string {
-	members := report.List(c.Members, func(m report.Member) string { return string(m.Address) })
-	return fmt.Sprintf("%s is not among the store's members, which are %s", address, strings.Join(members, ", "))
 }
 
 func memberReplace() *cobra.Command {
@@ -198,27 +137,17 @@ A machine that takes over a dead member's address needs no command, and that is 
 }
 
 func planReplacement(c memberChange) ([]*tsov1.ChangeRequest, string, error) {
-	old, newcomer := c.addresses[0], c.addresses[1]
-	// An earlier build, as leader, would remove the old member without waiting for the newcomer.
-	if i := slices.IndexFunc(c.Members, func(m report.Member) bool { return m.Reachable && m.Newest < version.Third }); i >= 0 {
-		return nil, "", fmt.Errorf("nothing was replaced: %s runs %s, which lacks this command; upgrade it, or use `tso member add` and `tso member remove`", c.Members[i].Address, c.Members[i].Name)
+	old, newcomer := c.Addresses[0], c.Addresses[1]
+	steps, err := c.Replacement()
+	if err != nil {
+		return nil, "", err
 	}
-	// Halfway through a replacement, both count or neither does, and the store is odd.
-	switch checked := c.Size() > 0 && !quorum.Of(c.Size()).HasVacantSeat(); {
-	case checked && c.named() == 0:
-		return nil, "", fmt.Errorf("nothing was replaced: %s", c.notAMember(old))
-	case checked && c.named() == 2:
-		return nil, "", fmt.Errorf("nothing was replaced: %s is a member already; to do without %s, use `tso member remove`", newcomer, old)
-	}
-	// The store would have a vacant seat for as long as it waited. It still waits for a member that is healthy.
-	c.destroyed = append(c.destroyed, old)
-	steps := []*tsov1.ChangeRequest{c.remove(old, newcomer), c.add(newcomer)}
-	if !c.known {
+	if !c.Known {
 		return steps, fmt.Sprintf("%s is a member of the store now, and %s is not\nIf it was one, stop it and destroy its data directory.\n%s", newcomer, old, oldCopies), nil
 	}
-	if c.member(old).Address == "" {
+	if c.Member(old).Address == "" {
 		added := "added " + newcomer
-		if c.counts(newcomer) {
+		if c.Counts(newcomer) {
 			added = newcomer + " is a member already"
 		}
 		const advice = "If an earlier command removed it, stop it and destroy its data directory.\n" + oldCopies

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -27,7 +28,7 @@ func TestChangeOfMembersSaysWhatItDoes(t *testing.T) {
 		"a replacement that is repeated":        {planReplacement, confirmed, "b c d e", "a e", "If an earlier command removed it, stop it and destroy"},
 	} {
 		var said string
-		change := memberChange{addresses: strings.Fields(c.args), known: c.known, warn: func(text string) { said += text }}
+		change := memberChange{admin.MemberChange{Addresses: strings.Fields(c.args), Known: c.known}, func(text string) { said += text }}
 		for address := range strings.FieldsSeq(c.members) {
 			change.Members = append(change.Members, report.Member{Address: ids.Address(address), State: "voter"})
 		}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso"
+	public "github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/listing"
 	"github.com/ledgerline/tso/internal/base/address"
@@ -18,7 +20,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/net/convert"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 const (
@@ -132,73 +133,49 @@ func warnIfUnconfirmed(cmd *cobra.Command, status report.Status) {
 	}
 }
 
-// draft is the request for a change, while a command fills it in.
+// draft is what a command makes its change with. Under --dry-run its changes are only checked.
 type draft struct {
-	tsov1.ChangeRequest
-	// before fetches an outline of the status with the limits of some tenants, for a command whose sentence depends on it. It
-	// may be Unconfirmed.
-	before   func(limitsOf ...uint64) (report.Status, error)
-	overrule bool // First overrule the store's witnesses.
-	// then are further changes, each made once the one before is complete. A dry run leaves them out.
-	then []*tsov1.ChangeRequest
-	// outcome, if set, words the store's answer, in place of the command's sentence.
-	outcome func(*tsov1.ChangeResponse) result
+	*public.Client
+	ctx    context.Context
+	store  admin.Client // For what the public client does not offer.
+	dryRun bool
+	json   any // What --json prints once the change is complete.
 }
 
-// change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
-// returns the sentence to print once the change is complete.
-func change(cmd *cobra.Command, describe func(req *draft, args []string) (string, error)) *cobra.Command {
-	req := new(draft)
+// before fetches an outline of the status with the limits of some tenants, for a command whose sentence depends on it. It may
+// be Unconfirmed.
+func (d *draft) before(limitsOf ...uint64) (report.Status, error) {
+	return d.store.PatientOutline(d.ctx, report.Focus{LimitsOf: convert.IDs[ids.TenantID](limitsOf)})
+}
+
+// change makes cmd an operator's command that changes the cluster. The run function makes the change, and returns the
+// sentence to print.
+func change(cmd *cobra.Command, run func(req *draft, args []string) (string, error)) *cobra.Command {
 	// A dry run shows what a change would do, or why it would be refused; there is nothing to measure. It is off
 	// because it changes nothing. Turn it on before a change that cannot be undone. No journal entry covers it.
-	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
+	dryRun := cmd.Flags().Bool("dry-run", false, "check the change and print its plan, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		req.before = func(limitsOf ...uint64) (report.Status, error) {
-			return store.PatientOutline(ctx, report.Focus{LimitsOf: convert.IDs[ids.TenantID](limitsOf)})
+		var plan []report.Transfer
+		if *dryRun {
+			store.Plan = &plan
 		}
-		effect, err := describe(req, args)
-		if err == nil && req.overrule && !req.DryRun {
-			err = store.OverruleAll(ctx)
+		req := &draft{public.Over(store), ctx, store, *dryRun, map[string]any{"done": true}}
+		effect, err := run(req, args)
+		if *dryRun {
+			return planned(effect, plan), err
 		}
-		if err != nil {
-			return result{}, err
-		}
-		done, err := store.Change(ctx, &req.ChangeRequest)
-		for _, next := range req.then {
-			if err == nil && !req.DryRun {
-				done, err = store.Change(ctx, next)
-			}
-		}
-		switch {
-		case err != nil && ctx.Err() != nil:
-			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)
-		case err != nil && strings.Contains(err.Error(), "no operation that this store knows"): // Release 0.1.0 has no code for this.
-			return result{}, fmt.Errorf("%w\nthe store's build is older than this command; see `tso upgrade status`", err)
-		case err != nil:
-			return result{}, err
-		case req.outcome != nil && req.DryRun:
-			return planned(req.outcome(done).text, done.Plan)
-		case req.outcome != nil:
-			return req.outcome(done), nil
-		case req.DryRun:
-			return planned(effect, done.Plan)
-		case done.Group != 0:
-			return result{fmt.Sprintf("%s: group %d", effect, done.Group), map[string]any{"group": ids.GroupID(done.Group)}}, nil
-		}
-		return result{effect, map[string]any{"done": true}}, nil
+		return result{effect, req.json}, err
 	})
 }
 
 // planned returns the output of a dry run.
-func planned(effect string, planJSON string) (result, error) {
-	var plan []report.Transfer
-	err := json.Unmarshal([]byte(planJSON), &plan)
+func planned(effect string, plan []report.Transfer) result {
 	var text strings.Builder
 	fmt.Fprintf(&text, "dry run: nothing has changed\nwould have: %s\nthat takes %s", effect, report.Count(len(plan), "transfer"))
 	for _, t := range plan {
 		fmt.Fprintf(&text, "\n  %v", t)
 	}
-	return result{text.String(), map[string]any{"dry_run": true, "transfers": plan}}, err
+	return result{text.String(), map[string]any{"dry_run": true, "transfers": report.OrEmpty(plan)}}
 }
 
 // family returns a command that only groups subcommands, and shows the first example of each. The command rejects
@@ -227,6 +204,9 @@ func parseIDs(noun string, words []string) (all []uint64, _ error) {
 	}
 	return all, nil
 }
+
+func asTenants(numbers []uint64) []tso.TenantID  { return convert.IDs[tso.TenantID](numbers) }
+func asGroups(numbers []uint64) []public.GroupID { return convert.IDs[public.GroupID](numbers) }
 
 // groupFlag gives cmd a flag that names a group.
 func groupFlag(cmd *cobra.Command, id *uint64, name, usage string) {

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // checkStopped returns an error if a member of a backup's cluster answers.
@@ -54,7 +53,6 @@ halts if it ever starts again. This command ends those calls, and nothing can un
 Run it only once the old members' disks have been destroyed.`,
 		Example: `  tso member forget-replaced`,
 	}, func(req *draft, _ []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_ForgetReplaced{ForgetReplaced: &tsov1.ForgetReplaced{}}
-		return "the members call no earlier cluster now", nil
+		return "the members call no earlier cluster now", req.ForgetReplaced(req.ctx)
 	})
 }

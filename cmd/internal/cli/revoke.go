@@ -76,7 +76,7 @@ func (r revocation) run(ctx context.Context, store admin.Client, what string, ad
 	}
 	switch {
 	case r.dryRun:
-		return planned(strings.Join(lines, "; "), "[]")
+		return planned(strings.Join(lines, "; "), nil), nil
 	case r.register == "":
 		// The file may also hold intermediate authorities, and appending those would revoke every holder.
 		only := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: chosen[0].X509.Raw})

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"github.com/spf13/cobra"
-
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 func init() {
@@ -17,8 +15,10 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		Example: `  tso server drain 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {
 		server, err := serverNamed(args[0], req.before)
-		req.Operation = &tsov1.ChangeRequest_DrainServer{DrainServer: &tsov1.DrainServer{Address: server}}
-		return "drained " + server, err
+		if err != nil {
+			return "", err
+		}
+		return "drained " + server, req.DrainServer(req.ctx, server)
 	})
 	undrain := change(&cobra.Command{
 		Use:     "undrain SERVER",
@@ -26,8 +26,10 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		Example: `  tso server undrain 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {
 		server, err := serverNamed(args[0], req.before)
-		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: server}}
-		return "undrained " + server, err
+		if err != nil {
+			return "", err
+		}
+		return "undrained " + server, req.UndrainServer(req.ctx, server)
 	})
 	remove := change(&cobra.Command{
 		Use:   "remove SERVER",
@@ -37,8 +39,10 @@ Drain the server and stop it first. If it is ever started again, it registers as
 		Example: `  tso server remove 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {
 		server, err := serverNamed(args[0], req.before)
-		req.Operation = &tsov1.ChangeRequest_RemoveServer{RemoveServer: &tsov1.RemoveServer{Address: server}}
-		return "forgotten " + server, err
+		if err != nil {
+			return "", err
+		}
+		return "forgotten " + server, req.RemoveServer(req.ctx, server)
 	})
 	root.AddCommand(family("server", "List, show, drain, undrain and remove timestamp servers", serverList(), serverShow(), drain, undrain, remove))
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/core/report"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 func init() {
@@ -30,8 +29,10 @@ Every store member must be up, and every running process must have the newer bui
 		Example: `  tso upgrade finalize --dry-run
   tso upgrade finalize`,
 	}, func(req *draft, _ []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_FinalizeUpgrade{FinalizeUpgrade: &tsov1.FinalizeUpgrade{}}
 		before, err := req.before()
+		if err == nil {
+			err = req.FinalizeUpgrade(req.ctx)
+		}
 		if before.Unconfirmed {
 			return "finalized any upgrade that was under way; `tso upgrade status` gives the cluster's version", err
 		}

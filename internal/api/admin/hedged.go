@@ -87,7 +87,7 @@ func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context
 			case a.err == nil:
 				return a
 			case isPermanent(s):
-				return answer[T]{err: cmp.Or(trust.Rejection(a.err), errors.New(s.Message()))}
+				return answer[T]{err: cmp.Or(trust.Rejection(a.err), error(refusal(s.Message())))}
 			case s.Code() == codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
 			default:
 				failures[a.from] = s
@@ -172,6 +172,17 @@ func notLeader(s *status.Status) *tsov1.NotLeader {
 	}
 	return nil
 }
+
+// ErrRefused is wrapped by the error of a call that would fail again.
+var ErrRefused = errors.New("the store has refused")
+
+// refusal is an ErrRefused, in the words that a person is shown.
+type refusal string
+
+func refuse(format string, args ...any) error { return refusal(fmt.Sprintf(format, args...)) }
+
+func (r refusal) Error() string { return string(r) }
+func (refusal) Unwrap() error   { return ErrRefused }
 
 // ErrUnreachable means that the call failed at every address, and no address answered as a store member.
 var ErrUnreachable = errors.New("no store member can be reached")

@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/tso/internal/base/address"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// MemberChange is the addresses that an operator has named, and the store as it was found. Addition, Removal and Replacement
+// turn it into steps for ChangeInSteps, each of which is safe to repeat.
+type MemberChange struct {
+	Addresses, Destroyed []string
+	report.Store
+	// Known says that Store is the leader's word. Otherwise it may be out of date, or empty.
+	Known bool
+}
+
+// PrepareMemberChange reads addresses, and spells each as the store does. It also returns the outline that it went by.
+func (c Client) PrepareMemberChange(ctx context.Context, addresses, destroyed []string) (none MemberChange, before report.Status, err error) {
+	var lists [2][]string
+	for i, typed := range [][]string{addresses, destroyed} {
+		for _, text := range typed {
+			parsed, err := address.Parse(address.NoPort, text) // A change of members is no place for a guess.
+			if err != nil {
+				return none, before, err
+			}
+			lists[i] = append(lists[i], parsed)
+		}
+	}
+	addresses, destroyed = lists[0], lists[1]
+	for i, named := range addresses {
+		if slices.Contains(addresses[:i], address.AsIn(addresses[:i], named)) {
+			return none, before, refuse("%s is named twice; to keep a member's address, start the new machine there on an empty directory, with no command", named)
+		}
+	}
+	before, err = c.PatientOutline(ctx, report.Focus{})
+	change := MemberChange{Store: before.Store, Known: !before.Unconfirmed}
+	asListed := func(typed string) string { return address.AsIn(change.listed(), typed) }
+	change.Addresses, change.Destroyed = report.List(addresses, asListed), report.List(destroyed, asListed)
+	return change, before, err
+}
+
+// Addition returns the steps that add the addresses.
+func (c MemberChange) Addition() ([]*tsov1.ChangeRequest, error) {
+	if size := c.Size() + len(c.Addresses) - c.named(); c.Known && size > catalog.MaxMembers {
+		return nil, refuse("the store would have %d members, and %d is the most that it can have; use `tso member replace`", size, catalog.MaxMembers)
+	}
+	return report.List(c.Addresses, c.add), nil
+}
+
+// Removal returns the steps that remove the addresses. That of an address which is no member's succeeds.
+func (c MemberChange) Removal() (steps []*tsov1.ChangeRequest, _ error) {
+	if left, shrinks := c.Left(); shrinks && left < quorum.FewestMembers {
+		return nil, refuse("the store would have %d members, and %d is the fewest that it can have; add some first", left, quorum.FewestMembers)
+	}
+	for _, address := range c.Addresses {
+		at := len(steps)
+		if !c.Member(address).Voter {
+			at = 0 // The store may need the other until this one is gone.
+		}
+		steps = slices.Insert(steps, at, c.remove(address, ""))
+	}
+	return steps, nil
+}
+
+// Left returns how many members a Removal leaves, and whether that is fewer than now.
+func (c MemberChange) Left() (members int, shrinks bool) { return c.Size() - c.named(), c.named() > 0 }
+
+// Replacement returns the steps that put the second of two addresses in place of the first.
+func (c MemberChange) Replacement() ([]*tsov1.ChangeRequest, error) {
+	old, newcomer := c.Addresses[0], c.Addresses[1]
+	// An earlier build, as leader, would remove the old member without waiting for the newcomer.
+	if i := slices.IndexFunc(c.Members, func(m report.Member) bool { return m.Reachable && m.Newest < version.Third }); i >= 0 {
+		return nil, refuse("nothing was replaced: %s runs %s, which lacks this command; upgrade it, or use `tso member add` and `tso member remove`", c.Members[i].Address, c.Members[i].Name)
+	}
+	// Halfway through a replacement, both count or neither does, and the store is odd.
+	switch checked := c.Size() > 0 && !quorum.Of(c.Size()).HasVacantSeat(); {
+	case checked && c.named() == 0:
+		return nil, refuse("nothing was replaced: %s", c.NotAMember(old))
+	case checked && c.named() == 2:
+		return nil, refuse("nothing was replaced: %s is a member already; to do without %s, use `tso member remove`", newcomer, old)
+	}
+	// The store would have a vacant seat for as long as it waited. It still waits for a member that is healthy.
+	c.Destroyed = append(c.Destroyed, old)
+	return []*tsov1.ChangeRequest{c.remove(old, newcomer), c.add(newcomer)}, nil
+}
+
+// NotAMember says that the store does not list an address.
+func (c MemberChange) NotAMember(address string) string {
+	return fmt.Sprintf("%s is not among the store's members, which are %s", address, strings.Join(c.listed(), ", "))
+}
+
+func (c MemberChange) listed() []string {
+	return report.List(c.Members, func(m report.Member) string { return string(m.Address) })
+}
+
+// Counts reports whether an address is that of a member, and not of one that is joining or leaving.
+func (c MemberChange) Counts(address string) bool {
+	return slices.Contains(report.MemberStates, c.Member(address).State)
+}
+
+// Member returns the zero Member for an address that the store does not list.
+func (c MemberChange) Member(address string) report.Member {
+	for _, m := range c.Members {
+		if m.Address == ids.Address(address) {
+			return m
+		}
+	}
+	return report.Member{}
+}
+
+// named returns how many of the command's addresses are members'.
+func (c MemberChange) named() (members int) {
+	for _, address := range c.Addresses {
+		if c.Counts(address) {
+			members++
+		}
+	}
+	return members
+}
+
+func (c MemberChange) add(address string) *tsov1.ChangeRequest {
+	add := &tsov1.AddMember{Address: address, Destroyed: c.Destroyed}
+	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddMember{AddMember: add}}
+}
+
+func (c MemberChange) remove(address, replacement string) *tsov1.ChangeRequest {
+	remove := &tsov1.RemoveMember{Address: address, Destroyed: c.Destroyed, Replacement: replacement}
+	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveMember{RemoveMember: remove}}
+}
