@@ -55,3 +55,15 @@ func TestLongestMembershipFitsAServersMessage(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The primary of a very busy tenant reads one such message for each turn of each forwarder.
+func BenchmarkReadForwardedRequest(b *testing.B) {
+	request := wire.Request{ID: 1 << 60, Cluster: 1 << 60, Tenant: 1, Count: 40, Group: 1, Seen: ids.Position{Term: 1 << 40, Revision: 99}, Mode: wire.Standby, Combined: 40}
+	payload := (&msg.Message{Cluster: 1 << 60, Requests: []wire.Request{request}}).Encode()
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := readMessage(trust.Server, payload); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
