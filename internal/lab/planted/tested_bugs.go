@@ -181,6 +181,8 @@ var testedBugs = []bug{
 		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
 	plant("values that were taken by a frozen clock are not taken again", "core/server/ask.go",
 		" && !s.outdated(&p.taken)", "").caughtBy("internal/core/server", "TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind"),
+	plant("a waiting request keeps its group through a change of the view", "core/server/groups.go",
+		"s.views++", "").caughtBy("internal/core/server", "TestWaitingRequestFollowsItsTenantToAnotherServer"),
 	plant("busy servers renew as fast as the store answers", "core/server/early.go",
 		"max(s.store.pacer.Due(), h.OverlapDue())", "h.OverlapDue()").caughtBy(simulator+"overload", "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
 
