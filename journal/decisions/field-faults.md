@@ -34,8 +34,9 @@ The store may dismiss it once meanwhile, while it leads nothing. The simulator h
 ## Names with several addresses
 
 To move datagrams to the next address at each silence was the first idea. But `localhost` has an IPv6 address at which
-nobody may listen, so one lost datagram would cost two. They move to the next address that takes a TCP connection.
-That cannot tell a paused member, so each dial begins one address further, and a command that is slow asks every address.
+nobody may listen, so one lost datagram would cost two. The second was to move to the next that takes a TCP connection.
+A paused member does, and cost a client on streams 7 s. So a probe now waits for the process to hang up. A member that is
+cut off answers too, so each dial begins one address further, and a command that is slow asks every address.
 With the first of four members paused, cut off, killed or off, a new client took 0.1 to 1.4 s, and a command 0.3 s at most.
 
 ## The source of a reply

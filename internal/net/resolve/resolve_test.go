@@ -74,17 +74,26 @@ func TestDNSThatRotatesItsAnswersMovesNobody(t *testing.T) {
 	}
 }
 
-func TestASilentAddressGivesWayToTheNextThatConnects(t *testing.T) {
-	listening := func() netip.AddrPort {
+func TestASilentAddressGivesWayToTheNextThatAnswers(t *testing.T) {
+	listening := func(answers bool) netip.AddrPort {
 		l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { l.Close() })
+		go func() {
+			for answers {
+				conn, err := l.Accept()
+				if err != nil {
+					return
+				}
+				conn.Close()
+			}
+		}()
 		return netip.MustParseAddrPort(l.Addr().String())
 	}
-	paused, dead, live := listening(), netip.MustParseAddrPort("127.0.0.1:1"), listening()
-	for want, listed := range map[netip.AddrPort][]netip.AddrPort{live: {paused, dead, live}, paused: {paused, dead}} {
+	paused, dead, first, last := listening(false), netip.MustParseAddrPort("127.0.0.1:1"), listening(true), listening(true)
+	for want, listed := range map[netip.AddrPort][]netip.AddrPort{last: {dead, paused, last}, first: {first, dead}} {
 		r := New(t.Context(), net.IPv4zero, nil)
 		n := r.getOrCreate(peer)
 		n.list(listed...)

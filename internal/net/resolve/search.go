@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,11 +12,15 @@ import (
 )
 
 // A name's addresses may be those of several processes, or of one that listens at only some. Silence does not say which, and
-// after one lost datagram a blind move could leave the only address that works. So datagrams move to the next address that
-// takes a TCP connection.
+// after one lost datagram a blind move could leave the only address that works. So datagrams move to the next address at
+// which a process answers by TCP.
 
-// searchPause is how long an address that a search has chosen is spared the next search.
-const searchPause = 500 * time.Millisecond
+const (
+	// searchPause is how long an address that a search has chosen is spared the next search.
+	searchPause = 500 * time.Millisecond
+	// searchTimeout is time to get past a zone's two members, and a third that is far.
+	searchTimeout = 5 * dial.HedgeDelay
+)
 
 // search moves a silent peer's datagrams, unless they have just moved. The caller holds r.mu.
 func (r *Resolver) search(n *name) {
@@ -25,7 +30,7 @@ func (r *Resolver) search(n *name) {
 	n.searching = true
 	silent, addresses := n.inUse, n.inTurn(1)
 	go func() {
-		found := r.firstToConnect(addresses)
+		found := r.firstToAnswer(r.life, texts(addresses))
 		r.mu.Lock()
 		if !found.IsValid() { // TCP may be blocked.
 			found = n.listed[(slices.Index(n.listed, silent)+1)%len(n.listed)]
@@ -41,13 +46,50 @@ func (r *Resolver) search(n *name) {
 	}()
 }
 
-func (r *Resolver) firstToConnect(addresses []netip.AddrPort) netip.AddrPort {
-	conn, address, err := dial.Dialer{Dialer: net.Dialer{LocalAddr: r.source}}.Dial(r.life, texts(addresses)...)
+// firstToAnswer probes each address in turn, without waiting long for the last. It returns an invalid one if none answers.
+func (r *Resolver) firstToAnswer(ctx context.Context, addresses []string) netip.AddrPort {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	results := make(chan netip.AddrPort, len(addresses))
+	for begun, ended := 0, 0; ended < len(addresses) && ctx.Err() == nil; {
+		if begun < len(addresses) {
+			go func(address string) { results <- r.probe(ctx, address) }(addresses[begun])
+			begun++
+		}
+		select {
+		case found := <-results:
+			if found.IsValid() {
+				return found
+			}
+			ended++
+		case <-time.After(dial.HedgeDelay):
+		}
+	}
+	return netip.AddrPort{}
+}
+
+// probe returns the address if a process there hangs up on an empty connection. A paused one's kernel only connects.
+func (r *Resolver) probe(ctx context.Context, address string) netip.AddrPort {
+	conn, err := (&net.Dialer{LocalAddr: r.source}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return netip.AddrPort{}
 	}
-	conn.Close()
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	_ = conn.(*net.TCPConn).CloseWrite() // If this fails, so does the read.
+	if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		return netip.AddrPort{}
+	}
 	return netip.MustParseAddrPort(address)
+}
+
+// answeringFirst puts first an address at which a process answers, if the addresses may be those of several processes.
+func (r *Resolver) answeringFirst(ctx context.Context, addresses []netip.AddrPort) []string {
+	all := texts(addresses)
+	if len(all) < 2 || netip.MustParseAddrPort(all[1]).Addr().Is4() != addresses[0].Addr().Is4() {
+		return all
+	}
+	return texts(append([]netip.AddrPort{r.firstToAnswer(ctx, all)}, addresses...))
 }
 
 // inTurn returns the name's addresses, beginning some steps after the one in use. Those of the other IP version come last,
