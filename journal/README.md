@@ -87,6 +87,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Serving TiKV's client](decisions/pd-adapter.md) †
 - [Any server answers for any tenant](decisions/any-server.md) †
 - [An agent for other languages](decisions/agent.md) †
+- [Libraries for C, C++, Rust and Java](decisions/libraries.md)
+- [A public package for control planes](decisions/admin-package.md)
 - [A detour for TiKV's client](decisions/detour.md) †
 - [Slack for TiKV's client](decisions/pd-slack.md) †
 - [Real transactions, and moving a tenant out](decisions/banks.md)

@@ -107,6 +107,18 @@ func TestClosingEndsEveryCallAndTheConnection(t *testing.T) {
 	})
 }
 
+// The thread sanitizer cannot see that the driver's threads take turns, since the test orders them from outside.
+func TestACallbackMayCloseItsClient(t *testing.T) {
+	each(t, []library{cAddress}, func(t *testing.T, l library) {
+		d, m := l.startWithMock(t)
+		blocked := d.Call(drivers.Blocking, 1, 1, ample)
+		p := m.accept()
+		p.call()
+		p.serve(d.Call(drivers.Closing, 2, 1, ample), 2)
+		wantError(t, blocked, "closed", final, "closed")
+	})
+}
+
 // The thread sanitizer allows no thread after a fork, and Java has no fork.
 func TestAChildProcessNeitherTakesNorSpoilsItsParentsAnswers(t *testing.T) {
 	each(t, []library{cAddress, rust}, func(t *testing.T, l library) {

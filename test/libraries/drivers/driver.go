@@ -35,6 +35,7 @@ const (
 	Async       Mode = "async"       // A callback in C, a task in Rust, and a stage of a future in Java.
 	Future      Mode = "future"      // C++'s std::future.
 	Nested      Mode = "nested"      // A blocking call, made in the callback or stage of an earlier one.
+	Closing     Mode = "closing"     // A call whose callback, in C, closes the client.
 	Interrupted Mode = "interrupted" // A blocking call, by a Java thread that has been interrupted.
 	Inherited   Mode = "inherited"   // A blocking call by a child process, which then closes its parent's client.
 	Reopened    Mode = "reopened"    // A blocking call by a child process, with a client of its own.

@@ -133,7 +133,8 @@ int main(int, char **argv) {
             if (wait(&status) < 0 || status != 0) return 1;
         } else {
             try {
-                client->reserve_async(tenant, count, timeout, [=](tso_result result) {
+                client->reserve_async(tenant, count, timeout, [=, &client](tso_result result) {
+                    if (mode == "closing") client.reset();
                     reply(tag, [&] { return mode == "nested" ? block() : tso::value(result); });
                 });
             } catch (const tso::Error &error) {
