@@ -16,7 +16,8 @@ type snapshot struct {
 	Ledger *Ledger `cbor:"2,keyasint"`
 }
 
-// These are the usual sizes in a snapshot: of a group or a server, of an offset or a command, and of a tenant in a list.
+// These are the usual sizes in a snapshot: of a group, a server, a command or an event, of an offset or a deletion, and
+// of a tenant in a list.
 const (
 	recordBytes = 128
 	offsetBytes = 32
@@ -24,11 +25,14 @@ const (
 )
 
 // Snapshot encodes the whole catalog. Catalogs that have applied the same log give equal bytes.
-func (c *Catalog) Snapshot() []byte { return c.Freeze()() }
+func (c *Catalog) Snapshot() []byte {
+	encode, _ := c.Freeze()
+	return encode()
+}
 
 // Freeze returns a function that gives the catalog's present Snapshot, from any goroutine and however the catalog has changed
-// meanwhile. Freeze copies no tenant, so nearly all the work is the function's.
-func (c *Catalog) Freeze() func() []byte {
+// meanwhile. It also returns about how large that is. Freeze copies no tenant, so nearly all the work is the function's.
+func (c *Catalog) Freeze() (encode func() []byte, size int) {
 	l := c.Ledger // Deletions, Merges and the trail's digests are only appended to, and other lists are replaced whole.
 	l.Boots, l.Creations = maps.Clone(l.Boots), maps.Clone(l.Creations)
 	l.DeletedAhead, l.PastOfAdvanced = maps.Clone(l.DeletedAhead), maps.Clone(l.PastOfAdvanced)
@@ -37,11 +41,12 @@ func (c *Catalog) Freeze() func() []byte {
 		l.Transfers[i] = new(*t)
 	}
 	for kind, events := range l.History.ByKind {
+		size += recordBytes * len(events)
 		l.History.ByKind[kind] = slices.Clone(events)
 	}
 	s := snapshot{View: *c.Whole(), Ledger: &l}
-	size := s.View.ApproximateBytes() + offsetBytes*(2*len(l.Accepted)+len(l.Deletions))
-	return func() []byte { return codec.EncodeLarge(s, size) }
+	size += s.View.ApproximateBytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
+	return func() []byte { return codec.EncodeLarge(s, size) }, size
 }
 
 // Load is the inverse of Snapshot. It refuses a catalog whose version this build cannot run.

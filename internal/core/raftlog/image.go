@@ -20,7 +20,8 @@ type Write struct {
 
 	// Data, if set, encodes the Snapshot's data, which the core has left out since that would take too long. It may be called from
 	// any goroutine.
-	Data func() []byte
+	Data      func() []byte
+	DataBytes int // About how many bytes Data will return.
 	// Compacts says that the write leaves the log as it was, apart from the entries that its Snapshot replaces. So nothing need wait
 	// until it is saved.
 	Compacts bool
@@ -29,7 +30,7 @@ type Write struct {
 // WithData returns the write with its Snapshot's data in place.
 func (w Write) WithData() Write {
 	if w.Data != nil {
-		w.Snapshot, w.Data = &pb.Snapshot{Data: w.Data(), Metadata: w.Snapshot.Metadata}, nil
+		w.Snapshot, w.Data, w.DataBytes = &pb.Snapshot{Data: w.Data(), Metadata: w.Snapshot.Metadata}, nil, 0
 	}
 	return w
 }
@@ -51,7 +52,7 @@ func Sum(writes ...Write) (sum Write) {
 func (w *Write) absorb(next Write) {
 	w.Padding += next.Padding
 	if next.Snapshot != nil {
-		w.Snapshot, w.Data, w.Entries = next.Snapshot, next.Data, nil
+		w.Snapshot, w.Data, w.DataBytes, w.Entries = next.Snapshot, next.Data, next.DataBytes, nil
 	}
 	if len(next.Entries) > 0 {
 		kept := len(w.Entries)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -18,10 +19,15 @@ import (
 )
 
 const (
-	// maxProposed is how many operators' submissions may be in the log and not yet applied. A transfer's fence queues
+	// maxProposed is how many entries of submissions may be in the log and not yet applied. A transfer's fence queues
 	// behind them all, while the sealed tenants get no timestamps. A submission that waits outside the log has sealed
 	// nothing yet, and so delays no tenant.
 	maxProposed = 16
+	// Small creations and deletions share entries, since an entry costs every member and server far more than one of them does.
+	// While maxPartFull entries are under way, the next waits to be filled. A full one is applied in a few milliseconds.
+	maxSharers       = 64
+	maxSharerTenants = 16
+	maxPartFull      = 2
 	// backlogLimit is how long submissions may keep waiting before all of them are refused as busy. If operators outpace
 	// a slow disk, the queue would otherwise grow until every command's caller had given up before its turn.
 	backlogLimit = 2 * time.Second
@@ -33,7 +39,23 @@ type submissions struct {
 	waitingSince      clock.Instant // When waiting was last empty.
 }
 
-func (s *submissions) any() bool { return len(s.waiting)+len(s.proposed) > 0 }
+// concernBalancer reports whether a round of the balancer could undo any of them.
+func (s *submissions) concernBalancer() bool {
+	concerns := func(submit *catalog.Submit) bool { return !submit.Operations[0].Churn() }
+	return slices.ContainsFunc(s.waiting, concerns) || slices.ContainsFunc(s.proposed, concerns)
+}
+
+// sharers returns how many of the first waiting submissions may share an entry, and whether that leaves room for another.
+func (s *submissions) sharers() (count int, hasRoom bool) {
+	for _, submit := range s.waiting {
+		op := &submit.Operations[0]
+		if count == maxSharers || !op.Churn() || len(op.Tenants) > maxSharerTenants {
+			return count, false
+		}
+		count++
+	}
+	return count, count < maxSharers
+}
 
 // mayBeSuperseded reports whether a command other than op names op's address, and the catalog does not show it yet.
 func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
@@ -214,10 +236,22 @@ func (m *Member) proposeWaiting() {
 		if next.Operations[0].Kind == catalog.Restore && (len(s.proposed) > 0 || !m.caughtUp()) {
 			return // The log may hold a copy of this restore already, and has room for only one whole backup.
 		}
-		if !m.propose(&catalog.Command{Submit: next}) {
+		count, hasRoom := 1, false
+		if m.catalog.Version >= version.Churn {
+			count, hasRoom = s.sharers()
+			count = max(count, 1)
+		}
+		if hasRoom && len(s.proposed) >= maxPartFull {
 			return
 		}
-		s.waiting, s.proposed = slices.Delete(s.waiting, 0, 1), append(s.proposed, next)
+		entry := *next
+		for _, more := range s.waiting[1:count] {
+			entry.More = append(entry.More, catalog.Submission{Request: more.Request, Operation: more.Operations[0]})
+		}
+		if !m.propose(&catalog.Command{Submit: &entry}) {
+			return
+		}
+		s.waiting, s.proposed = slices.Delete(s.waiting, 0, count), append(s.proposed, next)
 	}
 }
 

@@ -20,7 +20,7 @@ func (r *Replica) emptyImage() raftlog.Image {
 	c := catalog.New()
 	c.Applied = storage.Genesis
 	return raftlog.Image{
-		Snapshot:  r.snapshotOf(c),
+		Snapshot:  r.snapshotOf(c).Snapshot,
 		HardState: &pb.HardState{Term: new(storage.Genesis.Term), Commit: new(uint64(storage.Genesis.Revision))},
 	}
 }

@@ -96,26 +96,41 @@ func (r *Replica) sendLog(p *peers.Peer) {
 	image := r.Image()
 	image.HardState.Vote = nil // The vote is this member's, and must not become the receiver's.
 	p.LogSentAt = r.now
-	r.sendPeer(p, &msg.Message{JoinReply: raftlog.Encode(raftlog.Write(image))})
+	r.sendPeer(p, withImage(&msg.Message{JoinReply: []byte{}}, image, func(m *msg.Message, w raftlog.Write) { m.JoinReply = raftlog.Encode(w) }))
+}
+
+// Prepare loads the log in a large JoinReply. A shell may call it outside any event, to spare the member that work.
+func Prepare(message *msg.Message) {
+	if len(message.JoinReply) < msg.MinLargeBytes {
+		return
+	}
+	image, _, err := raftlog.Decode(message.JoinReply)
+	if err != nil {
+		return
+	}
+	if c, err := storage.Replay(image); err == nil {
+		message.SetLoaded(image, c)
+	}
 }
 
 // handleJoinReply installs another member's log, if it holds this member's nonce or must replace this member's log.
-func (r *Replica) handleJoinReply(from *peers.Peer, data []byte) {
-	if r.awaitsAppliedEntries() {
-		if image, _, err := raftlog.Decode(data); err == nil && image.Snapshot != nil {
-			r.becomeProvisional(image)
-		}
+func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
+	var err error
+	image, c := message.Loaded()
+	if c == nil {
+		image, _, err = raftlog.Decode(message.JoinReply)
+	}
+	if r.awaitsAppliedEntries() && err == nil && image.Snapshot != nil {
+		r.becomeProvisional(image)
 	}
 	if r.life.Installing() {
 		return
 	}
-	var c *catalog.Catalog
-	image, _, err := raftlog.Decode(data)
 	if err == nil && r.life.InRaft() && !r.yieldsTo(image) {
 		r.takeSnapshot(from, image)
 		return // This member does not need the whole log, which could take seconds to load.
 	}
-	if err == nil {
+	if err == nil && c == nil {
 		c, err = storage.Replay(image)
 	}
 	if err != nil {

@@ -2,10 +2,13 @@ package replica
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 )
 
 // persist queues one of Raft's own writes. A new commit index alone is not worth a sync.
@@ -42,11 +45,36 @@ func (r *Replica) persist(request *pb.Message) {
 	})
 }
 
-func (r *Replica) snapshotOf(c *catalog.Catalog) *pb.Snapshot {
-	return &pb.Snapshot{
-		Data:     c.Snapshot(),
-		Metadata: &pb.SnapshotMetadata{ConfState: r.confStateOf(c), Term: new(c.Applied.Term), Index: new(uint64(c.Applied.Revision))},
+// snapshotOf returns an image with only a snapshot of c. It leaves a large one for the shell to encode.
+func (r *Replica) snapshotOf(c *catalog.Catalog) raftlog.Image {
+	metadata := &pb.SnapshotMetadata{ConfState: r.confStateOf(c), Term: new(c.Applied.Term), Index: new(uint64(c.Applied.Revision))}
+	w := raftlog.Write{Snapshot: &pb.Snapshot{Metadata: metadata}}
+	w.Data, w.DataBytes = c.Freeze()
+	if w.DataBytes < msg.MinLargeBytes {
+		w = w.WithData()
 	}
+	return raftlog.Image(w)
+}
+
+// withImage returns a message once fill has put an image in it. If the image is large, the shell calls fill.
+func withImage(outline *msg.Message, image raftlog.Image, fill func(*msg.Message, raftlog.Write)) *msg.Message {
+	w := raftlog.Write(image)
+	if w.Data == nil {
+		fill(outline, w)
+		return outline
+	}
+	return outline.Large(w.DataBytes, func(m *msg.Message) { fill(m, w.WithData()) })
+}
+
+// sendSnapshot sends Raft's MsgSnap, with the catalog as it is now. Raft lets that be later than the snapshot that it has named.
+func (r *Replica) sendSnapshot(p *peers.Peer, message *pb.Message) {
+	p.SnapshotSent = r.now
+	origin := r.Origin()
+	r.sendPeer(p, withImage(&msg.Message{Raft: &msg.Raft{}}, r.snapshotOf(r.catalog), func(m *msg.Message, w raftlog.Write) {
+		filled := proto.CloneOf(message)
+		filled.Snapshot = w.Snapshot
+		m.Raft = &msg.Raft{Origin: origin, Data: assert.Must(proto.Marshal(filled))}
+	}))
 }
 
 // TakeWrites removes and returns the next batch to save, in order, or nil. The shell calls Saved once the batch is
@@ -55,8 +83,9 @@ func (r *Replica) TakeWrites() (writes []raftlog.Write) {
 	if !r.log.HasBatch() {
 		return nil
 	}
-	if r.log.Outgrows(0) && r.life.InRaft() && r.catalog.Applied.Revision > r.log.SnapshotRevision() {
-		writes = append(writes, r.log.Compact(r.snapshotOf(r.catalog)))
+	due := r.log.Outgrows(0) || r.log.SlowToReplay(r.catalog)
+	if due && r.life.InRaft() && r.catalog.Applied.Revision > r.log.SnapshotRevision() {
+		writes = append(writes, r.log.Compact(r.catalog, r.snapshotOf(r.catalog)))
 	}
 	return r.log.TakeBatch(r.now, writes)
 }

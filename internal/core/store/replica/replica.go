@@ -183,7 +183,7 @@ func (r *Replica) stepPeer(p *peers.Peer, message *msg.Message) (work Work) {
 	case message.Join != nil:
 		work.Forward = r.handleJoin(p, message.Join)
 	case message.JoinReply != nil:
-		r.handleJoinReply(p, message.JoinReply)
+		r.handleJoinReply(p, message)
 	case message.Forward != nil && r.Leading():
 		work.Forward = &catalog.Command{Boot: message.Forward.Boot, Proposal: message.Forward.Proposal, Note: message.Forward.Note}
 	}

@@ -86,7 +86,8 @@ func (r *Replica) deliver(messages []*pb.Message) {
 				continue // The save has ended since this member entered a restart, which may have gone ahead without the entries.
 			}
 			if message.GetType() == pb.MsgSnap {
-				p.SnapshotSent = r.now
+				r.sendSnapshot(p, message)
+				continue
 			}
 			r.sendPeer(p, &msg.Message{Raft: &msg.Raft{Origin: r.Origin(), Subject: r.subjectOf(message), Data: assert.Must(proto.Marshal(message))}})
 		}

@@ -33,7 +33,7 @@ func Replay(image raftlog.Image) (*catalog.Catalog, error) {
 
 // ReplayWithDeltas is Replay, and also returns the deltas since the snapshot, which some servers may not have received.
 func ReplayWithDeltas(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
-	c, err := catalog.Load(image.Snapshot.Data)
+	c, err := catalog.Load(raftlog.Write(image).WithData().Snapshot.Data)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -8,6 +8,7 @@ package storage
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
@@ -24,10 +26,16 @@ const (
 	defaultCompactBytes = 2 << 20
 	compactRatio        = 4
 	entryOverheadBytes  = 128
+	// However large the snapshot, the log must be quick to replay. It is compacted at maxGrownBytes, which may all be ceilings,
+	// or once its commands have taken maxEffort. Either is replayed in under a second.
+	maxGrownBytes = 32 << 20
+	maxEffort     = 400_000
 
 	// keptEntries is how many entries stay in memory behind a snapshot, so that a slightly slow member needs no
 	// snapshot.
 	keptEntries = 256
+	// keptBytes of entries stay too, if the snapshot is larger than that.
+	keptBytes = 4 << 20
 	// maxQueuedSteps bounds what a hung disk can pile up. Beyond it, appends are dropped.
 	maxQueuedSteps = 1024
 )
@@ -40,7 +48,7 @@ type Log struct {
 	// CompactBytes is about the least that the log grows by between snapshots. Zero means defaultCompactBytes.
 	CompactBytes int
 
-	saved *raft.MemoryStorage // What the disk holds.
+	saved *raft.MemoryStorage // What the disk holds, but for the snapshot's data: a member that needs it is sent a new one.
 	hard  *pb.HardState       // The latest term, vote and commit index, saved or not.
 	last  ids.Position        // The position of the latest entry, saved or not.
 
@@ -49,6 +57,7 @@ type Log struct {
 	saveTime       time.Duration // How long the last batch took to save.
 
 	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
+	compactedEffort           int // The catalog's Effort at that snapshot.
 }
 
 // Load makes an image, which the disk holds, the whole log.
@@ -103,32 +112,50 @@ func (l *Log) SnapshotBytes() int { return l.snapshotBytes }
 
 // Outgrows reports whether the log is due to be compacted, once it has grown by so many more bytes.
 func (l *Log) Outgrows(more int) bool {
-	return l.grownBytes+more > max(cmp.Or(l.CompactBytes, defaultCompactBytes), compactRatio*l.snapshotBytes)
+	return l.grownBytes+more > max(cmp.Or(l.CompactBytes, defaultCompactBytes), min(compactRatio*l.snapshotBytes, maxGrownBytes))
 }
+
+// SlowToReplay reports whether the log is due to be compacted for its commands. The catalog is the one that it has led to.
+func (l *Log) SlowToReplay(c *catalog.Catalog) bool { return c.Effort()-l.compactedEffort > maxEffort }
 
 // SnapshotRevision returns the last revision that the last snapshot covers.
 func (l *Log) SnapshotRevision() ids.Revision {
 	return PositionOf(assert.Must(l.saved.Snapshot()).GetMetadata()).Revision
 }
 
-// Image returns the saved log as a snapshot and the entries after it.
-func (l *Log) Image(snapshot *pb.Snapshot) raftlog.Image {
-	applied, saved := snapshot.GetMetadata().GetIndex(), l.SavedHard()
-	return raftlog.Image{
-		Snapshot: snapshot, Entries: l.After(ids.Revision(applied)),
-		HardState: &pb.HardState{Term: saved.Term, Vote: saved.Vote, Commit: &applied},
-	}
+// Image returns the saved log as a snapshot and the entries after it. The argument has only the snapshot.
+func (l *Log) Image(snapshot raftlog.Image) raftlog.Image {
+	image, applied, saved := snapshot, snapshot.Snapshot.GetMetadata().GetIndex(), l.SavedHard()
+	image.Entries, image.HardState = l.After(ids.Revision(applied)), &pb.HardState{Term: saved.Term, Vote: saved.Vote, Commit: &applied}
+	return image
 }
 
-// Compact drops the entries that a snapshot covers from memory, and returns the write that drops them from the disk.
-func (l *Log) Compact(snapshot *pb.Snapshot) raftlog.Write {
-	image, applied := l.Image(snapshot), snapshot.GetMetadata().GetIndex()
-	assert.Must(l.saved.CreateSnapshot(applied, snapshot.Metadata.ConfState, snapshot.Data))
-	if applied > assert.Must(l.saved.FirstIndex())+keptEntries {
-		assert.NoError(l.saved.Compact(applied - keptEntries))
+// Compact drops the entries that a snapshot of c covers from memory, and returns the write that drops them from the disk.
+func (l *Log) Compact(c *catalog.Catalog, snapshot raftlog.Image) raftlog.Write {
+	w, applied := raftlog.Write(l.Image(snapshot)), uint64(c.Applied.Revision)
+	w.Compacts = true
+	assert.Must(l.saved.CreateSnapshot(applied, w.Snapshot.Metadata.ConfState, nil))
+	l.grownBytes, l.snapshotBytes, l.compactedEffort = 0, len(w.Snapshot.Data)+w.DataBytes, c.Effort()
+	first := assert.Must(l.saved.FirstIndex())
+	if kept := l.entriesToKeep(first, applied); applied > first+kept {
+		assert.NoError(l.saved.Compact(applied - kept))
 	}
-	l.grownBytes, l.snapshotBytes = 0, len(snapshot.Data)
-	return raftlog.Write(image)
+	return w
+}
+
+func (l *Log) entriesToKeep(first, applied uint64) uint64 {
+	var kept uint64
+	if l.snapshotBytes > keptBytes {
+		bytes := 0
+		for _, e := range slices.Backward(assert.Must(l.saved.Entries(first, applied+1, math.MaxUint64))) {
+			bytes += len(e.Data) + entryOverheadBytes
+			if bytes > keptBytes {
+				break
+			}
+			kept++
+		}
+	}
+	return max(kept, keptEntries)
 }
 
 // MatchesDisk reports whether memory holds the same log as the disk. An empty disk lacks the genesis snapshot.
@@ -149,8 +176,8 @@ func (l *Log) Holds(entry ids.Position) bool {
 // Store mirrors a saved write in memory.
 func (l *Log) Store(w raftlog.Write) {
 	if w.Snapshot != nil {
-		assert.NoError(l.saved.ApplySnapshot(w.Snapshot))
-		l.grownBytes, l.snapshotBytes = 0, len(w.Snapshot.Data)
+		assert.NoError(l.saved.ApplySnapshot(&pb.Snapshot{Metadata: w.Snapshot.Metadata}))
+		l.grownBytes, l.snapshotBytes, l.compactedEffort = 0, len(w.Snapshot.Data)+w.DataBytes, 0
 	}
 	assert.NoError(l.saved.Append(w.Entries))
 	assert.NoError(l.saved.SetHardState(w.HardState))

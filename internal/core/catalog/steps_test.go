@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// BenchmarkSteps times what holds up a member or a server that has 10 million tenants in 20,000 groups.
+func BenchmarkSteps(b *testing.B) {
+	layout := Operation{Kind: Init, Initial: Initial{Groups: 20_000, Tenants: 10_000_000}}
+	fresh := func() *fixture {
+		s := formed(b, slices.Repeat([]string{"a", "b", "c"}, 20)...)
+		s.apply = s.Apply
+		return s
+	}
+	b.Run("init", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			s := fresh()
+			b.StartTimer()
+			s.ask(layout)
+		}
+	})
+	s, last := fresh(), ids.TenantID(0)
+	s.do(layout)
+	b.Run("create and delete", func(b *testing.B) {
+		for b.Loop() {
+			last++
+			primary := s.GroupOf(last).Primary
+			for _, op := range []Operation{create(0, 1<<40+last), remove(last)} {
+				op.ID, op.Basis, op.Event = s.drawn, new(s.Applied), &Event{}
+				s.ask(op)
+			}
+			s.confirm(primary)
+		}
+	})
+	b.Run("snapshot", func(b *testing.B) {
+		for b.Loop() {
+			s.Freeze()
+		}
+	})
+	b.Run("first view", func(b *testing.B) {
+		for whole := s.Whole(); b.Loop(); {
+			view := NewView()
+			view.Follow(whole)
+		}
+	})
+}
