@@ -26,6 +26,7 @@ memory and the longest step so far of any member and any server:
   churn      that server starts again. Tenants are created and deleted, one a command,
              and each new one asks for a timestamp
   restart    a member is killed and started
+  blackout   so are all the members at once
 
 With --ids init the cluster is filled by tso init. Otherwise it is restored from a made-up
 backup, whose tenants are in groups drawn at random.`,

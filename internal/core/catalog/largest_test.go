@@ -165,26 +165,7 @@ func Restored(t testing.TB, b *Backup) *Catalog {
 
 // clone returns a fixture that shares nothing that Apply changes. It is faster than loading a snapshot.
 func (s *fixture) clone(t testing.TB) *fixture {
-	c, copied := *s.Catalog, *s
-	c.Offsets, c.tenants, c.announced = maps.Clone(c.Offsets), maps.Clone(c.tenants), maps.Clone(c.announced)
-	c.Limits = maps.Clone(c.Limits)
-	c.Groups, c.Servers, c.led = maps.Clone(c.Groups), maps.Clone(c.Servers), maps.Clone(c.led)
-	c.inOrder, c.bySize = slices.Clone(c.inOrder), sizeHeap{slices.Clone(c.bySize.groups), maps.Clone(c.bySize.places)}
-	for i, g := range c.inOrder {
-		c.inOrder[i] = new(*g)
-		c.Groups[g.ID] = c.inOrder[i]
-	}
-	for address, server := range c.Servers {
-		c.Servers[address] = new(*server)
-	}
-	for address, groups := range c.led {
-		c.led[address] = maps.Clone(groups)
-	}
-	c.Accepted, c.Deletions = slices.Clone(c.Accepted), slices.Clone(c.Deletions)
-	c.indexAccepted()
-	for kind, list := range c.History.ByKind {
-		c.History.ByKind[kind] = slices.Clone(list)
-	}
-	copied.Catalog, copied.apply, copied.t, copied.outcomes = &c, c.Apply, t, map[RequestID][]Outcome{}
+	c, copied := s.Clone(), *s
+	copied.Catalog, copied.apply, copied.t, copied.outcomes = c, c.Apply, t, map[RequestID][]Outcome{}
 	return &copied
 }

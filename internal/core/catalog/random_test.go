@@ -207,6 +207,8 @@ func (w *checker) demand(ok bool, format string, args ...any) {
 // commitWithTwin commits a command, and demands that a member which has just loaded a snapshot gets the same result.
 func (w *checker) commitWithTwin(cmd Command) Result {
 	twin, err := Load(w.Snapshot())
+	clone, before := w.Clone(), w.Snapshot()
+	frozen, _ := w.Freeze()
 	w.demand(err == nil, "the snapshot does not load: %v", err)
 	result := w.fixture.commit(cmd)
 	cmd.Time = w.now

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/owners"
 )
 
 type snapshot struct {
@@ -33,7 +34,18 @@ func (c *Catalog) Snapshot() []byte {
 // Freeze returns a function that gives the catalog's present Snapshot, from any goroutine and however the catalog has changed
 // meanwhile. It also returns about how large that is. Freeze copies no tenant, so nearly all the work is the function's.
 func (c *Catalog) Freeze() (encode func() []byte, size int) {
-	l := c.Ledger // Deletions, Merges and the trail's digests are only appended to, and other lists are replaced whole.
+	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen()}
+	l := s.Ledger
+	size = s.View.ApproximateBytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
+	for _, events := range l.History.ByKind {
+		size += recordBytes * len(events)
+	}
+	return func() []byte { return codec.EncodeLarge(s, size) }, size
+}
+
+// frozen returns a copy that shares nothing that Apply changes in place. The lists that it leaves alone are replaced whole.
+func (l Ledger) frozen() *Ledger {
+	l.Deletions, l.Merges, l.Trail.Digests = slices.Clip(l.Deletions), slices.Clip(l.Merges), slices.Clip(l.Trail.Digests) // Only appended to.
 	l.Boots, l.Creations = maps.Clone(l.Boots), maps.Clone(l.Creations)
 	l.DeletedAhead, l.PastOfAdvanced = maps.Clone(l.DeletedAhead), maps.Clone(l.PastOfAdvanced)
 	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
@@ -41,12 +53,18 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 		l.Transfers[i] = new(*t)
 	}
 	for kind, events := range l.History.ByKind {
-		size += recordBytes * len(events)
 		l.History.ByKind[kind] = slices.Clone(events)
 	}
-	s := snapshot{View: *c.Whole(), Ledger: &l}
-	size += s.View.ApproximateBytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
-	return func() []byte { return codec.EncodeLarge(s, size) }, size
+	return &l
+}
+
+// Clone returns what Load would make of the catalog's Snapshot, without a pass over the tenants.
+func (c *Catalog) Clone() *Catalog {
+	clone := New()
+	clone.Ledger = *c.Ledger.frozen()
+	clone.Follow(c.Whole())
+	clone.index(c.tenants)
+	return clone
 }
 
 // Load is the inverse of Snapshot. It refuses a catalog whose version this build cannot run.
@@ -67,7 +85,7 @@ func Load(data []byte) (*Catalog, error) {
 	if listed != c.Owners.Len() || c.Owners.Of(0) != 0 {
 		return nil, errors.New("catalog snapshot: a tenant is in no group, or in two")
 	}
-	c.index()
+	c.index(c.Owners.Lists(MaxGroups))
 	if err := c.verifyRecords(); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
 	}
@@ -75,8 +93,7 @@ func Load(data []byte) (*Catalog, error) {
 }
 
 // index works out all that a snapshot leaves out.
-func (c *Catalog) index() {
-	lists := c.Owners.Lists(MaxGroups)
+func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
 	c.inOrder = sortedWhere(c.Groups, nil, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
 	for _, g := range c.inOrder {
 		c.setTenants(g.ID, lists[g.ID])

@@ -144,7 +144,18 @@ func (r *crowded) phases(ctx context.Context) error {
 		return err
 	}
 	r.phase(ctx, "restart", restTime)
-	return nil
+	return r.blackout(ctx)
+}
+
+func (r *crowded) blackout(ctx context.Context) (err error) {
+	for _, member := range r.cluster.Members() {
+		member.Kill()
+	}
+	for _, member := range r.cluster.Members() {
+		err = errors.Join(err, member.Start())
+	}
+	r.phase(ctx, "blackout", watchedAfterFault)
+	return err
 }
 
 func (r *crowded) backUp(ctx context.Context) error {

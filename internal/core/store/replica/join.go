@@ -121,7 +121,7 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 		image, _, err = raftlog.Decode(message.JoinReply)
 	}
 	if r.awaitsAppliedEntries() && err == nil && image.Snapshot != nil {
-		r.becomeProvisional(image)
+		r.becomeProvisional(image, c)
 	}
 	if r.life.Installing() {
 		return

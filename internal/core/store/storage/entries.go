@@ -37,9 +37,25 @@ func ReplayWithDeltas(image raftlog.Image) (_ *catalog.Catalog, recent []*catalo
 	if err != nil {
 		return nil, nil, err
 	}
+	return replayOn(c, image)
+}
+
+// ReplayFrom is Replay for a caller that has the catalog as of some committed entry of the image, or nil. That one is left alone.
+func ReplayFrom(earlier *catalog.Catalog, image raftlog.Image) (*catalog.Catalog, error) {
+	if earlier == nil {
+		return Replay(image)
+	}
+	c, _, err := replayOn(earlier.Clone(), image)
+	return c, err
+}
+
+func replayOn(c *catalog.Catalog, image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
 	for _, e := range image.Entries {
 		if e.GetIndex() > image.HardState.GetCommit() {
 			break
+		}
+		if PositionOf(e).Revision <= c.Applied.Revision {
+			continue
 		}
 		command, err := CommandOf(e)
 		if err != nil {
