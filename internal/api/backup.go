@@ -50,6 +50,11 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 		if err != nil {
 			return err
 		}
+		if len(file) < longBackupBytes && len(file)+len(p.Part) >= longBackupBytes {
+			if err := s.refuseUnlessLeading(ctx); err != nil {
+				return adminError(err)
+			}
+		}
 		file, advancedTo = append(file, p.Part...), max(advancedTo, stamp.Timestamp(p.AdvancedTo))
 		clocksAhead = clocksAhead || p.OldClocksAhead
 		waited = max(waited, time.Duration(min(p.WaitedMs, uint64(restoreWait.Milliseconds())))*time.Millisecond)
@@ -75,11 +80,30 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	}
 	event := eventFor(ctx, fmt.Sprintf("restore a backup of cluster %016x", b.Cluster))
 	op := catalog.Operation{Kind: catalog.Restore, Backup: b, To: advancedTo, Force: clocksAhead, ID: commandID(0), Event: event}
-	if err := s.submitRestore(ctx, op, restoreWait-waited); err != nil {
+	ops := op.InParts(backup.Digest(file))
+	for _, part := range ops[:len(ops)-1] {
+		if _, err := s.store.Submit(ctx, part); err != nil {
+			return adminError(err)
+		}
+	}
+	if err := s.submitRestore(ctx, ops[len(ops)-1], restoreWait-waited); err != nil {
 		return adminError(err)
 	}
 	notice.Log(s.log, "restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", advancedTo)
 	return stream.SendAndClose(&tsov1.RestoreResponse{})
+}
+
+// longBackupBytes is how much of a file a member takes before it checks that it leads. The operator sends the file to every member,
+// and again to each that does not.
+const longBackupBytes = 4 << 20
+
+// refuseUnlessLeading submits an operation that changes nothing. Any other refusal of it is left for the restore itself to meet.
+func (s *adminService) refuseUnlessLeading(ctx context.Context) error {
+	_, err := s.store.Submit(ctx, catalog.Operation{Kind: catalog.Stage})
+	if _, notLeader := errors.AsType[*store.NotLeaderError](err); notLeader {
+		return err
+	}
+	return nil
 }
 
 // restoreWait is enough for catalog.RestoreWait to pass, even if the monotonic clock runs 5% fast.

@@ -237,10 +237,12 @@ func (b *Backup) furthestOffset() stamp.Timestamp {
 // With millions of tenants this takes longer than an election, so a leader must not call it while its member waits.
 func (b *Backup) Check() *Error {
 	if b == nil || !b.valid() {
-		return refuse("use another", "the backup makes no sense")
+		return senseless()
 	}
 	return nil
 }
+
+func senseless() *Error { return refuse("use another", "the backup makes no sense") }
 
 // CheckCoversClocks refuses an advancedTo that stands for the old clocks' lead, if raise would cap an offset. A capped offset
 // covers any advance, but no such lead. It is checked before a restore is proposed, so that no saved entry changes its meaning.
@@ -317,6 +319,8 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 	switch b := op.Backup; {
 	case b != nil && b.Version > c.Version:
 		return c.CheckVersionOf(op)
+	case b != nil && c.Initial.Groups == 0 && op.Part != Part{} && b.Owners == nil:
+		return partsLost()
 	case b == nil || c.Initial.Groups == 0 && !b.valid():
 		return b.Check()
 	case c.Origin == originOf(op):

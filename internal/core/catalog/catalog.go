@@ -51,7 +51,8 @@ type Ledger struct {
 	Creations map[ids.TenantID]Creation `cbor:"26,keyasint,omitempty"`           // See creations.go.
 	Deletions []Deletion                `cbor:"80,keyasint,omitempty" since:"3"` // The latest maxDeletions, oldest first.
 
-	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"` // Zero unless the cluster began with a Restore.
+	Staging      Staging  `cbor:"29,keyasint,omitzero" since:"3"` // Empty once there are groups.
+	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"`           // Zero unless the cluster began with a Restore.
 	// Predecessors is never changed in place. See predecessors.go.
 	Predecessors []Predecessor `cbor:"81,keyasint,omitempty" since:"3"`
 	Outages      []Outage      `cbor:"82,keyasint,omitempty" since:"3"` // The latest maxOutages, oldest first.

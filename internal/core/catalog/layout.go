@@ -55,7 +55,7 @@ func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
 
 // populate gives the groups that layOut has just made their tenants. The table and the lists must agree.
 func (c *Catalog) populate(table owners.Table, listOf func(ids.GroupID) owners.List) {
-	c.Owners = table
+	c.Owners, c.Staging = table, Staging{}
 	for _, g := range c.inOrder {
 		c.setTenants(g.ID, listOf(g.ID))
 	}

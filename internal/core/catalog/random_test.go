@@ -215,6 +215,9 @@ func (w *checker) commitWithTwin(cmd Command) Result {
 	twinResult := twin.Apply(w.Applied, &cmd)
 	w.demand(bytes.Equal(twin.Snapshot(), w.Snapshot()) && bytes.Equal(codec.Encode(twinResult), codec.Encode(result)),
 		"a member that loaded a snapshot parted from the others on %s", show(cmd))
+	clone.Apply(w.Applied, &cmd)
+	w.demand(bytes.Equal(clone.Snapshot(), w.Snapshot()), "a clone parted from its original on %s", show(cmd))
+	w.demand(bytes.Equal(frozen(), before), "%s changed a frozen catalog", show(cmd))
 	return result
 }
 

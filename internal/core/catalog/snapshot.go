@@ -36,7 +36,7 @@ func (c *Catalog) Snapshot() []byte {
 func (c *Catalog) Freeze() (encode func() []byte, size int) {
 	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen()}
 	l := s.Ledger
-	size = s.View.ApproximateBytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
+	size = s.View.ApproximateBytes() + l.Staging.bytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
 	for _, events := range l.History.ByKind {
 		size += recordBytes * len(events)
 	}
@@ -112,7 +112,7 @@ func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
 // ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths. Callers allow time by it,
 // so a tenant counts for no less than in a list: however well it is packed, a member that loads it must index it.
 func (c *Catalog) ApproximateBytes() int {
-	return max(c.Owners.Bytes(), listedBytes*c.Owners.Len()) + recordBytes*(len(c.Groups)+len(c.Servers))
+	return max(c.Owners.Bytes(), listedBytes*c.Owners.Len()) + c.Staging.bytes() + recordBytes*(len(c.Groups)+len(c.Servers))
 }
 
 // Verify checks the invariants that Apply keeps and relies on.
@@ -130,6 +130,9 @@ func (c *Catalog) Verify() error {
 
 // verifyRecords is the part of Verify that reads no tenant.
 func (c *Catalog) verifyRecords() error {
+	if slices.Contains(c.Staging.Parts, nil) {
+		return errors.New("a part of a backup is missing")
+	}
 	if len(c.accepted.places) < len(c.Accepted) {
 		return errors.New("a command is remembered twice")
 	}

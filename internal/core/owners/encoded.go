@@ -54,3 +54,33 @@ func (e *Encoded) UnmarshalCBOR(data []byte) error {
 	e.table.root = rootOf(leaves)
 	return nil
 }
+
+// Split returns the table in parts of about some size, in order.
+func (e *Encoded) Split(bytes int) (parts []*Encoded) {
+	var leaves []node
+	var part Table
+	for i, l := range e.Leaves {
+		leaves = part.add(leaves, l)
+		if part.bytes >= bytes || i == len(e.Leaves)-1 {
+			part.root = rootOf(leaves)
+			parts, leaves, part = append(parts, part.Encoded()), nil, Table{}
+		}
+	}
+	return parts
+}
+
+// Join is the inverse of Split. It returns nil if the parts are out of order.
+func Join(parts []*Encoded) *Encoded {
+	var leaves []node
+	var whole Table
+	for _, part := range parts {
+		if len(leaves) > 0 && len(part.Leaves) > 0 && part.Leaves[0].first() <= leaves[len(leaves)-1].leaf.last() {
+			return nil
+		}
+		for _, l := range part.Leaves {
+			leaves = whole.add(leaves, l)
+		}
+	}
+	whole.root = rootOf(leaves)
+	return whole.Encoded()
+}

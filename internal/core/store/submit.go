@@ -111,7 +111,7 @@ func (m *Member) deferRestore(op catalog.Operation) error {
 	current := *m.catalog
 	latest, _ := m.clocks.Latest(m.now)
 	current.Time = max(current.Time, latest)
-	op.Backup = op.Backup.Outline()
+	op.Backup, op.Part = op.Backup.Outline(), catalog.Part{}
 	if _, refusal := current.Plan(op, ""); refusal != nil {
 		return refusal
 	}
@@ -270,7 +270,7 @@ func (m *Member) refuseForClocks(op catalog.Operation) *catalog.Error {
 // form for that reason refuse too, so that the operator is told at once.
 func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
 	empty := m.peers.Count(func(p *peers.Peer) bool { return m.peers.Reachable(p) && p.Heartbeat.Last == storage.Genesis }) >= m.peers.Majority()
-	starts := (op.Kind == catalog.Init || op.Kind == catalog.Restore) && len(m.catalog.Groups) == 0
+	starts := (op.Kind == catalog.Init || op.Kind == catalog.Restore || op.Kind == catalog.Stage) && len(m.catalog.Groups) == 0
 	if speaksForStore := empty || m.Leading(); !starts || !speaksForStore {
 		return nil
 	}

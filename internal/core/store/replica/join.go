@@ -50,6 +50,9 @@ func (r *Replica) tickJoin() {
 
 // join asks p for its log, which must hold the nonce unless that is zero.
 func (r *Replica) join(p *peers.Peer, nonce ids.Nonce) {
+	if r.config.Outbox.Receiving() {
+		r.start.joined = r.now // That may be the log.
+	}
 	if r.start.joined.TryReset(joinInterval, r.now) {
 		r.start.joins++
 		r.sendPeer(p, &msg.Message{Join: &msg.Join{Nonce: nonce}})
@@ -57,10 +60,10 @@ func (r *Replica) join(p *peers.Peer, nonce ids.Nonce) {
 }
 
 // handleJoin returns the command that commits a joining member's nonce, or sends it the log. The joining member repeats its Join
-// while a large log is on its way, and all other events wait while a log is encoded. So a repeat is ignored until the log must
+// while a large log is on its way, and a second copy would only delay it. So a repeat is ignored until the log must
 // have been lost.
 func (r *Replica) handleJoin(p *peers.Peer, join *msg.Join) (forward *catalog.Command) {
-	onItsWay := p.LogSentAt.Within(time.Duration(r.catalog.ApproximateBytes())*logTransitPerByte, r.now)
+	onItsWay := p.LogSentAt.Within(time.Duration(r.catalog.ApproximateBytes())*logTransitPerByte, r.now) || r.config.Outbox.Sending(p.Address)
 	switch {
 	case join.Nonce == 0: // The sender is in Raft already, and needs only a later log. That comes from memory, however slow the disk.
 		if !onItsWay && (!r.Leading() || r.log.LastSaved().Term == r.log.Term()) {

@@ -122,6 +122,9 @@ func (r *Replica) tickLeader() {
 	r.tickReservations()
 	r.node.Tick()
 	for _, p := range r.peers.All {
+		if p.SnapshotSent != 0 && r.config.Outbox.Sending(p.Address) {
+			p.SnapshotSent = r.now
+		}
 		if p.SnapshotSent != 0 && !p.SnapshotSent.Within(snapshotTimeout, r.now) {
 			p.SnapshotSent = 0
 			r.node.ReportSnapshot(p.ID, raft.SnapshotFailure) // Raft ignores this if the snapshot did arrive.
