@@ -10,7 +10,9 @@ import (
 	"hash/crc32"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // A file is a run of records, one for each Write. All numbers are big-endian.
@@ -55,13 +57,31 @@ func Encode(w Write) []byte {
 	return append(record, make([]byte, w.Padding)...)
 }
 
+// EncodeApart returns the record of a Write with a Snapshot in two pieces, so as not to copy the snapshot's data. It leaves out
+// the padding. Protobuf merges the two occurrences of the snapshot's field.
+func EncodeApart(w Write) (head, data []byte) {
+	w = w.WithData()
+	data, w.Snapshot, w.Padding = w.Snapshot.Data, &pb.Snapshot{Metadata: w.Snapshot.Metadata}, 0
+	dataHead := protowire.AppendVarint(protowire.AppendTag(nil, fieldOf(w.Snapshot, "data"), protowire.BytesType), uint64(len(data)))
+	head = protowire.AppendTag(Encode(w), fieldOf(new(pb.Message), "snapshot"), protowire.BytesType)
+	head = append(protowire.AppendVarint(head, uint64(len(dataHead)+len(data))), dataHead...)
+	writeHeader(head, data, Version)
+	return head, data
+}
+
+func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
+	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
 // WriteHeader fills in the header of a record whose body is in place.
-func WriteHeader(record []byte, version uint32) {
+func WriteHeader(record []byte, version uint32) { writeHeader(record, nil, version) }
+
+func writeHeader(record, restOfBody []byte, version uint32) {
 	body := record[HeaderBytes:]
 	copy(record, magic)
 	binary.BigEndian.PutUint32(record[VersionAt:], version)
-	binary.BigEndian.PutUint64(record[sizeAt:], uint64(len(body)))
-	binary.BigEndian.PutUint32(record[bodySumAt:], crc32.Checksum(body, castagnoli))
+	binary.BigEndian.PutUint64(record[sizeAt:], uint64(len(body)+len(restOfBody)))
+	binary.BigEndian.PutUint32(record[bodySumAt:], crc32.Update(crc32.Checksum(body, castagnoli), castagnoli, restOfBody))
 	binary.BigEndian.PutUint32(record[headerSumAt:], crc32.Checksum(record[:headerSumAt], castagnoli))
 }
 

@@ -9,12 +9,12 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
-// Every member compacts its log at about the same entry, and a snapshot of millions of tenants takes a second to encode and sync.
-// No entry could be committed meanwhile. So such a snapshot goes to a new file in the background, while saves go on in the old one.
+// A snapshot of millions of tenants takes a second to encode and sync, and its member could save no entry meanwhile.
+// So such a snapshot goes to a new file in the background, while saves go on in the old one.
 // A later save copies their records across, and renames the file. Until then the old file is the log, and lacks nothing.
 
 // syncBytes is how much of a snapshot is written between syncs. A file system may make the log's own sync wait for all of that.
-const syncBytes = 4 << 20
+const syncBytes = 1 << 20
 
 // compaction is a new file that is being written.
 type compaction struct {
@@ -44,7 +44,8 @@ func (c *compaction) write(path string, w raftlog.Write) {
 	if c.err != nil {
 		return
 	}
-	for piece := range slices.Chunk(raftlog.Encode(w), syncBytes) {
+	head, data := raftlog.EncodeApart(w)
+	for _, piece := range slices.AppendSeq([][]byte{head}, slices.Chunk(data, syncBytes)) {
 		c.err = writeSynced(c.file, piece, c.size)
 		if c.err != nil {
 			return

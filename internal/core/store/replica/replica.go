@@ -95,7 +95,7 @@ type Replica struct {
 func New(config Config, now clock.Instant) *Replica {
 	r := &Replica{config: config, outsiders: map[ids.Address]clock.Instant{}}
 	r.Advance(now)
-	r.log.CompactBytes = config.CompactBytes
+	r.log.CompactBytes, r.log.Place = config.CompactBytes, max(slices.Index(config.Peers, config.Self), 0)
 	r.start = start{nonce: r.newNonce()}
 	r.hearsay.Evidence = witness.New()
 	r.latest.Members = config.Peers

@@ -47,6 +47,8 @@ var Genesis = ids.Position{Term: 1, Revision: 1}
 type Log struct {
 	// CompactBytes is about the least that the log grows by between snapshots. Zero means defaultCompactBytes.
 	CompactBytes int
+	// Place is the member's among the members. Each compacts a large log at its own pace, so that few do at once.
+	Place int
 
 	saved *raft.MemoryStorage // What the disk holds, but for the snapshot's data: a member that needs it is sent a new one.
 	hard  *pb.HardState       // The latest term, vote and commit index, saved or not.
@@ -112,11 +114,15 @@ func (l *Log) SnapshotBytes() int { return l.snapshotBytes }
 
 // Outgrows reports whether the log is due to be compacted, once it has grown by so many more bytes.
 func (l *Log) Outgrows(more int) bool {
-	return l.grownBytes+more > max(cmp.Or(l.CompactBytes, defaultCompactBytes), min(compactRatio*l.snapshotBytes, maxGrownBytes))
+	return l.grownBytes+more > max(cmp.Or(l.CompactBytes, defaultCompactBytes), min(compactRatio*l.snapshotBytes, l.staggered(maxGrownBytes)))
 }
 
 // SlowToReplay reports whether the log is due to be compacted for its commands. The catalog is the one that it has led to.
-func (l *Log) SlowToReplay(c *catalog.Catalog) bool { return c.Effort()-l.compactedEffort > maxEffort }
+func (l *Log) SlowToReplay(c *catalog.Catalog) bool {
+	return c.Effort()-l.compactedEffort > l.staggered(maxEffort)
+}
+
+func (l *Log) staggered(limit int) int { return limit - l.Place%8*limit/16 }
 
 // SnapshotRevision returns the last revision that the last snapshot covers.
 func (l *Log) SnapshotRevision() ids.Revision {
