@@ -20,9 +20,8 @@ type Staging struct {
 
 // Part says of which backup a Stage is, and how many parts come before it. In a Restore it counts them all.
 type Part struct {
-	_      struct{} `cbor:",toarray"`
-	Digest uint64   // Of the backup's file.
-	Before uint32
+	Digest uint64 `cbor:"1,keyasint"` // Of the backup's file.
+	Before uint32 `cbor:"2,keyasint"`
 }
 
 // InParts returns the operations that carry out a Restore, each of which must succeed before the next. The last is the Restore itself.

@@ -34,6 +34,7 @@ func TestACrowdOfCreationsSharesEntriesAndEachHasItsOwnOutcome(t *testing.T) {
 
 func TestTheBalancerWorksWhileTenantsComeAndGoInEveryGroup(t *testing.T) {
 	s := scene.NewScenario(t, scene.WithGroups(40))
+	s.Perform(catalog.Operation{Kind: catalog.Resume})
 	returned := s.Servers[0]
 	returned.Kill()
 	s.Run(21 * time.Second) // The balancer spares new groups for 20 s.
