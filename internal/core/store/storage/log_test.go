@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
@@ -76,7 +77,9 @@ func TestCompactionKeepsUnappliedEntriesOnTheDiskAndRecentOnesInMemory(t *testin
 	if !l.Outgrows(0) {
 		t.Fatal("no compaction is due")
 	}
-	w := l.Compact(snapshotAt(applied))
+	c := catalog.New()
+	c.Applied.Revision = applied
+	w := l.Compact(c, raftlog.Image{Snapshot: snapshotAt(applied)})
 	if len(w.Entries) != last-applied || w.HardState.GetCommit() != applied || l.Outgrows(0) {
 		t.Errorf("the disk keeps %d entries, and commits up to %d", len(w.Entries), w.HardState.GetCommit())
 	}
