@@ -16,6 +16,9 @@ mtype = {
 	advance_fences,    /* An advance is confirmed only after a fence, even if the floor is high enough already. */
 	create_lifts,      /* Creating a tenant above a target lifts the floor likewise. */
 	offset_kept,       /* A deleted tenant keeps its offset. */
+	expires_late,      /* It keeps it at least until real time has passed its last timestamp. */
+	expiry_lifts,      /* The watermark then takes the offset's place. */
+	restart_renews,    /* After a restart or a restore, that timestamp is reckoned from the horizon. */
 	restart_watermark, /* A restart lifts the watermark as well as the floors. */
 	restart_uses,      /* A restart puts an announced offset in use. */
 	uses_absent,       /* It does so even for a tenant that does not exist. */
@@ -38,6 +41,7 @@ bool exists = true;
 bool unopened; /* The disks hold only an announcement, and the restart that will use it has yet to open its era. */
 byte floor, ceiling, watermark;
 byte in_use, announced; /* They are equal unless an announcement waits. */
+byte deleted_at;        /* A bound on the group values of a tenant that does not exist. */
 byte sealed_for;        /* The target of the advance that has sealed the tenant, or zero. */
 
 /* What old disks may hold. */
@@ -86,7 +90,7 @@ inline confirm(promised) {
 }
 
 inline create(beyond) {
-	exists = true; lift(watermark); watermark = 0;
+	exists = true; lift(watermark); watermark = 0; deleted_at = 0;
 	lift(past(beyond, in_use) * kept(create_lifts)); confirm(beyond)
 }
 
@@ -120,17 +124,23 @@ inline use() {
 
 inline delete() {
 	fence();
-	exists = false; watermark = ceiling; floor = 0; ceiling = 0;
+	exists = false; watermark = ceiling; deleted_at = ceiling; floor = 0; ceiling = 0;
 	in_use = in_use * kept(offset_kept); announced = announced * kept(offset_kept)
+}
+
+/* A command needs the room of a deleted tenant's offset. */
+inline expire() {
+	watermark = max(watermark, (deleted_at + in_use) * kept(expiry_lifts));
+	in_use = 0; announced = 0; deleted_at = 0
 }
 
 /* The old log or the backup may be from when the tenant existed, or from when it did not. */
 inline start_afresh(lifts_watermark) {
 	fence();
-	sealed_for = 0; floor = 0; ceiling = 0; watermark = 0;
+	sealed_for = 0; floor = 0; ceiling = 0; watermark = 0; deleted_at = 0;
 	if
 	:: exists = true; lift(horizon)
-	:: exists = false; watermark = horizon * lifts_watermark
+	:: exists = false; watermark = horizon * lifts_watermark; deleted_at = horizon * kept(restart_renews)
 	fi
 }
 
@@ -191,6 +201,7 @@ end:	do
 		:: announced > in_use -> use()
 		:: exists && !sealed_for -> delete()
 		:: !exists -> create(0)
+		:: !exists && in_use > 0 && announced == in_use && (deleted_at + in_use <= now || !kept(expires_late)) -> expire()
 		:: restart()
 		:: !backed_up && !restored -> back_up()
 		:: backed_up -> restore()
