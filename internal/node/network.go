@@ -88,3 +88,11 @@ func (n Network) checkExposure() error {
 	return fmt.Errorf("--listen %s reaches beyond this machine, and without TLS anyone there could corrupt every tenant\n"+
 		"make certificates with `tso cert` and pass --tls, or pass --insecure if you trust the whole network", n.Listen)
 }
+
+// checkSpelling refuses to start a member under another spelling of its address, which the others would take for a stranger's.
+func checkSpelling(self ids.Address, members []ids.Address) error {
+	if known := address.AsIn(members, self); known != self {
+		return fmt.Errorf("the store knows this member as %s, and not as %s; spell it so in --peers", known, self)
+	}
+	return nil
+}

@@ -32,3 +32,12 @@ func TestAProcessWorksAtItsAddressOrIsRefusedAtTheStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberIsRefusedUnderAnotherSpellingThanItsDiskHas(t *testing.T) {
+	members := []ids.Address{"db1:7001", "db2:7001"}
+	for self, refused := range map[ids.Address]bool{"DB1:7001": true, "db1:7001": false, "DB5:7001": false} {
+		if err := checkSpelling(self, members); (err != nil) != refused {
+			t.Errorf("%s: %v", self, err)
+		}
+	}
+}
