@@ -31,6 +31,11 @@ Each record has its own deadline. `TCP_NOTSENT_LOWAT` keeps the kernel from hidi
 A server with a view of 1 MB is ready in 5 s at 2 Mbit/s, and in 10 s at 1 Mbit/s with 1.5 s of queue, after one copy.
 The store may dismiss it once meanwhile, while it leads nothing. The simulator has no `Links`.
 
+We had missed Raft's appends. One that took over 1 s was dropped as late, and sent again for ever. Given 810 kB of
+entries at 1 Mbit/s, a member had not recovered after 24 s and 4.3 MB. An append that is large, or queued behind a large
+message, is now exempt, and none is repeated while the link has a backlog. The link is idle again after 16 s and 2.5 MB,
+of which 0.9 MB is the usual traffic.
+
 ## Names with several addresses
 
 To move datagrams to the next address at each silence was the first idea. But `localhost` has an IPv6 address at which

@@ -34,6 +34,8 @@ type Peer struct {
 	Joining      ids.Nonce     // The nonce of the peer's Join, while it waits for this member to answer.
 	LogSentAt    clock.Instant // When the peer was last sent a log, by this member or probably by another.
 	SnapshotSent clock.Instant // When Raft sent the peer a snapshot, or zero if none is outstanding.
+	Appended     ids.Position  // The last entry that Raft has sent the peer, with the term in which it did.
+	LargeArrived clock.Instant // When a large message from the peer last arrived.
 }
 
 // Table is one member's peers. Its answers are as of the last call of Advance.

@@ -140,7 +140,8 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 	}
 	// The late messages of a leader that is gone would put off both an election and a restart.
 	limit := peers.LateLimit
-	if message.GetType() == pb.MsgSnap {
+	r.noteLargeArrival(from)
+	if message.GetType() == pb.MsgSnap || r.slowedByLink(from, message) {
 		limit = math.MaxInt64 // A snapshot may be large, and so slow to arrive.
 	}
 	if !r.peers.Timely(from, sent.Origin, limit) {

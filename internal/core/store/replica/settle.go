@@ -89,6 +89,10 @@ func (r *Replica) deliver(messages []*pb.Message) {
 				r.sendSnapshot(p, message)
 				continue
 			}
+			needless := r.noteAppend(p, message)
+			if needless {
+				continue
+			}
 			r.sendPeer(p, &msg.Message{Raft: &msg.Raft{Origin: r.Origin(), Subject: r.subjectOf(message), Data: assert.Must(proto.Marshal(message))}})
 		}
 	}
