@@ -30,8 +30,9 @@ func (c asyncClient) Cancel(why error, calls ...*async.Call) {
 	}
 	c.endEvent(now)
 	var ended async.Flushers
+	timeout := c.explain(why)
 	for _, call := range all {
-		call.First, call.Err = 0, c.timeoutError(why, TenantID(call.Tenant), call.refused)
+		call.First, call.Err = 0, timeout.of(call.Tenant, call.refused)
 		ended.End(call.Owner.(async.Receiver))
 	}
 	ended.Flush()

@@ -73,23 +73,22 @@ func (c *Client) reserve(ctx context.Context, tenant TenantID, count int) (Times
 // conclude returns the outcome of a call that the core has ended, once it has passed every check. If it fails one, conclude
 // asks again.
 func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
-	tenant := TenantID(w.call.Tenant)
 	for !w.final {
 		reason, throttled := w.call.Err.(wire.Reason)
 		switch {
 		case throttled: // There is no time to ask again.
 			<-ctx.Done()
-			return 0, c.timeoutError(ctx.Err(), tenant, reason)
+			return 0, c.explain(ctx.Err()).of(w.call.Tenant, reason)
 		case w.call.Err == ErrForbidden && c.conn.ShowNewCertificate(ctx, w.call.Tenant):
 			if ctx.Err() != nil {
-				return 0, c.timeoutError(ctx.Err(), tenant, 0)
+				return 0, c.explain(ctx.Err()).of(w.call.Tenant, 0)
 			}
 		case w.call.Err != errStartOver && c.conn.Believes(ctx, w.from) && c.mayReturn(w):
 			return Timestamp(w.call.First), w.call.Err
 		default:
 			c.findMembersIfUnchecked(w.call.Tenant)
 			if ctx.Err() != nil {
-				return 0, fmt.Errorf("tso: no timestamp for tenant %d, as the store has not confirmed that the process which answered is not revoked: %w", tenant, ctx.Err())
+				return 0, fmt.Errorf("tso: no timestamp for tenant %d, as the store has not confirmed that the process which answered is not revoked: %w", w.call.Tenant, ctx.Err())
 			}
 		}
 		w.call.Impatient, w.call.Repeated = false, true
@@ -165,7 +164,7 @@ func (c *Client) await(ctx context.Context, w *waiter) error {
 		}
 	}
 	if waiting, refused := c.cancel(w); waiting {
-		return c.timeoutError(ctx.Err(), TenantID(w.call.Tenant), refused)
+		return c.explain(ctx.Err()).of(w.call.Tenant, refused)
 	}
 	return nil
 }

@@ -49,22 +49,47 @@ func (c *Client) heldBack(tenant TenantID) wire.Reason {
 	return c.core.HeldBack(ids.TenantID(tenant))
 }
 
-// timeoutError explains, as far as the client knows, why a call was still waiting when its context ended with an error.
-func (c *Client) timeoutError(ended error, tenant TenantID, refused wire.Reason) error {
+// timeoutError is the error of a call that was still waiting when its context ended. Thousands may end together, so its
+// message is made only if it is read.
+type timeoutError struct {
+	tenant TenantID
+	why    error  // Nil if nothing answered.
+	failed string // The members to which connections have failed, and why.
+	ended  error  // The context's.
+}
+
+func (e *timeoutError) Error() string {
+	if e.why != nil {
+		return fmt.Sprintf("tso: no timestamp for tenant %d, as %v: %v", e.tenant, e.why, e.ended)
+	}
+	return fmt.Sprintf("tso: no timestamp for tenant %d, as nothing answered%s: %v", e.tenant, e.failed, e.ended)
+}
+
+func (e *timeoutError) Unwrap() []error {
+	if e.why != nil {
+		return []error{e.why, e.ended}
+	}
+	return []error{e.ended}
+}
+
+// of returns the error of one call, whose tenant may have been refused.
+func (e timeoutError) of(tenant ids.TenantID, refused wire.Reason) error {
+	e.tenant = TenantID(tenant)
+	if e.why == nil && refused != 0 {
+		e.why = refused
+	}
+	return &e
+}
+
+// explain returns what the client knows of why any calls are waiting, for those whose context has ended with an error.
+func (c *Client) explain(ended error) timeoutError {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	why := c.core.ClusterError()
-	if why == nil && refused != 0 {
-		why = refused
-	}
-	if why != nil {
-		return fmt.Errorf("tso: no timestamp for tenant %d, as %w: %w", tenant, why, ended)
-	}
-	var details string
+	e := timeoutError{why: c.core.ClusterError(), ended: ended}
 	for _, member := range c.core.Store() {
 		if why := c.failures[member]; why != nil {
-			details += fmt.Sprintf(" (%s: %v)", member, why)
+			e.failed += fmt.Sprintf(" (%s: %v)", member, why)
 		}
 	}
-	return fmt.Errorf("tso: no timestamp for tenant %d, as nothing answered%s: %w", tenant, details, ended)
+	return e
 }

@@ -17,7 +17,7 @@ type Poller struct {
 	conn   syscall.RawConn
 	try    func(fd uintptr) (done bool) // It is made once, so that Wait allocates nothing.
 	events [maxReady]unix.EpollEvent
-	ready  []Stream
+	ready  []Ready
 }
 
 // NewPoller returns a Poller that watches nothing.
@@ -34,7 +34,7 @@ func NewPoller() (*Poller, error) {
 	p.try = func(fd uintptr) bool {
 		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&p.events)), maxReady, 0, 0, 0)
 		for i := 0; errno == 0 && i < int(n); i++ {
-			p.ready = append(p.ready, Stream(p.events[i].Fd))
+			p.ready = append(p.ready, Ready{Stream(p.events[i].Fd), p.events[i].Events&^unix.EPOLLIN != 0})
 		}
 		return errno != 0 || n > 0
 	}
@@ -50,7 +50,7 @@ func (p *Poller) Unwatch(s Stream) { _ = p.control(unix.EPOLL_CTL_DEL, s) }
 
 func (p *Poller) control(operation int, s Stream) (err error) {
 	closed := p.conn.Control(func(fd uintptr) {
-		err = unix.EpollCtl(int(fd), operation, int(s), &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s)})
+		err = unix.EpollCtl(int(fd), operation, int(s), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP, Fd: int32(s)})
 	})
 	if closed != nil {
 		return closed
@@ -60,7 +60,7 @@ func (p *Poller) control(operation int, s Stream) (err error) {
 
 // Wait returns streams that have bytes to read, or have ended, in a slice that is valid until the next Wait. It may
 // return none. It fails once the Poller is closed.
-func (p *Poller) Wait() ([]Stream, error) {
+func (p *Poller) Wait() ([]Ready, error) {
 	p.ready = p.ready[:0]
 	err := p.conn.Read(p.try)
 	return p.ready, err

@@ -40,7 +40,7 @@ func (p *Poller) Unwatch(s Stream) {
 }
 
 // Wait returns streams that have bytes to read, or have ended. It may return none. It fails once the Poller is closed.
-func (p *Poller) Wait() (ready []Stream, _ error) {
+func (p *Poller) Wait() (ready []Ready, _ error) {
 	var all []unix.PollFd
 	p.mu.Lock()
 	closed := p.watched == nil
@@ -54,7 +54,7 @@ func (p *Poller) Wait() (ready []Stream, _ error) {
 	_, _ = unix.Poll(all, pollMillis) // If it is interrupted, no stream is ready.
 	for _, fd := range all {
 		if fd.Revents != 0 {
-			ready = append(ready, Stream(fd.Fd))
+			ready = append(ready, Ready{Stream(fd.Fd), fd.Revents&^unix.POLLIN != 0})
 		}
 	}
 	return ready, nil

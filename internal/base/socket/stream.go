@@ -14,6 +14,12 @@ import (
 // something, which a Poller does not. The owner must see to it that no method runs after Close.
 type Stream int
 
+// Ready is a stream that a Poller has found to need its reader.
+type Ready struct {
+	Stream Stream
+	Ended  bool // The peer will send no more, though bytes may be left to read.
+}
+
 // Detach closes a TCP or Unix connection, and returns a Stream that goes on with it.
 func Detach(conn net.Conn) (Stream, error) {
 	defer conn.Close()

@@ -289,8 +289,8 @@ func TestCallerThatDoesNotReadHoldsUpOnlyItself(t *testing.T) {
 	f.expectEachAnsweredOnce(deaf, calls)
 }
 
-func TestRefusalsComeNoFasterThanTheirLimit(t *testing.T) {
-	const calls = refusalRate / 5
+func TestFailuresComeNoFasterThanTheirLimit(t *testing.T) {
+	const calls = frame.MaxCalls + failureRate/5
 	f := newFixture(t)
 	conn, began := f.open(0), time.Now()
 	go conn.Write(burst(calls, 0))

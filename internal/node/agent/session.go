@@ -20,10 +20,10 @@ const (
 	// maxWaiting is how many calls of all sessions may wait, beyond assuredCalls for each. It bounds the agent's memory.
 	maxWaiting   = 1 << 17
 	assuredCalls = 64
-	// A session may have so many calls a second refused at once, after a burst. Those wait for no reply, so a caller that
-	// sent nothing else could take a whole core.
-	refusalRate  = 100_000
-	refusalBurst = 10 * time.Millisecond
+	// A session may have so many calls fail a second, after a burst of all that it can have in flight. Most failures
+	// wait for no reply, so nothing else would keep a caller from taking a whole core with them.
+	failureRate  = 20_000
+	failureBurst = frame.MaxCalls * time.Second / failureRate
 	// sweepGap is the least time between two searches of a session's calls for those that have timed out.
 	sweepGap = time.Millisecond
 	// shedGap is how often a crowded session looks for calls of tenants that have come to be held back since the calls
@@ -49,7 +49,7 @@ type session struct {
 	waiting  []*call // In no order.
 	inFlight int     // Calls that have been read, and whose answers have not been written.
 	out      []byte  // Answers to be written.
-	refusals rate.Bucket
+	failures rate.Bucket
 	sweeper  *time.Timer
 	sweepAt  clock.Instant // When sweeper will fire, or clock.Never.
 }
@@ -65,7 +65,7 @@ func newSession(server *frameServer, stream socket.Stream, cluster ids.ClusterID
 func (s *session) read(now clock.Instant, buffer []byte, begun []*async.Call) (_ []*async.Call, open bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	room, excess := s.room(), s.refusals.Debt(now)-refusalBurst
+	room, excess := s.room(), s.failures.Debt(now)-failureBurst
 	switch {
 	case s.broken:
 		return begun, false
@@ -110,7 +110,7 @@ func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) 
 	}
 	if status != frame.OK {
 		s.out = frame.Answer{Kind: asked.Kind, Status: status, Count: asked.Count, ID: asked.ID}.Append(s.out)
-		s.refusals.Spend(now, rate.Cost(1, refusalRate))
+		s.failures.Spend(now, rate.Cost(1, failureRate))
 		return begun
 	}
 	c := &call{session: s, id: asked.ID, began: time.Now(), deadline: now.Add(asked.Timeout()), index: len(s.waiting)}
@@ -147,7 +147,7 @@ func (s *session) sweepBy(now, at clock.Instant) {
 }
 
 // sweep cancels the calls that have timed out, and sheds those beyond the crowd. One that has yet to reach the client is
-// found again by the next sweep. It also ends a pause for too many refusals.
+// found again by the next sweep. It also ends a pause for too many failures.
 func (s *session) sweep() {
 	now := clock.Now()
 	if late := s.find(func(c *call) bool { return c.deadline <= now }); len(late) > 0 {
@@ -191,8 +191,8 @@ func (s *session) finish(c *call, answer frame.Answer) async.Flusher {
 	s.waiting[c.index], s.waiting[last].index = s.waiting[last], c.index
 	s.waiting[last], s.waiting = nil, s.waiting[:last]
 	s.out = answer.Append(s.out)
-	if c.call.Impatient && c.call.Relayed { // It was refused without a request.
-		s.refusals.Spend(c.arrived(), rate.Cost(1, refusalRate))
+	if answer.Status != frame.OK {
+		s.failures.Spend(c.arrived(), rate.Cost(1, failureRate))
 	}
 	if len(s.out) > frame.Size {
 		return nil
