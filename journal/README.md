@@ -87,6 +87,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Serving TiKV's client](decisions/pd-adapter.md) †
 - [Any server answers for any tenant](decisions/any-server.md) †
 - [An agent for other languages](decisions/agent.md) †
+- [Fixed frames for the agent's callers](decisions/agent-frames.md)
+- [The Go client's shell: calls that do not block, and cheaper ones that do](decisions/client-shell.md)
 - [Libraries for C, C++, Rust and Java](decisions/libraries.md)
 - [A public package for control planes](decisions/admin-package.md)
 - [A detour for TiKV's client](decisions/detour.md) †
