@@ -43,9 +43,9 @@ One server on one core, six members, 1,000 clients under TLS, 40,000 requests a 
   took renewals from 26% of the server's time to between 17 and 23%. Its p99 was worse in four pairs, since a slow
   member now holds up a round. It is kept for the store's sake: a member then gets two thirds of a busy fleet's rounds.
   The case for it is weak, and to raise `busyRound` turns it off.
-- **The report of load** sorted every tenant that had asked, each second, under the lock: about 9 ms in all with 40,000
-  tenants. It now sorts 256. With that and the reuse of parked requests, p99 went from 10.2 to 2.8 ms in one pair of
-  runs.
+- **The report of load** sorted every tenant that had asked, each second, under the lock. With 40,000 tenants the ticks
+  took 9 ms of each second. It now sorts 256. With that and the reuse of parked requests, p99 went from 10.2 to 2.8 ms
+  in one pair of runs.
 - **Turns on one thread,** with gathering and batched replies, took 22.3 µs to 18.6 in a busier hour.
 - **A forwarded request** took 4.4 µs to decode and check under TLS, and takes 2.1 now that the list of fields is made
   once.
@@ -79,20 +79,20 @@ a round. The two differ only after a loss.
 ## The pause
 
 Behind a queue, early rounds [pause](../bugs/short-queues.md) so that grants leave room for requests. After a loss the
-pause jumped from nothing to 16 ms at a queue of 1 ms. A busy server then released hundreds of answers at once, which
-delayed its next grants and so kept the pause going. A pause frees room only if grants are a large part of the packets.
-So it now ends once 24 requests wait, and it rises with the queue in place of jumping. The overloaded ports of the
-simulator carry ten requests in 16 ms, and their scenarios pass unchanged. A quiet server behind a queue can still pause
-for 16 ms.
+pause jumped from nothing to 16 ms at a queue of 1 ms. We reason that a busy server then released hundreds of answers at
+once, which delayed its next grants and so kept the pause going. A pause frees room only if grants are a large part of
+the packets. So it now ends once 24 requests wait, and it rises with the queue in place of jumping. The overloaded ports
+of the simulator carry ten requests in 16 ms, and their scenarios pass unchanged. A quiet server behind a queue can
+still pause for 16 ms.
 
 ## Lanes
 
 A member reads renewals on one socket for each of its cores but one, up to four, and the kernel picks the socket by the
 sender. Grants say how many, in a second layout that a server asks for from cluster version 3. A server's share is of
-what a majority offers. **The gain is not measured.** Sixty servers fill six cores, and three builds there each gave
-medians from under 1 to over 2 ms. Twenty servers at 8,000 a second gave 0.53 ms before and 0.32 after. On paper, busy
-servers' rounds are 0.4 ms apart among 60, and 1.3 ms among 201. Among 600 they are 3.8 ms apart, so such a fleet still
-needs its rounds gathered by a member, which is not built.
+what a majority offers. **The gain is not measured.** Sixty servers fill six cores, and there the old build, the new one
+and one with a single lane each gave medians from under 1 to over 2 ms. Twenty servers at 8,000 a second gave 0.53 ms
+before and 0.32 after. On paper, busy servers' rounds are 0.4 ms apart among 60, and 1.3 ms among 201. Among 600 they
+are 3.8 ms apart, so such a fleet still needs its rounds gathered by a member, which is not built.
 
 ## Not built
 
@@ -100,3 +100,5 @@ needs its rounds gathered by a member, which is not built.
   saturated thread's turn on a busy core, and those are what the store judges a server by.
 - **Touching a turn's tenants and tickets ahead of their use,** so that their cache misses overlap. They are a tenth of
   the time.
+- **Standbys that confirm in the store's place** [lose a promise](roofline.md#floors). An unsafe sketch of them, their
+  model, and an unsafe sketch of gathered rounds are in [experiments/rounds](../../experiments/rounds).
