@@ -6,7 +6,7 @@ Date: 2027-01-08
   and heard of no failover until they had tunnels. In three runs, timestamps lagged by 22 s and 35 s, and a call failed.
 - **Choice.** Proposals, the answers to raises, and deltas keep a *hedge*. If TCP has had nothing acknowledged for a round
   trip and 200 ms, the message is sent in datagrams too, in fragments if need be. A tunnel still replaces the link.
-- **Deciding figure.** The greatest lag is 8 to 12 ms, in six runs.
+- **Deciding figure.** In 15 runs on one core, the greatest lag was 4 to 365 ms, where the limit is 1 s.
 
 ## Where the time went
 
@@ -30,7 +30,7 @@ repair at this distance, but without links it could not be repaired at all.
 | Raises always in datagrams | Not built. A large raise would be several log entries, every second, and a failover would still need a link. |
 | The kernel's count of timeouts as the sign | Not built. On a young connection the first timeout comes after three round trips, when the connection ends anyway. |
 | Hedges, with lists halved until they fit a datagram | The lag was 8 to 12 ms. But one delta cannot be halved, so the death of a primary of 120 groups took 13.8 s. |
-| **Hedges in fragments** | That death took 4.6 s. The transport needs to know nothing of messages. |
+| **Hedges in fragments** | That death took 3.6 to 5.8 s in four runs. The transport needs to know nothing of messages. |
 
 The wrong guess was that raises were all that mattered. The tests of lag passed with halved lists, and only a new test,
 `TestFarPrimaryDiesJustAsAllServersLoseTCP`, showed the rest.
