@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,8 @@ func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tso
 // Restore reads a backup file, which arrives in parts, and restores it.
 func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	ctx := stream.Context()
-	var file []byte
+	var pieces [][]byte
+	var size int
 	var advancedTo stamp.Timestamp
 	var clocksAhead bool
 	var waited time.Duration
@@ -50,21 +52,23 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 		if err != nil {
 			return err
 		}
-		if len(file) < longBackupBytes && len(file)+len(p.Part) >= longBackupBytes {
+		if size < longBackupBytes && size+len(p.Part) >= longBackupBytes {
 			if err := s.refuseUnlessLeading(ctx); err != nil {
 				return adminError(err)
 			}
 		}
-		file, advancedTo = append(file, p.Part...), max(advancedTo, stamp.Timestamp(p.AdvancedTo))
+		pieces, size, advancedTo = append(pieces, p.Part), size+len(p.Part), max(advancedTo, stamp.Timestamp(p.AdvancedTo))
 		clocksAhead = clocksAhead || p.OldClocksAhead
 		waited = max(waited, time.Duration(min(p.WaitedMs, uint64(restoreWait.Milliseconds())))*time.Millisecond)
-		if len(file) > backup.MaxBytes {
+		if size > backup.MaxBytes {
 			return status.Error(codes.InvalidArgument, "the file is larger than any backup")
 		}
 	}
 	if err := checkCluster(ctx, s.store); err != nil { // Only now, since the store may have formed while the file arrived.
 		return err
 	}
+	// The file is copied a piece at a time. Go cannot interrupt one long copy, so a collection would stop the whole member until its end.
+	file := bytes.Join(pieces, nil)
 	b, err := backup.Decode(file)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())

@@ -42,9 +42,9 @@ func Encode(v any) []byte {
 	return append([]byte{version}, assert.Must(encoder.Marshal(v))...)
 }
 
-// EncodeLarge is Encode for a value of up to about some size. It makes one copy of the value, where Encode makes four.
+// EncodeLarge is Encode for a value of about some size. It makes one copy of the value, where Encode makes four.
 func EncodeLarge(v any, size int) []byte {
-	buffer := bytes.NewBuffer(append(make([]byte, 0, 1+size), version))
+	buffer := bytes.NewBuffer(append(make([]byte, 0, 1+size+size/4), version)) // Room that is never written takes no memory.
 	assert.NoError(encoder.MarshalToBuffer(v, buffer))
 	return buffer.Bytes()
 }

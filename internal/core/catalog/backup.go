@@ -298,6 +298,8 @@ func badOffset(offset stamp.Timestamp) bool { return offset > stamp.Max+1 || off
 // A backup that has been given further advances is no repeat, though its origin is the same. It is replaced with one that is refused.
 func (c *Catalog) Trim(op Operation) Operation {
 	switch {
+	case op.Kind == Stage && !c.isNewPart(op): // So an attempt that follows a change of leader soon gets to where the last one ended.
+		op.Backup = nil
 	case c.Initial.Groups == 0 || op.Backup == nil:
 	case c.hasOffsetsOf(op.Backup):
 		op.Backup = op.Backup.withoutContents()
