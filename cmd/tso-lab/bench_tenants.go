@@ -21,8 +21,8 @@ It fills a cluster and loads it. After each phase it gives the tenants' waits, a
 memory and the longest step so far of any member and any server:
 
   rest       nothing happens
-  reads      each command that fits on a screen, and a backup
   failover   a server stops
+  reads      each command that fits on a screen, and a backup
   churn      that server starts again. Tenants are created and deleted, one a command,
              and each new one asks for a timestamp
   restart    a member is killed and started

@@ -120,6 +120,11 @@ func (r *crowded) fill(ctx context.Context) error {
 
 func (r *crowded) phases(ctx context.Context) error {
 	r.phase(ctx, "rest", restTime)
+	// The failover comes first, since a backup keeps the cores busy, and leases would still be long after it.
+	victim := r.cluster.Servers()[0]
+	victim.Pause() // It stops at once, however much memory it has to free.
+	r.watch(ctx, "failover", watchedAfterFault)
+	victim.Kill()
 	for _, line := range QuickReads {
 		r.timeAlone(ctx, line)
 	}
@@ -128,9 +133,6 @@ func (r *crowded) phases(ctx context.Context) error {
 	}
 	r.phase(ctx, "reads", time.Second)
 
-	victim := r.cluster.Servers()[0]
-	victim.Pause() // It stops at once, however much memory it has to free.
-	r.phase(ctx, "failover", watchedAfterFault)
 	if err := r.restart(ctx, "server_ready", victim); err != nil {
 		return err
 	}
@@ -187,9 +189,6 @@ func (r *crowded) timed(name string, work func() error) error {
 // phase watches the cluster for a while, and then adds what its processes hold, and their longest steps.
 func (r *crowded) phase(ctx context.Context, name string, lasts time.Duration) {
 	r.watch(ctx, name, lasts)
-	if name == "failover" {
-		return // The stopped server would not answer.
-	}
 	r.addLargest(name+"_largest_member", r.cluster.Members())
 	r.addLargest(name+"_largest_server", r.cluster.Servers())
 }
