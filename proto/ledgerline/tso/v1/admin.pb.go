@@ -504,7 +504,7 @@ type ChangeRequest struct {
 	// Check the operation and return its plan, but change nothing.
 	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// An idempotency key: random, and the same in every attempt at one change. Once the change is complete, a duplicate
-	// succeeds and does nothing. A different change with the same id is refused. The store remembers the latest 4,096
+	// succeeds and does nothing. A different change with the same id is refused. The store remembers the latest 16,384
 	// changes, or fewer if they name over 200,000 tenants and groups. With zero, every attempt is a change of its own.
 	Id uint64 `protobuf:"fixed64,17,opt,name=id,proto3" json:"id,omitempty"`
 	// What Position returned before this attempt was sent. The attempt is refused if, since then, another change has named
