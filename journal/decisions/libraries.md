@@ -7,7 +7,7 @@ Date: 2027-01-08
 - **Choice.** Three small libraries of one design, for [the agent's frames](../../docs/agent-protocol.md): one
   connection, one thread that never blocks but in `poll`, IDs that only rise, and calls that gather while woken callers
   have yet to run.
-- **Deciding figure.** With 64 blocking callers they reach 113 to 126% of the Go client's rate in the same run. The aim
+- **Deciding figure.** With 64 blocking callers they reach 85 to 95% of the Go client's rate in the same run. The aim
   was 70%.
 
 ---
@@ -16,12 +16,14 @@ Date: 2027-01-08
 
 [experiments/libraries](../../experiments/libraries), with the cluster, the agent and the callers all on two cores of a
 busy machine. There are 20 tenants and no TLS. Each figure is the median of the rounds' shares of the Go client's rate,
-which was 59,000 a second with 64 callers and 3,500 with one. Single rounds were up to a third away from it.
+which was 77,000 a second with 64 callers and 3,500 with one. Single rounds were far apart: Java's blocking callers had
+60 to 101%. The rows with one caller are of an earlier build. With 64, that build gave the Go client 59,000, and
+blocking callers 113 to 126% of that.
 
 | | C | Rust | Java |
 |---|---|---|---|
-| 64 callers, blocking | 122% | 126% | 113% |
-| 64 callers, asynchronous | 309% | 105% | 147% |
+| 64 callers, blocking | 95% | 85% | 86% |
+| 64 callers, asynchronous | 199% | 90% | 141% |
 | 1 caller, blocking | 83% | 91% | 77% |
 | 1 caller, asynchronous | 103% | 96% | 67% |
 
