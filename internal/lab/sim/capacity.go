@@ -17,7 +17,9 @@ type Capacity struct {
 	// Arrivals makes Messages a limit on arriving packets alone, as on a switch's port. Every packet then costs the
 	// same, whatever it holds, and a grant costs as much as a request.
 	Arrivals bool
-	Bypass   *Machine // If set, this machine's messages take another way in.
+	// LeasesApart lets renewals and grants skip the queue, which is then that of a server's own socket for requests.
+	LeasesApart bool
+	Bypass      *Machine // If set, this machine's messages take another way in.
 }
 
 // entriesPerMessage is how many further requests or replies in a message cost as much as another message.
@@ -35,9 +37,14 @@ func (m *Machine) Limit(c Capacity) {
 	m.throttle.Capacity = c
 }
 
+// skips reports whether a message meets no queue.
+func (t *throttle) skips(message *msg.Message) bool {
+	return t.Messages == 0 || t.LeasesApart && message != nil && (message.Renew != nil || message.Grant != nil)
+}
+
 // enqueue adds a message to the queue, and returns how long the message will wait there.
 func (t *throttle) enqueue(now time.Duration, message *msg.Message, entries int) time.Duration {
-	if t.Messages == 0 {
+	if t.skips(message) {
 		return 0
 	}
 	// A simulated server gets a small fraction of a real server's requests, but all of its lease traffic. To keep the
@@ -65,7 +72,7 @@ func (t *throttle) sendDelay(now time.Duration, message *msg.Message, entries in
 // the message is dropped.
 func (m *Machine) receiveThroughQueue(from *Machine, message *msg.Message, entries int, event func(clock.Instant)) {
 	switch w, t := m.World, &m.throttle; {
-	case t.Messages == 0, from == t.Bypass:
+	case t.skips(message), from == t.Bypass:
 		m.receive(message, event)
 	case t.idleAt-w.now <= t.Queue:
 		w.After(t.enqueue(w.now, message, entries), func() { m.receive(message, event) })
