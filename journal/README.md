@@ -77,6 +77,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One queue for each server](decisions/request-path.md) †
 - [One retry budget, and one search](decisions/retry-budget.md) †
 - [A slow path is not a queue](decisions/slow-paths.md) †
+- [A client with no token is patient](decisions/patience.md)
 - [One round trip for each hop of a forwarded call](decisions/end-to-end.md) (**superseded**)
 - [A reply must be fresh](decisions/fresh-replies.md) (**superseded**)
 - [Machines that are restored from a snapshot](decisions/snapshots.md) †
@@ -435,8 +436,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client asked only every other member](bugs/client-skipped-members.md)
 - [A busy client's window stayed shut while rounds were slow](bugs/window-shut-by-slow-rounds.md)
 - [A busy client starved when its path to a standby grew longer](bugs/client-on-a-longer-path.md)
-- [Thousands of tenants were late at one far server](bugs/many-tenants-at-a-far-server.md) (**open** in part)
-- [Thousands of tenants are late when all servers grow far at once](bugs/many-tenants-at-far-servers.md) (**open**)
+- [Thousands of tenants were late at one far server](bugs/many-tenants-at-a-far-server.md)
+- [Thousands of tenants are late when all servers grow far at once](bugs/many-tenants-at-far-servers.md)
 - [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
 
 ### Transports and names

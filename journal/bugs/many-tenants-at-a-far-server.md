@@ -1,6 +1,7 @@
 # Thousands of tenants were late at one far server
 
 Date: 2027-01-06. Found by an independent tester.
+The rest is fixed by [the later rules for retries](../decisions/patience.md).
 
 - **How it showed.** A client's busy tenants could reach only one server. With 2,000 of them and a round trip of 600 ms,
   calls waited 15 s; with 5,000 and 300 ms, 17 s.

@@ -1,6 +1,7 @@
 # Thousands of tenants are late when all servers grow far at once
 
-Date: 2027-01-06. Found by an independent tester. **Open.**
+Date: 2027-01-06. Found by an independent tester.
+Fixed since, by [the later rules for retries](../decisions/patience.md).
 
 - **How it showed.** A client had 10,000 tenants and 6,000 callers. Its round trips to all three servers grew to 600 ms,
   with no loss. Calls waited 15 to 20 s, for over a minute. With only one server in reach they waited 5 s.

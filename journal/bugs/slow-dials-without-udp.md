@@ -1,6 +1,7 @@
 # Without UDP, a client took half a second for each dead or hidden server
 
 Date: 2027-01-07. Found by an independent tester. **Open** in part.
+The sweep is now a pace of the search, since [the later rules for retries](../decisions/patience.md).
 
 - **How it showed.** Sixteen Go clients without UDP called the tenants of 60 servers, and were cut off from all servers
   but one. That server's tenants waited up to 32 s. When the last live server of 30 restarted, calls waited 13 s after it

@@ -1,6 +1,7 @@
 # A Go client on a very lossy link missed the 10 s
 
 Date: 2027-01-06. Found by an independent tester.
+The rescue has given way to the relay, in [the later rules for retries](../decisions/patience.md).
 
 - **How it showed.** With real processes, 90% of a client's datagrams were lost, and TCP was perfect. The longest wait
   of 50 callers was 12.7 to 19.2 s. With half of all packets lost each way, that of 400 callers was 12.7 s. Before

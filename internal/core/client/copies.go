@@ -84,7 +84,7 @@ func (c *Core) bypassesPrimary(t *tenant) bool {
 
 // copiesFreely reports whether a late tenant's copies to a server may share datagrams, as its requests to its primary do.
 func (c *Core) copiesFreely(t *tenant, d *destination) bool {
-	return c.bypassesPrimary(t) && (!d.suspect() || d.issued.Within(maxTimeout, c.now))
+	return c.relaysStarved(t, d) || c.bypassesPrimary(t) && (!d.suspect() || d.issued.Within(maxTimeout, c.now))
 }
 
 // needsProbe reports whether only a copy can find out if a server has recovered, since there is nothing else to ask it.

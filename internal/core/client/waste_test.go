@@ -168,3 +168,48 @@ func TestBacklogOfAPartitionBringsNoBurstOfCopies(t *testing.T) {
 		t.Errorf("sent %d copies in 5 s", f.copies)
 	}
 }
+
+// The client calls twice a second, as do thousands of others, and its callers give up after 2 s. Each such client once sent
+// ten datagrams a second, which kept the queue going for good.
+func TestQuietClientAddsLittleToAQueueThatItHasMet(t *testing.T) {
+	f := newOverloadedFleet(t, 18)
+	f.delay = func() time.Duration { return time.Duration(1000+f.rand.IntN(600)) * ms }
+	var calls []*Call
+	sent := 0
+	for tick := range 60_000 {
+		if tick%500 == 0 {
+			calls = append(calls, f.call(ids.TenantID(1000+f.rand.IntN(10))))
+			f.cancel(calls[max(len(calls)-5, 0)])
+		}
+		f.pass(ms)
+		for _, send := range f.take() {
+			f.carry(send)
+			if tick >= 10_000 {
+				sent++
+			}
+		}
+		for _, do := range f.due[f.at] {
+			do()
+		}
+		delete(f.due, f.at)
+	}
+	t.Logf("100 calls brought %d datagrams", sent)
+	if sent > 150 {
+		t.Errorf("100 calls brought %d datagrams, to the servers and the store; want 150 at most", sent)
+	}
+}
+
+// A path with no queue loses 15% each way. Its lost retries once used up the budget, and calls then waited for the trickle.
+func TestLossWithoutAQueueHoldsBackNoRetry(t *testing.T) {
+	f := newOverloadedFleet(t, 9)
+	f.delay, f.loss = func() time.Duration { return ms }, 0.28
+	f.answer = func(r wire.Request) { f.issue(r, 200) }
+	waited := 0
+	for range 2000 {
+		f.offer(10*ms, 100)
+		waited += f.waiting
+	}
+	if mean := float64(waited) / 2000; mean > 1.5 {
+		t.Errorf("%.1f calls wait on average, of 100 a second; want 1.5 at most", mean)
+	}
+}

@@ -173,7 +173,7 @@ var bugs = []bug{
 	// Only an outage of minutes shows this one.
 	plant("a client's retries grow ever rarer during an outage", "core/client/destination.go",
 		"\treturn c.backoff(d, d.failures)\n", "if quiet := c.streams.silent[d.address].since; quiet != 0 && c.now.Sub(quiet) > 40*time.Second { return c.now.Sub(quiet) / 2 }\nreturn c.backoff(d, d.failures)\n").
-		and("core/client/search.go", "c.now.Sub(s.began)/spread, slowestStep)", "c.now.Sub(s.began)/spread, 3600e9)").
+		and("core/client/search.go", "c.now.Sub(c.search.began)/spread, slowestStep)", "c.now.Sub(c.search.began)/spread, 3600e9)").
 		caughtBy(simulator+"routing", "TestCallThatWaitedOutALongBlackoutIsServedInTime"),
 	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
 	plant("under a short lease, commands put off every failover", "core/store/lead.go",

@@ -141,9 +141,6 @@ func TestClientSoonFindsTheOneServerOfManyInReachThoughUDPEndsAtTheSameMoment(t 
 }
 
 func TestClientWithoutUDPSoonFindsTheOneServerOfManyInReachThoughAnotherHasNoLease(t *testing.T) {
-	if knownbug.Expect(t, `calls still wait`) {
-		return
-	}
 	for i := range 59 {
 		s := newFixture(t, Config{})
 		s.serveOnStreams(4)
