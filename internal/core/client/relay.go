@@ -37,7 +37,9 @@ func (c *Core) relayIsServing() bool {
 	if relay == nil || c.overloaded() {
 		return false
 	}
-	return relay.serving(c.now) && !relay.suspect() || r.starved.Within(maxTimeout, c.now) && max(relay.issued, r.found).Within(pathLife, c.now)
+	useful := max(relay.issued, r.found)
+	onlyLossy := useful.Within(pathLife, c.now) && relay.acknowledged <= useful // One that answers and does not serve would waste every token.
+	return relay.serving(c.now) && !relay.suspect() || r.starved.Within(maxTimeout, c.now) && onlyLossy
 }
 
 // noteRelay takes in that a server has just served a tenant. It becomes the relay if the client could not have done that by UDP to the route.
