@@ -31,16 +31,25 @@ func (n Network) checkReach(self ids.Address, members []ids.Address) error {
 	others := slices.DeleteFunc(slices.Clone(members), func(member ids.Address) bool { return member == self })
 	ips := lookUpAll(others)
 	switch {
-	case local.IsLoopback() && mostLack(ips, netip.Addr.IsLoopback):
+	case local.IsLoopback() && mostLack(ips, isOnThisMachine):
 		return fmt.Errorf("--listen %s is the loopback IP %v, from which the store's members on other machines cannot be reached\n"+
 			"listen on 0.0.0.0:%s, and give --advertise the address that they reach this process by", n.Listen, local, port)
-	case advertisesLoopback && mostLack(ips, netip.Addr.IsLoopback):
+	case advertisesLoopback && mostLack(ips, isOnThisMachine):
 		return fmt.Errorf("--advertise %s is a loopback address, which the store's members on other machines cannot reach", self)
 	case local.IsValid() && !local.IsUnspecified() && mostLack(ips, func(ip netip.Addr) bool { return ip.Is4() == local.Is4() }):
 		return fmt.Errorf("--listen %s is %v, and the store's members have addresses only of the other IP version\n"+
 			"listen on [::]:%s, which takes both, and give --advertise the address that they reach this process by", n.Listen, local, port)
 	}
 	return nil
+}
+
+// isOnThisMachine reports whether an IP can talk to a loopback one.
+func isOnThisMachine(ip netip.Addr) bool {
+	own, _ := net.InterfaceAddrs() // Without them, only loopback counts.
+	return ip.IsLoopback() || slices.ContainsFunc(own, func(a net.Addr) bool {
+		subnet, isIP := a.(*net.IPNet)
+		return isIP && subnet.IP.Equal(ip.AsSlice())
+	})
 }
 
 // lookUpAll returns the IPs of each address, in no order.

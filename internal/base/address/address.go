@@ -28,8 +28,12 @@ const (
 // schemes are those that other tools put before a host. They say nothing here, since one port serves every protocol.
 var schemes = []string{"http", "https", "grpc", "grpcs", "tcp", "udp", "dns", "tso"}
 
-// hostName allows underscores, as resolvers do. A last label of digits alone is a mistyped IP.
-var hostName = regexp.MustCompile(`^([\w-]{1,63}\.)*[\w-]*[A-Za-z_][\w-]*\.?$`)
+var (
+	// hostName allows underscores, as resolvers do.
+	hostName = regexp.MustCompile(`^([\w-]{1,63}\.)*[\w-]+\.?$`)
+	// mistypedNumber is an IP, a range of them or a port. A longer number may be a container's name.
+	mistypedNumber = regexp.MustCompile(`^(\d{1,5}|\d*\.[\d.-]*)$`)
+)
 
 // isPadding is true of spaces, and of what cannot be seen, such as a byte order mark.
 func isPadding(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }
@@ -66,7 +70,7 @@ func Parse(defaultPort, text string) (string, error) {
 	case host == "" || ip.IsUnspecified() || ip.IsMulticast():
 		return "", fmt.Errorf("%q names no one machine; give the address that others reach the process by", text)
 	}
-	return net.JoinHostPort(host, port), nil
+	return joinAsIn(text, host, port), nil
 }
 
 // ParseListen is Parse for an address to bind, whose host may be every IP and whose port may be 0.
@@ -75,7 +79,15 @@ func ParseListen(defaultPort, text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return net.JoinHostPort(host, port), nil
+	return joinAsIn(text, host, port), nil
+}
+
+// joinAsIn keeps brackets that a host does not need. A template that serves both IP versions puts every host in them.
+func joinAsIn(text, host, port string) string {
+	if strings.Contains(text, "[") {
+		return "[" + host + "]:" + port
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // ParseHosts returns the hosts in some lists, without their ports. A name may begin with "*.".
@@ -128,7 +140,7 @@ func cutItem(defaultPort, item string) (host, port string, err error) {
 	_, notIP := netip.ParseAddr(host)
 	_, badPort := net.LookupPort("tcp", port)
 	switch {
-	case host != "" && notIP != nil && !hostName.MatchString(host):
+	case host != "" && notIP != nil && (!hostName.MatchString(host) || mistypedNumber.MatchString(host)):
 		return "", "", fmt.Errorf("%q is neither an IP nor a host name", host)
 	case port == "":
 		return "", "", errors.New("it has no port")

@@ -57,6 +57,25 @@ func TestAnAddressThatCannotWorkIsRefusedWithTheReason(t *testing.T) {
 	}
 }
 
+// Disks and certificates know a process by the text of its address.
+func TestAnAddressThatWorksKeepsItsSpelling(t *testing.T) {
+	for _, text := range []string{"[10.0.0.5]:7001", "[db1]:7001", "db.1:7001", "10-0-0-5:7001", "123456789012:7001", "DB_1.Example.:07001"} {
+		dialed, dialedErr := Parse(NoPort, text)
+		bound, boundErr := ParseListen(NoPort, text)
+		if dialed != text || bound != text {
+			t.Errorf("%q is read as %q, %v, and to listen as %q, %v", text, dialed, dialedErr, bound, boundErr)
+		}
+	}
+}
+
+func TestANumberIsNotTakenForAHost(t *testing.T) {
+	for _, text := range []string{"7001", "7001:7001", "10.0.0.1-4", "10.0.0.1."} {
+		if got, err := Parse(StorePort, text); err == nil {
+			t.Errorf("%q is read as %q", text, got)
+		}
+	}
+}
+
 func TestAListenerMayTakeEveryIPAndAnyPort(t *testing.T) {
 	for text, want := range map[string]string{"0.0.0.0": "0.0.0.0:7101", "*:1": ":1", ":0": ":0", "::": "[::]:7101", "tcp://[::]:1\r": "[::]:1"} {
 		if got, err := ParseListen(ServerPort, text); got != want {
