@@ -143,6 +143,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Ten times the size](decisions/scale.md) †
 - [Tenants are kept in a packed table that never changes](decisions/packed-owners.md)
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)
+- [A deleted tenant's offset never expires](decisions/expiry.md)
 - [What limits a backlog at the peak](decisions/backlog.md) †
 - [The peak, with leased forwarding](decisions/peak-again.md) †
 - [Watching a cluster without slowing it](decisions/observing.md) †

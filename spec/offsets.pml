@@ -1,10 +1,10 @@
 /* A tenant's timestamp is its group's value plus its own offset. The tenant is advanced, deleted and created,
- * while its primary's view lags, the store restarts, and a new store is restored from a backup.
+ * while its primary's view lags, the store restarts, and a new store is restored from a backup, and then from a later one.
  *
  * The model takes two results from other models. From quorums.pml: a restart finds every offset that was ever used,
  * though here perhaps only as announced. From horizon.pml: a restart or a restore can work out a horizon that no ceiling has passed. */
 
-#define TICKS    3
+#define TICKS    4
 #define ADVANCES 2 /* Different targets. The operator may repeat a command any number of times. */
 
 #include "judge.pml"
@@ -16,9 +16,8 @@ mtype = {
 	advance_fences,    /* An advance is confirmed only after a fence, even if the floor is high enough already. */
 	create_lifts,      /* Creating a tenant above a target lifts the floor likewise. */
 	offset_kept,       /* A deleted tenant keeps its offset. */
-	expires_late,      /* It keeps it at least until real time has passed its last timestamp. */
-	expiry_lifts,      /* The watermark then takes the offset's place. */
-	restart_renews,    /* After a restart or a restore, that timestamp is reckoned from the horizon. */
+	outlasts_backups,  /* It does so even once real time has passed its last timestamp, since an earlier backup has the offset. */
+	outlasts_logs,     /* No leader so much as proposes to drop it, since a restart may find a deposed leader's log. */
 	restart_watermark, /* A restart lifts the watermark as well as the floors. */
 	restart_uses,      /* A restart puts an announced offset in use. */
 	uses_absent,       /* It does so even for a tenant that does not exist. */
@@ -41,11 +40,12 @@ bool exists = true;
 bool unopened; /* The disks hold only an announcement, and the restart that will use it has yet to open its era. */
 byte floor, ceiling, watermark;
 byte in_use, announced; /* They are equal unless an announcement waits. */
-byte deleted_at;        /* A bound on the group values of a tenant that does not exist. */
+byte deleted_at;        /* A bound on the group values of a tenant that does not exist. Only the dropped rules need it. */
 byte sealed_for;        /* The target of the advance that has sealed the tenant, or zero. */
 
 /* What old disks may hold. */
 byte ever_used, ever_announced;
+bool drop_proposed;
 
 /* The primary's view. Any violation involves two answers, and giving the first one sooner does not remove it,
  * so one view that is copied while it is current and used at any later time stands for every lag. */
@@ -55,6 +55,13 @@ byte target, advances = ADVANCES; /* The operator's command. */
 
 bool backed_up, restored;
 byte backup_offset, backup_time, advanced_to;
+
+/* The old cluster's last backup is restored after the first only if no offset has come into use since, so --advanced-to is none. */
+bool no_advance;
+byte later_offset;
+
+#define drops    (!kept(outlasts_backups) || !kept(outlasts_logs))
+#define needless (!exists && in_use > 0 && announced == in_use && deleted_at + in_use <= now)
 
 inline lift(to) {
 	floor = max(floor, to);
@@ -119,18 +126,19 @@ inline carry() {
 /* The Saved entry needs no seal. The entry that opens an era does the same. */
 inline use() {
 	in_use = announced; unopened = false; ever_used = max(ever_used, in_use);
+	drop_proposed = false; no_advance = false; later_offset = 0;
 	advanced_to = max(advanced_to, (in_use + now) * (backed_up && kept(logged_target)))
 }
 
 inline delete() {
 	fence();
-	exists = false; watermark = ceiling; deleted_at = ceiling; floor = 0; ceiling = 0;
+	exists = false; watermark = ceiling; deleted_at = ceiling * drops; floor = 0; ceiling = 0;
 	in_use = in_use * kept(offset_kept); announced = announced * kept(offset_kept)
 }
 
-/* A command needs the room of a deleted tenant's offset. */
-inline expire() {
-	watermark = max(watermark, (deleted_at + in_use) * kept(expiry_lifts));
+/* The most careful way to drop an offset: the watermark takes its place, and a restart begins the wait again. */
+inline drop() {
+	watermark = max(watermark, deleted_at + in_use);
 	in_use = 0; announced = 0; deleted_at = 0
 }
 
@@ -140,7 +148,7 @@ inline start_afresh(lifts_watermark) {
 	sealed_for = 0; floor = 0; ceiling = 0; watermark = 0; deleted_at = 0;
 	if
 	:: exists = true; lift(horizon)
-	:: exists = false; watermark = horizon * lifts_watermark; deleted_at = horizon * kept(restart_renews)
+	:: exists = false; watermark = horizon * lifts_watermark; deleted_at = horizon * drops
 	fi
 }
 
@@ -155,12 +163,13 @@ inline restart() {
 	:: skip
 	:: announced = ever_used
 	:: announced = ever_announced
+	:: drop_proposed -> in_use = 0; announced = 0
 	fi;
 	unopened = announced > in_use && kept(restart_uses) && (exists || kept(uses_absent))
 }
 
 inline back_up() {
-	backed_up = true; backup_time = now;
+	backed_up = true; backup_time = now; no_advance = announced == in_use;
 	if
 	:: backup_offset = (kept(backup_announced) -> (announced) : in_use) * (exists || kept(backup_absent))
 	:: !kept(backup_current) /* A deposed leader has seen no advance. */
@@ -169,10 +178,17 @@ inline back_up() {
 
 /* The old cluster's disks are gone. */
 inline restore() {
+	later_offset = announced * no_advance;
 	start_afresh(kept(restore_watermark));
 	in_use = max(backup_offset, past(advanced_to, backup_time) * kept(least_offset));
 	announced = in_use; ever_used = in_use; ever_announced = in_use;
-	restored = true; backed_up = false; backup_offset = 0; backup_time = 0; advanced_to = 0
+	drop_proposed = false; restored = true; backed_up = false; backup_offset = 0; backup_time = 0; advanced_to = 0
+}
+
+inline restore_later() {
+	start_afresh(kept(restore_watermark));
+	in_use = later_offset; announced = in_use; ever_used = in_use; ever_announced = in_use;
+	no_advance = false; later_offset = 0
 }
 
 inline tick() {
@@ -201,10 +217,12 @@ end:	do
 		:: announced > in_use -> use()
 		:: exists && !sealed_for -> delete()
 		:: !exists -> create(0)
-		:: !exists && in_use > 0 && announced == in_use && (deleted_at + in_use <= now || !kept(expires_late)) -> expire()
+		:: needless && !kept(outlasts_backups) -> drop()
+		:: needless && !kept(outlasts_logs) -> drop_proposed = true
 		:: restart()
 		:: !backed_up && !restored -> back_up()
 		:: backed_up -> restore()
+		:: restored && no_advance -> restore_later()
 		fi
 	}
 	od

@@ -9,6 +9,7 @@ Date: 2027-01-08
   wanted.
 - **Deciding figure.** 990 creations a second beside as many deletions, of 1,000 offered, at 10 million tenants. A
   server that returned meanwhile was given 160 groups in 20 s.
+- **Superseded in part.** Offsets [no longer expire](expiry.md), since that could send a tenant back.
 
 ---
 
@@ -34,7 +35,7 @@ groups takes 6 to 10 ms, from 20 to 25.
 **The balancer** was stopped in two ways. It waited for any submission, and it spared a group for 20 s after each
 creation, which at this rate is most groups. A group now records that time apart, where only merging reads it.
 
-**Offsets expire lazily.** The rule is in `spec/offsets.pml`, where each of its three parts is shown to be needed. A
+**Offsets expire lazily.** The rule was in `spec/offsets.pml`, where each of its three parts was shown to be needed. A
 restart must begin the wait again, since lost entries may have created the tenant anew. Dropping every offset as it
 falls due would be simpler to explain. But "no entry lowers an offset" is what lets any two backups be restored in turn,
-so it is given up only by a cluster that would otherwise refuse the command. See O170.
+so it is given up only by a cluster that would otherwise refuse the command.

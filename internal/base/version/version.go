@@ -66,9 +66,6 @@ const (
 	// Churn lets creations and deletions share a log entry, remembers more commands, and leaves a group to the balancer
 	// though its tenants come and go.
 	Churn = Third
-
-	// ExpiringOffsets frees a deleted tenant's place among the advanced ones, once real time has passed its last timestamp.
-	ExpiringOffsets = Third
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -365,7 +365,6 @@ func (c *Catalog) restore(op Operation) {
 	table, lists := b.owners()
 	c.populate(table, func(id ids.GroupID) owners.List { return lists[id] })
 	c.LastGroup = b.LastGroup
-	c.renewPastOfAdvanced()
 	for tenant, rates := range b.Limits {
 		c.setLimits([]ids.TenantID{tenant}, rates)
 	}

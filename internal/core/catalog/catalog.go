@@ -65,9 +65,7 @@ type Ledger struct {
 	// Every new tenant starts above the watermark. See watermark.go.
 	Watermark    stamp.Timestamp                  `cbor:"11,keyasint"`
 	DeletedAhead map[ids.TenantID]stamp.Timestamp `cbor:"27,keyasint,omitempty" since:"3"`
-	// PastOfAdvanced has a bound on the group values of each tenant that has an offset and does not exist. See expiry.go.
-	PastOfAdvanced map[ids.TenantID]stamp.Timestamp `cbor:"28,keyasint,omitempty" since:"3"`
-	Horizon        Horizon                          `cbor:"4,keyasint"`
+	Horizon      Horizon                          `cbor:"4,keyasint"`
 
 	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool         `cbor:"13,keyasint"`

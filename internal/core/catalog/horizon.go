@@ -119,5 +119,4 @@ func (c *Catalog) restart(r *Restart) {
 	c.Horizon.AfterRestart = floor + restartReserve
 	c.Watermark = max(c.Watermark, floor)
 	c.settleAnnounced()
-	c.renewPastOfAdvanced()
 }

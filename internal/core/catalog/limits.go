@@ -10,7 +10,7 @@ import "github.com/ledgerline/tso/internal/base/version"
 const (
 	MaxGroups  = 100_000
 	MaxTenants = 20_000_000
-	MaxOffsets = 100_000 // Tenants that have been advanced; see expiry.go for deleted ones.
+	MaxOffsets = 100_000 // Tenants that have ever been advanced.
 	MaxLimits  = 100_000 // Tenants that an operator has limited.
 
 	// The queue of transfers has room for queuedCommands of the largest commands. One that finds it full must wait.

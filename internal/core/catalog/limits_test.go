@@ -49,7 +49,7 @@ func TestAdvancedTenantsThatComeAndGoMeetALimit(t *testing.T) {
 	tenants := span[ids.TenantID](100, MaxOffsets-len(s.Offsets))
 	s.do(above(tenants...))
 	s.do(remove(tenants...))
-	s.refuses(above(99), "a deleted one counts until real time has passed")
+	s.refuses(above(99), "deleted ones included")
 	s.do(above(100)) // It has its record already.
 }
 

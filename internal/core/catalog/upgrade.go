@@ -60,6 +60,5 @@ func (c *Catalog) finalize(members MemberBuilds) {
 	if target := c.upgradeTarget(members); target != c.Version {
 		// Members may have built their tables from different snapshots, and must now encode them alike.
 		c.Version, c.Owners, c.change.forceDelta = target, c.Owners.Repacked(), true
-		c.renewPastOfAdvanced()
 	}
 }

@@ -88,8 +88,6 @@ type Delta struct {
 	// Table replaces the view's owners, before Owners is applied. Only a whole view, an Init and a Restore have one.
 	Table *owners.Encoded `cbor:"17,keyasint,omitempty" since:"3"`
 
-	ExpiredOffsets []ids.TenantID `cbor:"18,keyasint,omitempty" since:"3"` // Removed before Offsets is applied.
-
 	Offsets     map[ids.TenantID]Offset `cbor:"12,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp         `cbor:"13,keyasint,omitempty"`
 	Limits      map[ids.TenantID]Rates  `cbor:"20,keyasint,omitempty"` // Zero Rates remove a limit.
@@ -165,9 +163,6 @@ func (v *View) Follow(d *Delta) bool {
 		v.Owners = d.Table.Table()
 	}
 	v.own(d.Owners)
-	for _, tenant := range d.ExpiredOffsets {
-		delete(v.Offsets, tenant)
-	}
 	maps.Copy(v.Offsets, d.Offsets)
 	for tenant, rates := range d.Limits {
 		v.setLimit(tenant, rates)

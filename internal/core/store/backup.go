@@ -14,7 +14,8 @@ import (
 //
 // A member saves an entry before it learns that the entry is committed, so the entries past the commit index may have
 // been confirmed. They are applied too, as in a restart of the store from this disk. That is also safe if they were never
-// committed: each operation is one that an operator or the balancer asked for, and no entry brings a revoked key back.
+// committed: each operation is one that an operator or the balancer asked for, and no entry lowers an offset or brings a
+// revoked key back.
 func BackupOf(image raftlog.Image) (*catalog.Backup, error) {
 	committed, err := storage.Replay(image)
 	if err != nil {
@@ -31,10 +32,6 @@ func BackupOf(image raftlog.Image) (*catalog.Backup, error) {
 	}
 	// If other entries were committed in place of these, the horizon went on from the committed catalog's.
 	b.Limit = max(b.Limit, committed.Horizon.Limit+b.Time.Past(committed.Time))
-	// And they may have created a tenant again, whose offset these let expire.
-	for tenant, record := range committed.Offsets {
-		b.Offsets[tenant] = max(b.Offsets[tenant], record.InUse)
-	}
 	return b, nil
 }
 

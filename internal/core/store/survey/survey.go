@@ -89,7 +89,6 @@ func (s *Survey) CatchUp(c *catalog.Catalog) bool {
 		for _, owned := range d.Owners {
 			s.groups.reread(owned.Group)
 		}
-		s.offsets.reread(d.ExpiredOffsets...)
 		for tenant := range d.Offsets {
 			s.offsets.reread(tenant)
 		}
