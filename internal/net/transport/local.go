@@ -22,9 +22,14 @@ import (
 // Local returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
 // connect is trusted, so the connections have neither TLS nor limits. A connection that begins as a hello of package
 // frame does goes to serveFrames, on a goroutine of its own, with the bytes that have been read: less than a frame.
-func Local(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Conn, opening []byte)) Listeners {
-	listeners := newListeners(context.Background(), listener.Addr())
-	go acceptAll(listener, &rateLimitedLog{log: log, recent: map[string]repeats{}}, func(conn net.Conn) { go listeners.offerLocal(conn, serveFrames) })
+func Local(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Conn, opening []byte) error) Listeners {
+	listeners, warnings := newListeners(context.Background(), listener.Addr()), &rateLimitedLog{log: log, recent: map[string]repeats{}}
+	serve := func(conn net.Conn, opening []byte) {
+		if err := serveFrames(conn, opening); err != nil {
+			warnings.warn("refused a connection", "reason", err)
+		}
+	}
+	go acceptAll(listener, warnings, func(conn net.Conn) { go listeners.offerLocal(conn, serve) })
 	return listeners
 }
 

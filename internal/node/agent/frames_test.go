@@ -376,3 +376,27 @@ func FuzzSession(fuzz *testing.F) {
 		}
 	})
 }
+
+// The session's lock stands for a pause of the agent, between its wake-up and its read.
+func TestTimeoutBeginsWhenTheCallIsRead(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	f := newFixture(t)
+	conn := f.open(0)
+	assert.Must(conn.Write(reserve(1, firstKept).Append(nil)))
+	f.awaitWaiting(1)
+	s := f.waiting()[0].Owner.(*call).session
+	within := func(id uint64, limit time.Duration) frame.Call {
+		return frame.Call{Kind: frame.Reserve, Count: 1, ID: id, Tenant: firstKept, TimeoutMillis: uint32(limit.Milliseconds())}
+	}
+	calls := within(3, timeout).Append(within(2, time.Millisecond).Append(nil))
+	s.mu.Lock()
+	assert.Must(conn.Write(calls[:1]))
+	time.Sleep(timeout)
+	sent := time.Now()
+	assert.Must(conn.Write(calls[1:]))
+	s.mu.Unlock()
+	f.next(conn)
+	if a := frame.ParseAnswer(f.next(conn)); a.Status != frame.TimedOut || time.Since(sent) < timeout {
+		t.Errorf("got %+v after %v; want a timeout after %v", a, time.Since(sent), timeout)
+	}
+}

@@ -79,6 +79,7 @@ func (s *session) read(now clock.Instant, buffer []byte, begun []*async.Call) (_
 	}
 	held := copy(buffer, s.partial)
 	n, err := s.stream.TryRead(buffer[held:min(room*frame.Size, len(buffer))])
+	now = clock.Now() // The agent may have been paused meanwhile, and the calls written since.
 	frames, before := buffer[:held+n], len(s.waiting)
 	for ; len(frames) >= frame.Size; frames = frames[frame.Size:] {
 		begun = s.admit(now, (*frame.Frame)(frames), begun)
@@ -131,6 +132,7 @@ func (s *session) close() {
 	s.closed = true
 	s.server.poller.Unwatch(s.stream)
 	s.stream.Close()
+	s.server.connections.Add(-1)
 	s.sweeper.Stop()
 	s.end()
 	if len(s.waiting) > 0 {
