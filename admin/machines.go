@@ -53,7 +53,7 @@ func (c *Client) ReplaceMember(ctx context.Context, options MemberOptions, old, 
 }
 
 func (c *Client) changeMembers(ctx context.Context, options MemberOptions, addresses []string, plan func(hedged.MemberChange) ([]*tsov1.ChangeRequest, error)) error {
-	_, err := call(c, func(store hedged.Client) (*tsov1.ChangeResponse, error) {
+	_, err := callLeader(ctx, c, func(store hedged.Client) (*tsov1.ChangeResponse, error) {
 		change, before, err := store.PrepareMemberChange(ctx, addresses, options.Destroyed)
 		if err != nil {
 			return nil, err

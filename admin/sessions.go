@@ -66,11 +66,7 @@ func (s *sessions) begin() {
 		cancel()
 		closeConnections()
 	}
-	go func() {
-		if seen, err := own.store.Outline(ctx, report.Focus{}); err == nil {
-			s.learn(own.store, seen.Store, !seen.Unconfirmed)
-		}
-	}()
+	go s.look(ctx, own.store)
 	time.AfterFunc(sessionLife, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -78,6 +74,24 @@ func (s *sessions) begin() {
 			s.retire()
 		}
 	})
+}
+
+// look asks the store what there is to learn.
+func (s *sessions) look(ctx context.Context, store hedged.Client) {
+	if seen, err := store.Outline(ctx, report.Focus{}); err == nil {
+		s.learn(store, seen.Store, !seen.Unconfirmed)
+	}
+}
+
+// noteAnswered follows a call that a leader has answered. The session's own look may have found no leader, and the next
+// call must go to the same cluster.
+func (s *sessions) noteAnswered(ctx context.Context, store hedged.Client) {
+	s.mu.Lock()
+	known := s.borrowed || s.given.Cluster != 0
+	s.mu.Unlock()
+	if !known {
+		s.look(ctx, store)
+	}
 }
 
 // learn takes the cluster's ID and its members from a leader that can be believed.
@@ -90,7 +104,8 @@ func (s *sessions) learn(from hedged.Client, seen report.Store, confirmed bool) 
 	}
 	s.given.Cluster = cluster
 	s.members = report.List(seen.Members, func(m report.Member) string { return string(m.Address) })
-	if s.current != nil && slices.ContainsFunc(s.members, func(m string) bool { return !slices.Contains(s.current.store.Members, m) }) {
+	isNew := func(member string) bool { return !slices.Contains(s.current.store.Members, member) }
+	if s.current != nil && (s.current.store.Cluster == 0 || slices.ContainsFunc(s.members, isNew)) {
 		s.retire()
 	}
 }

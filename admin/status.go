@@ -188,7 +188,7 @@ func (c *Client) list(ctx context.Context, withTenants bool) (*listing.Listing, 
 
 // ofLeader repeats a read until a leader has confirmed it. Any other member may lack a change that is complete.
 func ofLeader[T any](ctx context.Context, c *Client, read func(hedged.Client) (_ T, confirmed bool, _ error)) (T, error) {
-	return call(c, func(store hedged.Client) (none T, _ error) {
+	return callLeader(ctx, c, func(store hedged.Client) (none T, _ error) {
 		for {
 			seen, confirmed, err := read(store)
 			if err != nil || confirmed {

@@ -67,9 +67,12 @@ func (c *Client) DeleteTenants(ctx context.Context, options DeleteOptions, tenan
 		req.Operation = &tsov1.ChangeRequest_DeleteExistingTenants{DeleteExistingTenants: remove}
 	}
 	done, err := c.submit(ctx, req)
-	d := Deletion{Compared: done.GetCompared(), Bound: tso.Timestamp(done.GetBound()), FirstDeleted: tso.Timestamp(done.GetDeletedAt())}
+	d := Deletion{Compared: done.GetCompared(), Bound: tso.Timestamp(done.GetBound())}
 	if d.Compared {
 		d.Deleted, d.DeletedBefore, d.Unknown = except(remove.Tenants, done.Unchanged), except(done.Unchanged, done.Unknown), except(done.Unknown, nil)
+	}
+	if len(d.DeletedBefore) > 0 {
+		d.FirstDeleted = tso.Timestamp(done.DeletedAt)
 	}
 	return d, err
 }

@@ -98,6 +98,21 @@ func TestAProgramTakesTenantsThroughTheirLives(t *testing.T) {
 	fails(t, c.ResumeBalancer(ctx), admin.ErrClosed, "")
 }
 
+func TestAChangeOfTooManyTenantsIsRefusedWithTheLimit(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.Start(t, rig.Shape{Idle: true})
+	c, ctx := newClient(r), rig.Deadline(t, rig.Patience)
+	var tenants []tso.TenantID
+	for i := range tso.TenantID(200_000) {
+		tenants = append(tenants, 1<<63+i)
+	}
+	_, err := c.CreateTenants(ctx, admin.CreateOptions{}, tenants...)
+	fails(t, err, admin.ErrRefused, "100000 tenants")
+
+	assert.Must(c.CreateTenants(ctx, admin.CreateOptions{}, 500))
+	equal(t, assert.Must(c.DeleteTenants(ctx, admin.DeleteOptions{}, 500)).FirstDeleted, 0)
+}
+
 func TestAProgramHasOnlyItsCertificatesRights(t *testing.T) {
 	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Secure: true}, Idle: true})

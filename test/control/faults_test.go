@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,4 +112,29 @@ func TestAProgramOutlivesEveryAddressThatItWasGiven(t *testing.T) {
 	if !slices.Contains(members, newcomer.Address) || slices.Contains(members, first.Address) {
 		t.Errorf("the members are %v", members)
 	}
+}
+
+// The client's first look at the store finds no leader, and so does not show it the cluster.
+func TestAProgramKeepsToTheClusterThatItHasChanged(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.Start(t, rig.Shape{Idle: true})
+	c, dead := newClient(r), r.Members()[:2]
+	r.Outage(func() {
+		rig.KillAll(dead)
+		equal(t, assert.Must(c.Status(rig.Deadline(t, rig.Patience))).Unconfirmed, true)
+		r.Restart(dead...)
+	})
+	r.Must(c.PauseBalancer(rig.Deadline(t, rig.Patience)))
+
+	r.Tenants = nil
+	rig.KillAll(r.Processes())
+	for _, member := range r.Members() {
+		r.Must(os.RemoveAll(member.DataDir))
+		r.Must(member.Start())
+	}
+	for _, member := range r.Members() {
+		r.Must(member.WaitReady(rig.Deadline(t, rig.Patience)))
+	}
+	r.Must(newClient(r).PauseBalancer(rig.Deadline(t, rig.Patience)))
+	fails(t, c.ResumeBalancer(rig.Deadline(t, rig.Patience)), admin.ErrUnreachable, "cluster")
 }
