@@ -93,6 +93,10 @@ func joinAsIn(text, host, port string) string {
 // ParseHosts returns the hosts in some lists, without their ports. A name may begin with "*.".
 func ParseHosts(lists ...string) (hosts []string, _ error) {
 	for _, item := range Split(lists...) {
+		if isIP(item) { // No port is wanted, so the end of an IPv6 address is not taken for one.
+			hosts = append(hosts, item)
+			continue
+		}
 		name, isWildcard := strings.CutPrefix(item, "*.")
 		parsed, err := Parse(StorePort, name)
 		if err != nil {

@@ -91,6 +91,13 @@ func TestHostsLoseTheirSchemesAndPorts(t *testing.T) {
 	}
 }
 
+func TestAnyIPIsAHost(t *testing.T) {
+	want := []string{"2001:db8::a:1", "0.0.0.0"}
+	if got, err := ParseHosts(want...); !slices.Equal(got, want) {
+		t.Errorf("got %q, %v; want %q", got, err, want)
+	}
+}
+
 func TestAnAddressIsFoundInAnotherSpelling(t *testing.T) {
 	known := []string{"DB1:7001", "db2:7001", "[fd09::3]:7001"}
 	for typed, want := range map[string]string{"db1:7001": known[0], "Db2.:7001": known[1], "[FD09:0::3]:7001": known[2], "DB2:7002": "DB2:7002"} {
