@@ -28,6 +28,7 @@ type Catalog struct {
 	inOrder   []*Group                             // The values of Groups, by ID.
 	bySize    sizeHeap                             // See room.go.
 	accepted  acceptedIndex                        // See accepted.go.
+	deletions deletionIndex                        // See deletions_index.go.
 	led       map[ids.Address]map[ids.GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
 	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
 	effort    int                                  // See Effort.

@@ -31,13 +31,14 @@ type Absence struct {
 func (c *Catalog) AbsenceOf(tenants []ids.TenantID) (a Absence) {
 	if c.Version >= version.CommandOutcomes {
 		absent := sortedSet(slices.DeleteFunc(slices.Clone(tenants), func(t ids.TenantID) bool { return c.Owners.Of(t) != 0 }))
-		found := map[ids.TenantID]bool{}
-		for i := len(c.Deletions) - 1; i >= 0 && len(found) < len(absent); i-- {
-			if d := c.Deletions[i]; contains(absent, d.Tenant) && !found[d.Tenant] {
-				found[d.Tenant], a.Since = true, d.At
+		first := len(c.Deletions)
+		for _, tenant := range absent {
+			if at, found := c.lastDeletionOf(tenant); !found {
+				a.Unknown = append(a.Unknown, tenant)
+			} else if at < first {
+				first, a.Since = at, c.Deletions[at].At
 			}
 		}
-		a.Unknown = slices.DeleteFunc(absent, func(t ids.TenantID) bool { return found[t] })
 	}
 	if len(a.Unknown) == 0 {
 		a.Bound = c.BoundOfDeleted(tenants)
@@ -52,8 +53,11 @@ func (c *Catalog) recordDeletions(tenants []ids.TenantID) {
 	}
 	for _, tenant := range tenants {
 		c.Deletions = append(c.Deletions, Deletion{Tenant: tenant, At: c.Time})
+		c.deletions.add(tenant)
 	}
-	c.Deletions = c.Deletions[max(0, len(c.Deletions)-maxDeletions):]
+	excess := max(0, len(c.Deletions)-maxDeletions)
+	c.Deletions = c.Deletions[excess:]
+	c.deletions.drop(excess)
 }
 
 // Unchanged returns, in order, the tenants that a Create finds made or a Delete finds gone, unless an earlier attempt at

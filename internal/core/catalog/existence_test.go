@@ -98,6 +98,43 @@ func TestTheOldestDeletionsAreForgotten(t *testing.T) {
 	}
 }
 
+func TestATenantThatWasDeletedTwiceIsKnownByItsLatestRecord(t *testing.T) {
+	s := small(t)
+	s.kept = nil
+	for _, tenants := range [][]ids.TenantID{{100, 101}, {102}, {100}, span[ids.TenantID](1000, maxDeletions-2)} {
+		s.wait(hour)
+		s.recordDeletions(tenants)
+	}
+	clone, loaded := s.Clone(), assert.Must(Load(s.Snapshot()))
+	for name, c := range map[string]*Catalog{"catalog": s.Catalog, "clone": clone, "snapshot": loaded} {
+		if a := c.AbsenceOf([]ids.TenantID{100, 101, 102, 1000}); a.Since != dawn+2*hour || !slices.Equal(a.Unknown, []ids.TenantID{101}) {
+			t.Errorf("the %s says %+v", name, a)
+		}
+		c.recordDeletions([]ids.TenantID{101})
+		if a := c.AbsenceOf([]ids.TenantID{100, 101, 102}); a.Since != dawn+3*hour || !slices.Equal(a.Unknown, []ids.TenantID{102}) {
+			t.Errorf("after one more deletion, the %s says %+v", name, a)
+		}
+	}
+}
+
+// The first deletion is sealed alone, and the rest could share the next seal.
+func TestDeletionsThatWaitForOneGroupShareAConfirmation(t *testing.T) {
+	if knownbug.Expect(t, `8 deletions still wait`) {
+		return
+	}
+	s := small(t)
+	tenants := span[ids.TenantID](100, 10)
+	s.do(create(1, tenants...))
+	for _, tenant := range tenants {
+		s.ask(remove(tenant))
+	}
+	s.confirm("s1")
+	s.confirm("s1")
+	if len(s.Transfers) > 0 {
+		t.Errorf("%d deletions still wait", len(s.Transfers))
+	}
+}
+
 func TestAClusterThatKeepsNoDeletionsGivesEveryBoundAndTakesNoDemand(t *testing.T) {
 	s := smallAt(t, version.CommandOutcomes-1)
 	s.leavesUnchanged(withID(1, remove(1, 500)))

@@ -63,6 +63,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone.Ledger = *c.Ledger.frozen()
 	clone.Follow(c.Whole())
 	clone.index(c.tenants)
+	clone.deletions = c.deletions.clone()
 	return clone
 }
 
@@ -85,6 +86,9 @@ func Load(data []byte) (*Catalog, error) {
 		return nil, errors.New("catalog snapshot: a tenant is in no group, or in two")
 	}
 	c.index(c.Owners.Lists(MaxGroups))
+	for _, d := range c.Deletions {
+		c.deletions.add(d.Tenant)
+	}
 	if err := c.verifyRecords(); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
@@ -47,4 +48,31 @@ func BenchmarkSteps(b *testing.B) {
 			view.Follow(whole)
 		}
 	})
+}
+
+// BenchmarkDeletions times the uses of a full list of deletions.
+func BenchmarkDeletions(b *testing.B) {
+	s, next := small(b), ids.TenantID(1000)
+	record := func(n int) {
+		s.recordDeletions(span(next, n))
+		next += ids.TenantID(n)
+	}
+	record(maxDeletions)
+	snapshot := s.Snapshot()
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"look for a stranger", func() { s.AbsenceOf([]ids.TenantID{500}) }},
+		{"record one", func() { record(1) }},
+		{"record the most", func() { record(MaxCommandTenants) }},
+		{"clone", func() { s.Clone() }},
+		{"load", func() { assert.Must(Load(snapshot)) }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				step.run()
+			}
+		})
+	}
 }
