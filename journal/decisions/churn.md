@@ -32,6 +32,11 @@ still walks them: a map by tenant would make a command of 100,000 tenants pay fo
 its sealed groups. A creation and a deletion together now take the catalog 54 µs. A round of the balancer over 20,000
 groups takes 6 to 10 ms, from 20 to 25.
 
+**Deletions have an index too.** A tenant that never existed cost a scan of 200,000 records, 0.6 ms, and now costs
+0.08 µs (`BenchmarkDeletions`). Recording 100,000 deletions took 2.7 ms with no index, and takes 4.5 ms with chains of
+records by hash. The first try, [a map by tenant](../../experiments/deletions/map.patch), took 31 ms, and chains whose
+heads were in a map took 13 to 19.
+
 **The balancer** was stopped in two ways. It waited for any submission, and it spared a group for 20 s after each
 creation, which at this rate is most groups. A group now records that time apart, where only merging reads it.
 
