@@ -1,6 +1,7 @@
 package store
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -9,12 +10,15 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-func TestOnlyANewServersUpstreamSendsTheWholeView(t *testing.T) {
+func TestOnlyANewServersUpstreamEncodesAndSendsTheWholeView(t *testing.T) {
 	for _, upstream := range []bool{false, true} {
 		m := fullSized(t)
 		join(t, m)
 		m.Grants.Answer(2, "new:1", 0, &msg.Renew{Incarnation: 1000, Follow: upstream})
 		m.TakeRenewals(2)
+		if encoded := !reflect.ValueOf(m.feed).IsZero(); encoded != upstream { // The feed has no deltas, so it holds the view or nothing.
+			t.Errorf("a member encoded the view: %t; it is the server's upstream: %t", encoded, upstream)
+		}
 		if sent := len(m.Outbox.Messages) > 0; sent != upstream {
 			t.Errorf("a member sent the view: %t; it is the server's upstream: %t", sent, upstream)
 		}

@@ -312,7 +312,8 @@ var testedBugs = []bug{
 		" || contains(op.Groups, a.Target)", "").
 		caughtBy("internal/core/catalog", "TestLateCommandUndoesNoLaterOneEvenIfThatChangedNothing"),
 	plant("of several forgotten commands, the oldest is noted", "core/catalog/accepted.go",
-		"c.LastDropped = c.Accepted[0].At", "if c.LastDropped.Revision == 0 { c.LastDropped = c.Accepted[0].At }").
+		"c.LastDropped = c.Accepted[0].At", "if first { c.LastDropped = c.Accepted[0].At }; first = false").
+		and("core/catalog/accepted.go", "\tfor len(c.Accepted) > c.maxAccepted()", "first := true\nfor len(c.Accepted) > c.maxAccepted()").
 		caughtBy(simulator+"commands", "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
 	plant("a majority of the listed servers' clocks is enough", "core/store/walltime/servers.go",
 		" + len(unlisted)", "").caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),

@@ -52,7 +52,7 @@ func TestAClaimedSizeAllocatesAlmostNothing(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	_, err := readFrame(bufio.NewReader(bytes.NewReader(lie)))
 	runtime.ReadMemStats(&after)
-	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errMalformed) || spent > MaxPayloadBytes/16 {
+	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errMalformed) || spent > 12<<20 {
 		t.Fatalf("a header alone cost %d bytes, with error %v", spent, err)
 	}
 }
