@@ -47,7 +47,7 @@ func TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand(t *testing.T) {
 		heal = s.DisturbBoth([]*sim.Machine{leader}, holders, sim.Noise{Loss: 1, Only: consensus})
 		snapshot.Restore(false)
 		for tenant := range ids.TenantID(8) {
-			s.SubmitAt(leader, scene.Creation(101+tenant))
+			s.SubmitAt(leader, loneCreation(101+tenant))
 		}
 		s.Run(100 * sim.Milli)
 		scene.Each(holders[1:], (*sim.Machine).PowerOff)
@@ -258,7 +258,7 @@ func TestRestoredFollowerAppliesNoEntryThatWasReplaced(t *testing.T) {
 	old, follower, others := s.Leader(), s.Followers()[0], s.Followers()[1:]
 	heal := s.Disturb([]*sim.Machine{old}, others, sim.Noise{Loss: 1, Only: scene.RaftMessages(pb.MsgApp)})
 	for tenant := range ids.TenantID(15) {
-		s.SubmitAt(old, scene.Creation(101+tenant))
+		s.SubmitAt(old, loneCreation(101+tenant))
 	}
 	s.Run(10 * sim.Milli)
 	snapshot := follower.Snapshot()
@@ -336,4 +336,13 @@ func TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew(t *t
 		s.Run(100 * sim.Milli)
 	}
 	s.Expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+}
+
+// loneCreation creates a tenant, and so many others beside it that the command shares its entry with none.
+func loneCreation(tenant ids.TenantID) catalog.Operation {
+	op := scene.Creation(tenant)
+	for i := range ids.TenantID(16) {
+		op.Tenants = append(op.Tenants, 1000*tenant+i)
+	}
+	return op
 }
