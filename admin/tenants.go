@@ -24,7 +24,7 @@ type CreateOptions struct {
 type Creation struct {
 	Created, Existed []tso.TenantID
 	// Compared is false if the store could not tell which tenants existed, and the lists are then empty: its upgrade to
-	// cluster version 3 is not finalized, or too many changes came while this one was being retried.
+	// cluster version 3 was not finalized when the change began, or too many changes came while this one was being retried.
 	Compared bool
 }
 

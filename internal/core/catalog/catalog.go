@@ -61,6 +61,8 @@ type Ledger struct {
 	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
 	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`
 	LastDropped ids.Position `cbor:"17,keyasint,omitzero"`
+	// Uncompared is never changed in place. See noteUncompared.
+	Uncompared []uint64 `cbor:"83,keyasint,omitempty" since:"3"`
 
 	// Watermark is at or above every group value that a deleted tenant was given, unless that tenant is in DeletedAhead.
 	// Every new tenant starts above the watermark. See watermark.go.

@@ -77,6 +77,29 @@ func (c *Catalog) Unchanged(op Operation) (unchanged []ids.TenantID) {
 	return sortedSet(unchanged)
 }
 
+// noteUncompared keeps, in order, the IDs of the commands that began before version.CommandOutcomes and may yet be repeated. Nothing
+// records what their earlier attempts found. A creation that waited for its offset has only its event to show for those.
+func (c *Catalog) noteUncompared() {
+	var begun []uint64
+	for _, a := range c.Accepted {
+		if a.Kind == Create || a.Kind == Delete {
+			begun = append(begun, a.ID)
+		}
+	}
+	for _, e := range c.History.ByKind[CommandEvent] {
+		if e.Result == Waiting {
+			begun = append(begun, e.ID)
+		}
+	}
+	c.Uncompared = sortedSet(begun)
+}
+
+// compares reports whether the record of a command says truly which of its tenants it left unchanged.
+func (c *Catalog) compares(id uint64) bool {
+	_, uncompared := slices.BinarySearch(c.Uncompared, id)
+	return c.Version >= version.CommandOutcomes && !uncompared
+}
+
 // changedBy returns the tenants that earlier attempts at a command set out to change, and no other command has since.
 func (c *Catalog) changedBy(id uint64) []ids.TenantID {
 	earlier := c.acceptedAs(id)

@@ -42,6 +42,29 @@ func TestEveryAttemptAtACommandSaysWhichTenantsExistedBeforeIt(t *testing.T) {
 	s.leavesUnchanged(withID(5, remove(4)), 4)
 }
 
+func TestACommandThatBeganBeforeTheUpgradeDoesNotSayWhichTenantsExisted(t *testing.T) {
+	s := smallAt(t, version.CommandOutcomes-1)
+	imported := withID(1, create(0, 30))
+	imported.To, imported.Event = dawn+hour, &Event{What: "create tenant 30"}
+	s.ask(imported)
+	s.allSave() // The tenant is made, and the answer is still to come.
+	begun := []Operation{imported, withID(2, create(0, 2)), withID(3, remove(4, 40))}
+	s.ask(begun[1])
+	s.do(begun[2])
+	s.restartAs(version.Newest, "s1", "s2", "s3", "s4")
+	s.do(withID(4, finalize(version.Newest, version.Newest, version.Newest)))
+	s.Catalog = assert.Must(Load(s.Snapshot()))
+
+	for _, op := range begun {
+		if outcome := s.do(op); outcome.Compared || outcome.Unchanged != nil {
+			t.Errorf("%s claims to have left just %v unchanged", show(op), outcome.Unchanged)
+		}
+	}
+	if outcome := s.do(withID(5, create(0, 30, 31))); !outcome.Compared || !slices.Equal(outcome.Unchanged, []ids.TenantID{30}) {
+		t.Errorf("a later command gives %s", show(outcome))
+	}
+}
+
 func TestACommandThatMustChangeItsTenantsChangesAllOrNone(t *testing.T) {
 	s := small(t)
 	imported := create(0, 2, 20)

@@ -58,6 +58,9 @@ func (c *Catalog) checkFinalize(members MemberBuilds) *Error {
 
 func (c *Catalog) finalize(members MemberBuilds) {
 	if target := c.upgradeTarget(members); target != c.Version {
+		if c.Version < version.CommandOutcomes && target >= version.CommandOutcomes {
+			c.noteUncompared()
+		}
 		// Members may have built their tables from different snapshots, and must now encode them alike.
 		c.Version, c.Owners, c.change.forceDelta = target, c.Owners.Repacked(), true
 	}

@@ -984,7 +984,7 @@ type ChangeResponse struct {
 	Unknown []uint64 `protobuf:"varint,81,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
 	// When the first of the other tenants was deleted, as a timestamp.
 	DeletedAt uint64 `protobuf:"varint,82,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
-	// False below cluster version 3, where an empty `unchanged` says nothing.
+	// False for a change that began below cluster version 3, where an empty `unchanged` says nothing.
 	Compared      bool `protobuf:"varint,83,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
