@@ -4,10 +4,10 @@ Date: 2027-01-08
 
 - **Problem.** A request cost a server three times what it cost an echo, and a burst could leave its waits at over 10
   ms. [The roofline](roofline.md) found most of the cost in wake-ups and renewals.
-- **Choice.** One thread reads grants and requests, and a busy one lets requests gather in their socket for 0.6 ms.
+- **Choice.** One thread reads grants and requests, and a busy one lets requests gather in their socket for 0.35 ms.
   Rounds overlap, and a busy server's go to a bare majority. Members answer on up to four cores.
 - **Deciding figure.** At 40,000 requests a second under TLS, a request costs 12 to 13 µs, where it cost 24. An echo's
-  costs 7 to 9.
+  costs 7 to 9. That was with a rest of 0.6 ms; see [how long to gather](#how-long-to-gather).
 
 ---
 
@@ -49,6 +49,21 @@ One server on one core, six members, 1,000 clients under TLS, 40,000 requests a 
 - **Turns on one thread,** with gathering and batched replies, took 22.3 µs to 18.6 in a busier hour.
 - **A forwarded request** took 4.4 µs to decode and check under TLS, and takes 2.1 now that the list of fields is made
   once.
+
+## How long to gather
+
+The runs above had one server, and a limit of 0.6 ms. On 32 idle cores, with three servers at 40,000 a second each, that
+limit made the median worse than the released build's 0.79, 0.90 and 0.98 ms. An echo's was 0.16, at 9 to 10 µs.
+
+| the longest rest | median, ms | p99, ms | CPU a request in servers; in the store, µs |
+|---|---|---|---|
+| 0.6 ms | 1.04, 1.12, 1.22 | 2.4, 2.7, 3.8 | 16, 17, 18; 10, 10, 11 |
+| **0.35 ms** | 0.79, 0.90, 0.88 | 2.0, 2.3, 2.3 | 18, 19, 19; 11, 12, 12 |
+| 0.15 ms | 0.78, 188, 0.85 | 2.1, 759, 2.7 | 20, 21, 20; 14, 13, 14 |
+
+The host withheld CPU in the second round, which is presumably why one run collapsed. No limit reaches 1.5 times the
+echo's CPU. The wait ranks above CPU, so we took 0.35 ms. One core that was offered 120,000 a second did not keep up under
+any of the three in this series, with medians of 7 ms and more. In an earlier series it had 1.0 to 1.6 ms.
 
 ## The most that a server serves
 

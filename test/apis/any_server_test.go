@@ -185,7 +185,7 @@ func generatePythonStubs(t *testing.T) (python, dir string) {
 		lacking.Skip(t, "Python's grpcio and grpcio-tools are not installed, so examples/haproxy goes untested")
 	}
 	python, dir = pythons[i], t.TempDir()
-	protoc := exec.Command(python, "-m", "grpc_tools.protoc", "-I../proto", "--python_out="+dir, "--grpc_python_out="+dir,
+	protoc := exec.Command(python, "-m", "grpc_tools.protoc", "-I../../proto", "--python_out="+dir, "--grpc_python_out="+dir,
 		"ledgerline/tso/v1/oracle.proto")
 	if out, err := protoc.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

@@ -165,11 +165,11 @@ func (m *commandModel) compare() {
 	owners, limits, pinned := map[uint64]uint64{}, map[uint64]uint32{}, map[uint64]bool{}
 	for _, g := range b.Groups {
 		pinned[uint64(g.ID)] = g.Pinned
-		for _, tenant := range g.Tenants {
-			owners[uint64(tenant)] = uint64(g.ID)
-			if bound := uint64(b.Limit + b.Offsets[tenant]); bound < m.past[uint64(tenant)] {
-				m.T.Fatalf("tenant %d had %d, and the backup's bound is %d", tenant, m.past[uint64(tenant)], bound)
-			}
+	}
+	for tenant, group := range b.Owners.Table().All() {
+		owners[uint64(tenant)] = uint64(group)
+		if bound := uint64(b.Limit + b.Offsets[tenant]); bound < m.past[uint64(tenant)] {
+			m.T.Fatalf("tenant %d had %d, and the backup's bound is %d", tenant, m.past[uint64(tenant)], bound)
 		}
 	}
 	for tenant, rates := range b.Limits {
