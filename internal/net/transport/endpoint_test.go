@@ -130,8 +130,9 @@ func connect(t *testing.T, network string, to *peer) net.Conn {
 }
 
 func TestMessagesArriveInOrderAndASnapshotFits(t *testing.T) {
-	// Filling this can stall the process for longer than a message may wait for its connection, so it comes first.
+	// Filling or copying this can stall the process, and so both peers, for longer than a link bears. So that comes first.
 	snapshot := bytes.Repeat([]byte("snapshot"), MaxPayloadBytes/8)
+	sent := string(snapshot)
 	a, b := start(t, anyPort), start(t, anyPort)
 	for i := range 5000 {
 		a.Send(b.Address(), []byte(strconv.Itoa(i)))
@@ -140,7 +141,7 @@ func TestMessagesArriveInOrderAndASnapshotFits(t *testing.T) {
 	for i := range 5000 {
 		b.expect(t, a, strconv.Itoa(i))
 	}
-	b.expect(t, a, string(snapshot))
+	b.expect(t, a, sent)
 }
 
 func TestPostUsesALinkOnlyForWhatFitsNoDatagram(t *testing.T) {
