@@ -18,7 +18,8 @@ Date: 2027-01-05
   [An eighth seed](#the-third-check-with-an-eighth-seed) ran at commit 8c4a9bc.
   It has since gained [the promises of cluster version 3](#the-promises-of-cluster-version-3), and
   [two episodes stay late](#two-episodes-that-stay-late).
-  [All of it ran](#the-whole-check-of-cluster-version-3) at commit ba71015a.
+  [All of it ran](#the-whole-check-of-cluster-version-3) at commit ba71015a, and
+  [again](#the-whole-check-after-the-work-on-speed) at commit a472c20c, where it found one new way to be late.
 
 ---
 
@@ -721,3 +722,51 @@ them once more.
 | TiKV's client | 9.2 | `member-dead-replaced` 6+tls |
 
 A caller with a timeout of 3 s waited 9.1 to 9.9 s in eight runs, all with six members. That leaves almost no slack.
+
+## The whole check, after the work on speed
+
+Date: 2027-01-08
+
+An independent check ran all of it once at commit a472c20c, with `-seed 4127`, and release 0.1.0 as `-older`. Its summary
+was "405 runs, 0 of them invalid; 30231013 answers and 57325 confirmed commands, in 24m10s". Every promise that it
+judges was exercised, and no run was starved or made again. **Seven runs broke a promise: six by known issues, and one
+in a new way.**
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `memory-store-behind` | 4+tls | 4b, and so 58: three calls, to 13.1 s | **New.** Clients keep routes from a history that the store has lost. See below. |
+| `old-membership-forgotten` | 4, 6+tls | 1, 2, 9, 10, 18. There were 19 and 25 duplicates. | Several old disks start a second store, beside a server that has lost its file (R5). Promise 31 held. |
+| `strict-restart` | 4, 6+tls | 4a to 4e: to 16.3 s | A strict store waits for every member. |
+| `clock-one-wrong` | 6, 6+tls | 4d, and so 16: two calls in each, to 12.8 s | A caller's own timeouts, twice at each of two members that were off. |
+
+In the 398 runs that held, a caller with a timeout of 3 s waited 9.3 to 9.8 s in six, all with six members. No other
+caller waited over 7.6 s, which was in `disk-slow`.
+
+The list of promises gained numbers 94 to 121. Of those, 22 rest on the project's tests and 6 are not checked. **No
+episode judges any of them.** The load has no caller that uses frames, a library or `NextAsync`. It keeps no server
+busy, and its members have one lane.
+
+### Routes from a lost history
+
+**What the record shows.** The members' snapshots were taken at 6.9 s. At 14.3 s the store found server s3 silent for
+150 ms, which the script had not planned, and gave its ten groups to standbys. At 16.3 s every member went back to its
+snapshot, with its clocks 9.5 s behind. The store restarted, and from 17.2 s s3 was primary of ten groups again.
+
+Calls for those ten groups then kept waiting, for up to 5 s at a time, until the load ended at 33.7 s. That befell only
+Go clients and agents. The groups of s1 began to wait in the same way at 32.3 s, when the balancer moved some of them.
+TiKV's client gives up on a request after 3 s, so three of its calls through an agent failed twice, and took 12.4 to
+13.1 s. No answer was wrong. The run with six members held, though a Go client waited 5.1 s there too.
+
+**The likely cause** is read from the code, and has not been reproduced.
+
+1. A restart numbers its era by the clock, and avoids only the very numbers that servers remember (`newEra`). The lost
+   restart began at 0.89 s past the minute, and the new one at 0.61 s. So the new era is probably below the lost one.
+2. A client takes only a later route (`route.Learn`), so it keeps the lost one.
+3. The server which that route names thinks its own view is behind. It parks the request, and sends no redirect.
+4. The true primary serves the call when it is asked as a standby, but sends no route, since the client's seems later.
+5. Only the store can contradict the route. While the named primary serves other tenants, a tenant asks the store only
+   after a long wait (`askOthers`).
+
+The servers' and the store's comparisons of positions were the same at commit ba71015a, where this episode held. Whether
+the client's new patience lengthens the waits is not known, nor why one agent waited 5 s twice running. **It is not
+fixed.**
