@@ -5,7 +5,7 @@ Date: 2027-01-08
 - **Problem.** A request cost a server three times what it cost an echo, and a burst could leave its waits at over 10
   ms. [The roofline](roofline.md) found most of the cost in wake-ups and renewals.
 - **Choice.** One thread reads grants and requests, and a busy one lets requests gather in their socket for 0.35 ms.
-  Rounds overlap, and a busy server's go to a bare majority. Members answer on up to four cores.
+  Rounds overlap, and a busy server's go to a bare majority. Members can answer on four cores, [but use one](#lanes).
 - **Deciding figure.** At 40,000 requests a second under TLS, a request costs 12 to 13 µs, where it cost 24. An echo's
   costs 7 to 9. That was with a rest of 0.6 ms; see [how long to gather](#how-long-to-gather).
 
@@ -108,6 +108,20 @@ what a majority offers. **The gain is not measured.** Sixty servers fill six cor
 and one with a single lane each gave medians from under 1 to over 2 ms. Twenty servers at 8,000 a second gave 0.53 ms
 before and 0.32 after. On paper, busy servers' rounds are 0.4 ms apart among 60, and 1.3 ms among 201. Among 600 they
 are 3.8 ms apart, so such a fleet still needs its rounds gathered by a member, which is not built.
+
+**Measured later on 32 cores, lanes lost, and members now use one.** The load was 60 servers, 8,000 clients and 100,000
+requests a second under TLS, which with the store keeps over 20 cores busy. Each cell is the median and p99 in ms.
+
+| | two generator threads | five | store's µs a request |
+|---|---|---|---|
+| bb304fd4 | timed out; 3.9, 9.6; 3.7, 7.8 | 3.8, 13; 2.5, 7.8; 2.5, 8.7 | 55 to 60 |
+| four lanes | 9.0, 579; 4.1, 11; 4.1, 12 | 2.5, 11; 2.3, 13; 2.2, 12 | 75 to 84 |
+| **one lane** | 1.7, 5.0; 1.6, 4.5; 1.6, 4.3 | 2.5, 12; 1.7, 5.2; 1.5, 4.5 | 54 to 59 |
+
+The host withheld CPU in the first round. With four lanes the generator itself ran 5 ms late at p99, so the added rounds
+seem to take the cores that everything else needs. Members on machines of their own may still gain, and that is not
+measured. With four lanes, 201 servers at 40,000 a second had medians of 12, 3.1 and 3.3 ms, against 17, 17 and 8.8 for
+bb304fd4; one lane was not tried there.
 
 ## Not built
 
