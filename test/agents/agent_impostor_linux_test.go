@@ -80,8 +80,10 @@ func TestNobodyCanPoseAsAnAgentThatIsDown(t *testing.T) {
 			})}
 			go impostor.Serve(listener)
 			defer impostor.Close()
-			if a := rig.PostOnce(rig.Deadline(t, rig.Promise), rig.TimestampsURL(agent.Address, 1)); a.First != 0 {
-				t.Errorf("a caller got %d from the agent, and then %d from an impostor", before.First, a.First)
+			for range 3 { // A call may go to a kept connection of the dead agent, and so never meet the impostor.
+				if a := rig.PostOnce(rig.Deadline(t, rig.Promise), rig.TimestampsURL(agent.Address, 1)); a.First != 0 {
+					t.Errorf("a caller got %d from the agent, and then %d from an impostor", before.First, a.First)
+				}
 			}
 		})
 	}
