@@ -45,6 +45,9 @@ const (
 	// Lanes lets servers ask members on how many cores they answer renewals, and renew so much more often.
 	Lanes = Third
 
+	// Gathering lets a server send an early round through one member, which bundles it with other servers' rounds.
+	Gathering = Third
+
 	// Witnesses lets processes that remember more than the store stop it.
 	Witnesses = Third
 
