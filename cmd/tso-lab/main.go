@@ -30,6 +30,6 @@ func benchCommand() *cobra.Command {
 		Short:   "Measure one part of the oracle; tso bench measures the whole",
 		Example: "  tso-lab bench size --servers 60\n  tso-lab bench limit idle --clients 1000",
 	}
-	cmd.AddCommand(benchTransfersCommand(), benchLimitCommand(), benchSizeCommand(), benchReadersCommand(), benchTenantsCommand(), benchLeasesCommand(), benchHTTPCommand())
+	cmd.AddCommand(benchTransfersCommand(), benchLimitCommand(), benchSizeCommand(), benchReadersCommand(), benchTenantsCommand(), benchClientsCommand(), benchLeasesCommand(), benchHTTPCommand())
 	return cmd
 }

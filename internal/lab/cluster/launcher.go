@@ -26,8 +26,8 @@ func onLauncher(job func() error) error {
 	return <-result
 }
 
-// launch starts a child that cannot outlive us, on the given CPUs if any.
-func launch(cmd *exec.Cmd, cpus []int) error {
+// Launch starts a child that cannot outlive us, on the given CPUs if any.
+func Launch(cmd *exec.Cmd, cpus []int) error {
 	cmd.SysProcAttr = childAttributes()
 	return onLauncher(func() error {
 		if len(cpus) == 0 {
@@ -48,7 +48,7 @@ func Hog(loops int) (stop func(), err error) {
 	}
 	for range loops {
 		hog := exec.Command("sh", "-c", "while :; do :; done")
-		if err := launch(hog, nil); err != nil {
+		if err := Launch(hog, nil); err != nil {
 			stop()
 			return nil, err
 		}

@@ -30,13 +30,13 @@ func (c *Cluster) Run(ctx context.Context, args ...string) (string, error) {
 func (c *Cluster) RunOn(ctx context.Context, cpus []int, stdout io.Writer, args ...string) (peakRSS int64, _ error) {
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
-	if len(cpus) > 0 { // To pin a process, launch moves a thread of ours to its CPUs, and a crowd of commands would starve that thread.
+	if len(cpus) > 0 { // To pin a process, Launch moves a thread of ours to its CPUs, and a crowd of commands would starve that thread.
 		list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cpus), "[]"), " ", ",")
 		cmd = exec.CommandContext(ctx, "taskset", append([]string{"-c", list}, cmd.Args...)...)
 	}
 	cmd.Env = append(c.environment(), "TSO_STORE="+c.StoreFlag(), "TSO_TLS="+c.operator.Dir())
 	cmd.Stdout, cmd.Stderr = stdout, &stderr
-	err := launch(cmd, nil)
+	err := Launch(cmd, nil)
 	if err == nil {
 		err = cmd.Wait()
 		peakRSS = int64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss) << 10

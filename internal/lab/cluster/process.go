@@ -79,7 +79,7 @@ func (p *Process) Start() error {
 	output := struct{ io.Writer }{log}
 	r := &run{cmd: exec.Command(p.Binary, p.Args...), exited: make(chan struct{})}
 	r.cmd.Env, r.cmd.Stdout, r.cmd.Stderr = p.Env, output, output
-	if err := launch(r.cmd, p.cpus); err != nil {
+	if err := Launch(r.cmd, p.cpus); err != nil {
 		log.Close()
 		return fmt.Errorf("start %v: %w", p, err)
 	}
