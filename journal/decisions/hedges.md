@@ -35,6 +35,10 @@ repair at this distance, but without links it could not be repaired at all.
 The wrong guess was that raises were all that mattered. The tests of lag passed with halved lists, and only a new test,
 `TestFarPrimaryDiesJustAsAllServersLoseTCP`, showed the rest.
 
+That test then failed now and then, in 1 of 36 runs when traced, with a wait of 11.3 s. Two faults kept hedges back. A link counted
+as idle if nothing was in flight, and what the sender's own firewall drops is never in flight. And the wait was counted from the oldest
+hedge that was kept, which a flood of repeats kept young. With both mended, 72 runs took 3.0 to 5.5 s. They were not timed apart.
+
 ## Costs and limits
 
 - A message may arrive twice, or out of order. The cores allowed for both, and the simulator's networks do both.

@@ -44,7 +44,7 @@ type hedge struct {
 // progress is what is known of a connection's data. The zero value is that of one which has carried none, or has ended.
 type progress struct {
 	acknowledged uint64 // In bytes.
-	idle         bool   // Nothing is in flight. The peer may still have to read it, but no hedge would help with that.
+	idle         bool   // All is acknowledged. The peer may still have to read it, but no hedge would help with that.
 	roundTrip    time.Duration
 }
 
@@ -58,7 +58,7 @@ func (e *Endpoint) SendHedged(to string, payload []byte) {
 	if l == nil || len(payload) > maxFragmentedBytes {
 		return
 	}
-	l.hedges = append(l.hedges[max(len(l.hedges)+1-maxHedges, 0):], hedge{payload, clock.Now()})
+	l.keepHedge(clock.Now(), payload)
 	if !l.watching {
 		l.watching = true
 		go l.watchProgress()
@@ -102,14 +102,21 @@ func (l *link) progress() progress {
 	return progress{}
 }
 
-// takeDue returns the hedges that are needed, and drops those that never will be. There must be some.
+func (h *hedging) keepHedge(now clock.Instant, payload []byte) {
+	if len(h.hedges) == 0 { // Nobody has been looking at the link.
+		h.moved = now
+	}
+	h.hedges = append(h.hedges[max(len(h.hedges)+1-maxHedges, 0):], hedge{payload, now})
+}
+
+// takeDue returns the hedges that are needed, and drops those that never will be.
 func (h *hedging) takeDue(now clock.Instant, p progress) (due []hedge) {
 	overdue := func(since clock.Instant) bool { return now.Sub(since) >= p.roundTrip+dial.HedgeDelay }
 	switch {
 	case p.idle || p.acknowledged != 0 && p.acknowledged != h.acknowledged:
 		h.acknowledged, h.moved, h.stuck = p.acknowledged, now, false
 		h.hedges = slices.DeleteFunc(h.hedges, func(old hedge) bool { return overdue(old.queued) })
-	case h.stuck || overdue(h.moved) && overdue(h.hedges[0].queued):
+	case h.stuck || overdue(h.moved):
 		for _, next := range h.hedges {
 			if h.spent.Debt(now) < time.Second {
 				h.spent.Spend(now, rate.Cost(len(next.payload), hedgeBytesPerSecond))

@@ -38,7 +38,7 @@ func expectLooks(t *testing.T, looks ...look) (left int) {
 	for i, l := range looks {
 		now = now.Add(l.after)
 		if l.queue {
-			h.hedges = append(h.hedges, hedge{queued: now})
+			h.keepHedge(now, nil)
 		}
 		if due := h.takeDue(now, l.seen); len(due) != l.wantDue {
 			t.Fatalf("at look %d, %d hedges are due; want %d", i+1, len(due), l.wantDue)
@@ -59,6 +59,13 @@ func TestHedgesWaitForARoundTripOnlyUntilTheLinkIsKnownToBeStuck(t *testing.T) {
 		look{time.Second, true, progress{roundTrip: far}, 1}, // The next one carries nothing.
 		look{time.Second, true, progress{acknowledged: 90, roundTrip: far}, 0},
 	)
+}
+
+func TestLinkIsFoundStuckThoughNewHedgesKeepReplacingTheOldest(t *testing.T) {
+	const far = 1200 * time.Millisecond
+	waiting := progress{acknowledged: 500, roundTrip: far}
+	flood := slices.Repeat([]look{{far / (2 * maxHedges), true, waiting, 0}}, 2*maxHedges+1)
+	expectLooks(t, append(flood, look{dial.HedgeDelay, false, waiting, maxHedges})...)
 }
 
 func TestLinkThatIsBusyOrIdleUsesNoHedgeAndKeepsNone(t *testing.T) {

@@ -58,7 +58,9 @@ func progressOf(conn *net.TCPConn) (p progress) {
 			return
 		}
 		p.acknowledged = max(info.Bytes_acked, 1) - 1 // The SYN counts as a byte.
-		p.idle, p.roundTrip = info.Unacked == 0 && p.acknowledged > 0, time.Duration(info.Rtt)*time.Microsecond
+		// What this machine's own firewall refuses is never in flight, and counts as not yet sent.
+		p.idle = info.Unacked == 0 && info.Notsent_bytes == 0 && p.acknowledged > 0
+		p.roundTrip = time.Duration(info.Rtt) * time.Microsecond
 	})
 	return p
 }

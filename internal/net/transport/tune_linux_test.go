@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"testing"
 	"time"
 
@@ -21,5 +22,20 @@ func TestALinkRepeatsALostSegmentWellWithinAnElectionTimeout(t *testing.T) {
 	}
 	if least := time.Duration(micros) * time.Microsecond; err != nil || least > 25*time.Millisecond {
 		t.Errorf("the least retransmission timeout is %v, %v", least, err)
+	}
+}
+
+// A closed window holds data back with nothing in flight, as a firewall on the sender's machine does.
+func TestConnectionWithUnsentDataIsNotIdle(t *testing.T) {
+	listener := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	conn := assert.Must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	defer conn.Close()
+	for data, err := make([]byte, 1<<20), error(nil); err == nil; {
+		assert.NoError(conn.SetWriteDeadline(time.Now().Add(time.Second)))
+		_, err = conn.Write(data)
+	}
+	if p := progressOf(conn); p.idle {
+		t.Errorf("a connection with %d bytes to deliver is idle", unacknowledgedBytes(conn))
 	}
 }
