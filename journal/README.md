@@ -284,6 +284,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member that started on a nearly full disk stopped all service](bugs/disk-filled-in-a-restart.md)
 - [A second disk that hangs during a restart stops all service](bugs/second-disk-hangs-in-a-restart.md) (**open**)
 - [So did a removal that could not be saved, if another member was dead](bugs/stuck-removal-and-a-dead-member.md) (**open** in part)
+- [A removal that full disks held up took effect later, and stopped all service](bugs/removal-that-took-effect-late.md)
 - [A slow path to the store stopped service for good](bugs/slow-store.md)
 - [A new store waited for a member with a hung disk](bugs/name-on-a-hung-disk.md)
 - [On slow disks, hasty elections kept a failover from ending](bugs/hasty-elections.md) (**open**)

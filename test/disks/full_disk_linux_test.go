@@ -67,7 +67,7 @@ func TestStuckRevocationStopsOnlyTheThief(t *testing.T) {
 		t.Fatal("the thief is refused before the revocation")
 	}
 
-	defer r.FillDisks(rig.Without(r.Members(), r.Leader())[:2]...)()
+	free := r.FillDisks(rig.Without(r.Members(), r.Leader())[:2]...)
 	if _, err := r.Run(rig.Deadline(t, rig.Promise), "cert", "revoke", rig.CertificateIn(thief.Dir())); err == nil {
 		t.Fatal("the revocation was confirmed though only half of the disks could hold it")
 	}
@@ -78,21 +78,28 @@ func TestStuckRevocationStopsOnlyTheThief(t *testing.T) {
 			t.Errorf("%v does not refuse the thief", p)
 		}
 	}
+	free()
+	r.Must(r.WaitReady(rig.Deadline(t, rig.Patience)))
 }
 
 func TestStuckRemovalStopsNoClientThoughAnotherMemberIsDead(t *testing.T) {
 	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Config: rig.Secure})
 	full := rig.Without(r.Members(), r.Leader())[:2]
-	defer r.FillDisks(full[0])()
+	free := r.FillDisks(full[0])
 	_, err := full[1].FillDisk()
 	r.Must(err)
-	time.Sleep(3 * time.Second) // The leader proposes the removal only if it takes the members that stay for healthy.
+	time.Sleep(3 * time.Second) // By now all four count as healthy, since no majority has quicker disks.
 	if _, err := r.Run(rig.Deadline(t, rig.LongLease), "member", "remove", string(full[0].Address)); err == nil {
 		t.Fatal("the removal was confirmed though only half of the disks could hold it")
 	}
 	full[1].Kill()
 	time.Sleep(ticket.CurrentFor + ticket.CheckLife) // No answer to an earlier check counts after that.
+	r.ServesAll()
+
+	free() // If the removal took effect now, it would leave three seats with a dead member.
+	r.PushGroupAhead(1)
+	r.Primary(1).Kill()
 	r.ServesAll()
 }
 
@@ -101,7 +108,7 @@ func TestMembersStartInTurnThoughHalfOfTheDisksAreFull(t *testing.T) {
 	r := rig.Start(t, rig.Shape{Config: rig.Secure})
 	leader := r.Leader()
 	followers := rig.Without(r.Members(), leader)
-	defer r.FillDisks(followers[:2]...)()
+	free := r.FillDisks(followers[:2]...)
 	for _, p := range []*cluster.Process{followers[2], leader} {
 		p.Kill()
 		r.Must(p.Start())
@@ -110,6 +117,8 @@ func TestMembersStartInTurnThoughHalfOfTheDisksAreFull(t *testing.T) {
 	}
 	time.Sleep(ticket.CurrentFor + ticket.CheckLife) // No answer to an earlier check counts after that.
 	r.ServesAll()
+	free()
+	r.Must(r.WaitReady(rig.Deadline(t, rig.Patience)))
 }
 
 // Between a fence and its carry lie a few milliseconds, too few for a load to hit.

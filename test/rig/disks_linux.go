@@ -81,7 +81,8 @@ func (r *FaultyRig) PowerOn(processes ...*cluster.Process) {
 }
 
 // FillDisks makes the members' every write to a file fail, which needs no root.
-// Before it gives the space back, free waits until each has logged the failure.
+// Before it gives the space back, free waits until each has logged the failure. Do not defer it: the rig would then judge
+// the cluster before or after the stuck entries take effect, by chance.
 func (r *Rig) FillDisks(members ...*cluster.Process) (free func()) {
 	r.T.Helper()
 	var frees []func() error

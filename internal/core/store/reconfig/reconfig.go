@@ -132,6 +132,9 @@ func (l *Leader) stepToRemove(next catalog.Membership, op catalog.Operation) (_ 
 	if why := l.lacksMajority(next); why != "" {
 		return next, why
 	}
+	if why := l.lacksDisks(next); why != "" {
+		return next, why
+	}
 	if op.Server == l.Peers.Self.Address {
 		return next, handingOver
 	}
@@ -192,6 +195,23 @@ func (l *Leader) lacksMajority(next catalog.Membership) string {
 		return ""
 	}
 	return fmt.Sprintf("it would leave the store without a healthy majority, since %v are down or failing", failing)
+}
+
+// lacksDisks says why the members that stay could not save a removal by themselves, or returns "". Such an entry would wait in the
+// log, where nobody can call it off, and take effect whenever a disk was mended, though the others might be too few by then.
+// Health does not show this: where half of the disks are full, no majority is quicker, so all count as healthy.
+func (l *Leader) lacksDisks(next catalog.Membership) string {
+	saves := func(address ids.Address) bool {
+		if !l.Peers.HealthyVoter(address) {
+			return false
+		}
+		heartbeat := &l.Peers.At(address).Heartbeat
+		return heartbeat.SyncTime < peers.SlowSync || !heartbeat.Last.Before(l.Peers.Self.Heartbeat.Last)
+	}
+	if quorum.Among(next.Members, saves) {
+		return ""
+	}
+	return fmt.Sprintf("too few of the members that stay could save it, since %v are down, or their disks full or slow", slices.DeleteFunc(slices.Clone(next.Members), saves))
 }
 
 // withoutUnsaved returns a membership that no longer waits for the addresses that match.

@@ -104,11 +104,11 @@ func TestRevokedKeysAreConfirmedThoughAChangeOfMembersIsStuck(t *testing.T) {
 	s := scene.NewScenario(t)
 	leader := s.Leader()
 	followers := slices.DeleteFunc(slices.Clone(s.Members), func(m *sim.Machine) bool { return m == leader })
-	scene.Each(followers[:2], (*sim.Machine).HangDisk)
 	s.Run(5 * time.Second)
-	s.SubmitAt(leader, scene.RemoveMember(followers[0]))
+	scene.Each(followers[:2], (*sim.Machine).HangDisk)
+	s.SubmitAt(leader, scene.RemoveMember(followers[0])) // Before the leader can know of the disks.
 	s.Until("the change is stuck", func() bool { return !leader.Drive.View().Membership.Has(followers[0].Address) })
-	s.Run(time.Second)
+	s.Run(6 * time.Second)
 	_, keys, _ := s.Reads(leader)
 	s.Expect(keys, "the leader did not confirm its revoked keys")
 }
@@ -208,9 +208,9 @@ func TestRevokedKeysAreConfirmedThoughARemovalIsStuckAndAnotherMemberIsDead(t *t
 	s := scene.NewStory(t)
 	followers := s.Followers()
 	scene.Each(followers[:2], (*sim.Machine).HangDisk)
-	s.Run(5 * time.Second)
-	s.SubmitAt(s.A, scene.RemoveMember(followers[0]))
+	s.SubmitAt(s.A, scene.RemoveMember(followers[0])) // Before the leader can know of the disks.
 	s.Until("the change is stuck", func() bool { return !s.A.Drive.View().Membership.Has(followers[0].Address) })
+	s.Run(5 * time.Second)
 	followers[1].Kill()
 	_, current := s.RevokedKeys(s.A)
 	s.Expect(current, "the leader did not confirm its revoked keys")
