@@ -2,9 +2,6 @@
  * which combines two callers' requests into one. It reads no clock, so to stop it is only to delay its messages. */
 
 #define MEMBERS 1
-#define SHORT   1
-#define LONG    1
-#define MARGIN(length) 0
 
 #include "judge.pml"
 #include "store.pml"
@@ -32,17 +29,14 @@ active proctype world() {
 	do
 	:: store()
 
-	:: d_step { members_tick() }
-	:: d_step { holder_ticks(1) }
-
-	:: d_step { begin_round(LONG); fresh = hop == ARRIVED }
+	:: d_step { begin_round(); fresh = hop == ARRIVED }
 	:: d_step { round_won -> take_lease(); won = won || fresh; fresh = false }
 
 	:: d_step { callers < 2 && (hop == IDLE || hop < ANSWERED && !kept(ask_after_call)) -> join() }
 	:: d_step { hop == IDLE && callers > 0 -> hop = SENT }
 	:: d_step { hop == SENT -> hop = ARRIVED }
 	:: d_step {
-		hop == ARRIVED && (won || !kept(confirm_forwarded) && lease > 0) && last + callers <= CEILING ->
+		hop == ARRIVED && (won || !kept(confirm_forwarded) && lease) && last + callers <= CEILING ->
 		value = last + 1; last = last + callers; hop = ANSWERED
 	}
 	:: d_step {

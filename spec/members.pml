@@ -2,8 +2,8 @@
  * members in the server's view, and a dismissal needs a majority of the members in the leader's catalog. The two
  * majorities are sure to share a member only if the two memberships are at most one change apart.
  *
- * Members apply the log at their own pace, and the server's view lags as far as it likes. lease.pml covers clocks and
- * the lengths of leases, so here a lease and its grants all end at the next tick. */
+ * Members apply the log at their own pace, and the server's view lags as far as it likes. No clock is read: a member releases the server
+ * at once, and the server answers if a majority grants a round that began after the request arrived. */
 
 #define ADDRESSES 5
 #define CHANGES   3
@@ -16,8 +16,7 @@ mtype = {
 	members_grant,    /* A server counts only the grants of the members in its view, and not those of a newcomer. */
 	members_release,  /* A leader counts only the releases of the members in its catalog. */
 	majority_applied, /* The next change waits until a majority of the new members has applied this one. */
-	wait_for_leases,  /* It then waits for the longest lease to run out. */
-	wait_afresh       /* A new leader begins both waits again. */
+	wait_afresh       /* A new leader begins that wait again. */
 };
 
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
@@ -32,17 +31,15 @@ byte dismissing = NOT_YET; /* The membership under which Dismissing was committe
 byte stopped;            /* The processes that have applied Dismissing. */
 bool dismissed;
 
-byte grants; /* The processes whose grants have not run out. */
+byte grants; /* The processes that have granted the open round. */
 
 /* The server. */
 byte view;
 byte round = NOT_YET; /* The view from which the open round began. */
-bool lease;
 
 /* The leader's wait before the next change. */
 #define SPREADING 0
-#define WAITING   1
-#define READY     2
+#define READY     1
 byte wait = READY;
 
 byte m, set; /* These last only for one step. */
@@ -88,17 +85,15 @@ active proctype world() {
 end:	do
 	:: atomic { choose(m, 0, ADDRESSES - 1); process(); m = 0 }
 	:: atomic { latest < CHANGES && wait == READY -> change(); m = 0; set = 0 }
-	:: d_step { wait == SPREADING && (spread || !kept(majority_applied)) -> wait = (kept(wait_for_leases) -> WAITING : READY) }
+	:: d_step { wait == SPREADING && (spread || !kept(majority_applied)) -> wait = READY }
 	:: d_step { wait = (kept(wait_afresh) -> SPREADING : READY) } /* Another leader is elected. */
-	:: d_step { grants = 0; lease = false; round = NOT_YET; wait = (wait == WAITING -> READY : wait) } /* A tick. */
 
-	:: d_step { !grants -> round = view } /* Further rounds in one tick would only add grants. */
-	:: d_step { round != NOT_YET && enough(grants, members[view], members_grant) -> lease = true; round = NOT_YET }
+	:: d_step { dismissed && round == NOT_YET -> round = view } /* Only a round that begins this late can do harm. */
 	:: d_step { view < latest && view < dismissing -> view++ }
 
 	:: d_step { dismissing == NOT_YET -> dismissing = latest }
-	:: d_step { enough(stopped & ~grants, members[latest], members_release) -> dismissed = true }
+	:: d_step { enough(stopped, members[latest], members_release) -> dismissed = true }
 	/* The successor serves one client, and then the old primary serves another. */
-	:: d_step { dismissed && lease -> receive(2, highest); receive(1, highest) }
+	:: d_step { round != NOT_YET && enough(grants, members[view], members_grant) -> receive(2, highest); receive(1, highest) }
 	od
 }

@@ -83,33 +83,17 @@ func TestUnansweredRoundsDoNotPileUp(t *testing.T) {
 	}
 }
 
-func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
+func TestMembersGrantsEndOnlyWithItsLatest(t *testing.T) {
 	g := NewGrantor(at(0))
 	s := &catalog.Server{Incarnation: 1, Lease: Max, State: catalog.Live}
 	g.Grant(at(time.Minute), s, Max)
 	g.Grant(at(time.Second), s, Max)
-	if g.ReleaseTime(s) != clock.Never {
-		t.Fatal("would release a live incarnation")
-	}
 	s.State = catalog.Dismissing
 	if g.Grant(at(2*time.Minute), s, Max) || g.Grant(at(2*time.Minute), nil, Max) {
 		t.Fatal("granted an incarnation that is not live")
 	}
-	end := at(time.Minute + GrantLength(Max))
-	g.Sweep(end - 1)
-	if got := g.ReleaseTime(s); got != end {
-		t.Fatalf("Release = %d; want %d", got, end)
-	}
-	g.Sweep(end + 1)
-	if len(g.expiry) != 0 {
-		t.Fatal("kept a grant that had run out")
-	}
-}
-
-func TestRestartedMemberAssumesThatItHadJustGranted(t *testing.T) {
-	s := &catalog.Server{Incarnation: 1, Lease: length, State: catalog.Dismissing}
-	if got, want := NewGrantor(at(0)).ReleaseTime(s), at(GrantLength(length)); got != want {
-		t.Fatalf("Release = %d; want %d", got, want)
+	if started, ended := g.Since(at(time.Minute)); started != time.Minute || ended != -GrantLength(Max) {
+		t.Fatalf("Since = %v, %v; want %v, %v", started, ended, time.Minute, -GrantLength(Max))
 	}
 }
 
@@ -129,9 +113,8 @@ func TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry(t *testing.T) {
 	}
 	g.Grant(at(time.Minute), s, 200*ms)
 	g.Grant(at(time.Minute+10*ms), s, Min)
-	s.State = catalog.Dismissing
-	if got, want := g.ReleaseTime(s), at(time.Minute+GrantLength(200*ms)); got != want {
-		t.Fatalf("ReleaseTime = %d; want %d", got, want)
+	if _, ended := g.Since(at(time.Minute)); ended != -GrantLength(200*ms) {
+		t.Fatalf("the grants end in %v; want %v", -ended, GrantLength(200*ms))
 	}
 }
 

@@ -67,6 +67,38 @@ func (l *interrupter) Unlock() {
 	}
 }
 
+// A grant that is made before the member releases its server is harmless. It counts as made when it is recorded.
+func TestNoGrantIsMadeOnceTheMemberHasReleasedItsServer(t *testing.T) {
+	for _, coreFirst := range []bool{true, false} {
+		for moment, interrupted := 1, true; interrupted; moment++ {
+			g := newGranting(t)
+			first, second := func() { g.renew(time.Second) }, func() {
+				g.commit(catalog.Command{Dismissing: &catalog.Dismissal{Incarnations: []ids.Incarnation{renewerIncarnation}}})
+				g.Tick(g.at, stamp.Second)
+			}
+			if coreFirst {
+				first, second = second, first
+			}
+			lock := g.config.GrantLock.(*interrupter)
+			*lock = interrupter{moment, second}
+			first()
+			interrupted = lock.unlocks <= 0
+			*lock = interrupter{}
+			if !interrupted {
+				second()
+			}
+			said := g.peers.Self.Heartbeat
+			if !slices.Contains(said.Released, renewerIncarnation) {
+				t.Fatalf("the member has not released the server (core first: %t, moment %d)", coreFirst, moment)
+			}
+			g.Tick(g.at, stamp.Second)
+			if g.peers.Self.Heartbeat.SinceGrantsEnded != said.SinceGrantsEnded {
+				t.Errorf("the member granted after it had released the server (core first: %t, moment %d)", coreFirst, moment)
+			}
+		}
+	}
+}
+
 // The core and the grant path meet only at the lock. So to run one of them at each moment at which the other has
 // released the lock is to try every way in which they can interleave.
 func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
@@ -76,14 +108,6 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 		saysStopped func(*granting) bool
 	}
 	for name, story := range map[string]story{
-		"the server is being dismissed": {
-			func(*granting) {},
-			func(g *granting) {
-				g.commit(catalog.Command{Dismissing: &catalog.Dismissal{Incarnations: []ids.Incarnation{renewerIncarnation}}})
-				g.Tick(g.at, stamp.Second)
-			},
-			func(g *granting) bool { return slices.Contains(g.peers.Self.Heartbeat.Released, renewerIncarnation) },
-		},
 		"the member enters a new era": {
 			func(*granting) {},
 			func(g *granting) {

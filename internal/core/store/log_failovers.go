@@ -23,7 +23,7 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 			log.Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
 		case s.State == catalog.Dismissing && c.lastReady == 0:
 			c.failure, c.lastReady = m.servers().Explain(c.Server, &s, m.peers.Distance())
-			log.Warn("failover begins: waiting out the server's lease", "server", s.Address, "why", c.failure, "for", m.now.Sub(c.lastReady), "groups", m.catalog.Leads(s.Address))
+			log.Warn("failover begins: ending the server's lease", "server", s.Address, "why", c.failure, "for", m.now.Sub(c.lastReady), "groups", m.catalog.Leads(s.Address))
 		case s.State == catalog.Dismissed && c.lastReady != 0:
 			log.Warn("failover done: standbys have taken over", "server", s.Address, "took", m.now.Sub(c.lastReady))
 		case s.State == catalog.Dismissed:

@@ -42,13 +42,8 @@ var bugs = []bug{
 	plant("one member's grant is a lease", "core/lease/holder.go",
 		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/clones.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))").
 		caughtBy(simulator+"clones", "TestRestoredMemberSendsNothingBack"),
-	plant("a server is dismissed before its grants run out", "core/store/contacts.go",
-		"c.Stopped || m.now >= m.Grants.ReleaseTime(s)", "true").caughtBy(simulator+"failover", waitedOut),
-	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
-		"max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))", "g.expiry[s.Incarnation]").
-		caughtBy("internal/core/lease", "TestRestartedMemberAssumesThatItHadJustGranted"),
 	plant("a member grants the shortest lease, whatever was asked", "core/lease/grantor.go",
-		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))").caughtBy(simulator+"failover", waitedOut),
+		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))").caughtBy("internal/core/lease", "TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry"),
 	unconfirmed("a request waits for no round", "true"),
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
 		"round: holder.Next(),", "round: holder.Next() - 1,").

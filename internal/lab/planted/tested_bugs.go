@@ -8,7 +8,7 @@ const (
 	backupSyncs     = "TestAPowerCutLeavesTheOldBackupOrTheNew"
 	anyInterleaving = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
 	lengthenedLease = "TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut"
-	waitedOut       = "TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut"
+	afterRelease    = "TestNoGrantIsMadeOnceTheMemberHasReleasedItsServer"
 	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )
 
@@ -120,11 +120,11 @@ var testedBugs = []bug{
 	// The lock between a member's core and its grant path.
 	plant("the grant path lets go of its lock between checking and recording", "core/store/grant/path.go",
 		"s, standing := h.server, &g.standing", "s, standing := new(*h.server), new(g.standing); g.lock.Unlock(); g.lock.Lock()").
-		caughtBy("internal/core/store", anyInterleaving),
-	plant("an expiry is read before the grant path is stopped", "core/store/grant/core.go",
-		"\tg.setServer(s)\n\treturn g.grantor.ReleaseTime(s)", "at := g.grantor.ReleaseTime(s); g.lock.Unlock(); g.lock.Lock(); g.setServer(s); return at").
+		caughtBy("internal/core/store", anyInterleaving).caughtBy("internal/core/store", afterRelease),
+	plant("a server is released before the grant path is stopped", "core/store/contacts.go",
+		"m.Grants.Release(s)", "m.Grants.Release(&catalog.Server{State: catalog.Dismissed})").
 		and("core/store/grant/core.go", "g.setServer(&changed[i])", "if changed[i].State != catalog.Dismissing { g.setServer(&changed[i]) }").
-		caughtBy("internal/core/store", anyInterleaving),
+		caughtBy("internal/core/store", afterRelease),
 	plant("the grant path learns of a new era only after the heartbeat", "core/store/grant/core.go",
 		"\tg.standing = current\n\treturn g.grantor", "\t_ = current\n\treturn g.grantor").caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path opens an era before it dismisses the old servers", "core/store/replica/grants.go",
@@ -142,15 +142,11 @@ var testedBugs = []bug{
 		caughtBy("internal/node", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
 	plant("the grant path dates its grants by its core's last step", "core/store/grant/path.go",
 		"g.grantor.Grant(now, s,", "g.grantor.Grant(standing.At, s,").
-		caughtBy(simulator+"failover", waitedOut),
+		caughtBy("internal/core/store/grant", "TestGrantLastsFromItsRenewalThoughTheCoreIsStalled"),
 	// Leases that change their length.
 	plant("a short grant replaces a long lease's", "core/lease/grantor.go",
-		"max(g.expiry[s.Incarnation], now.Add(GrantLength(length)))", "now.Add(GrantLength(length))").
-		caughtBy("internal/core/lease", "TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry").
-		caughtBy(simulator+"failover", "TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull"),
-	plant("a restarted member waits out only the shortest lease", "core/lease/grantor.go",
-		"g.started.Add(GrantLength(s.Lease))", "g.started.Add(GrantLength(Min))").
-		caughtBy("internal/core/lease", "TestRestartedMemberAssumesThatItHadJustGranted"),
+		"max(g.latest, now.Add(GrantLength(length)))", "now.Add(GrantLength(length))").
+		caughtBy("internal/core/lease", "TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry"),
 	plant("a server keeps an earlier lease that ends later", "core/lease/holder.go",
 		"h.confirmed, h.sent, h.length = r, round.sent, round.length",
 		"h.confirmed = r; if round.sent.Add(round.length) > h.sent.Add(h.length) { h.sent, h.length = round.sent, round.length }").

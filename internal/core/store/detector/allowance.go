@@ -21,6 +21,9 @@ import (
 // allowance is how many primaries may be dismissed quickly in sharedMemory. It is enough for all the servers of one group.
 const allowance = ids.GroupSize
 
+// patientSilence is the silence that a patient member bears. It leaves the rest of lease.TroubleCap to the dismissal.
+const patientSilence = lease.TroubleCap * 9 / 10
+
 // allowanceUsed counts the primaries that were lately dismissed though they ran. One that has not been heard since counts
 // only until a patient member would have given up on it too.
 func (j Judge) allowanceUsed() (used int) {
@@ -75,7 +78,7 @@ func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) (suspects []
 // leaseBorne returns the length of lease by which a server's silence is judged.
 func (j Judge) leaseBorne(c *Server, s *catalog.Server, patient bool) time.Duration {
 	if patient {
-		return max(j.LeaseOf(c, s), lease.TroubleCap)
+		return max(j.LeaseOf(c, s), patientSilence)
 	}
 	return j.LeaseOf(c, s)
 }

@@ -38,9 +38,9 @@ func (j Judge) fallingSilent(s *catalog.Server) bool {
 	length := j.leaseBorne(c, s, j.patient)
 	borne := lease.GrantLength(length)
 	// A primary that fails under a long lease, soon after another failure or a restart, leaves no time for a successor that
-	// its clients cannot reach. So claims are let through as its dismissal begins, and their standbys get the groups.
+	// its clients cannot reach. So claims are let through just before its dismissal, and their standbys get the groups.
 	if c.Length == lease.TroubleCap && (c.Length < s.Lease || c.Registered.Within(lease.TroublePeriod, j.now)) {
-		borne = suspectAfterSilence(length)
+		borne = length * 3 / 4
 	}
 	return !j.renewsOnTime(c, s) && c.Heard.Within(borne, j.now)
 }

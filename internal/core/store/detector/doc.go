@@ -54,6 +54,6 @@
 // A primary that the store hears well, but its clients and standbys do not, is left to them: see claim.go in package server,
 // and claim_lines.go here.
 //
-// A wrong suspicion costs a failover and never a wrong timestamp, because a dismissal waits out the server's lease.
+// A wrong suspicion costs a failover and never a wrong timestamp, because no majority confirms a dismissed server's answers.
 // The catalog separately counts the dismissals at each address: see catalog.Server.Steady.
 package detector

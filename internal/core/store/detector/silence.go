@@ -10,20 +10,10 @@ import (
 	"github.com/ledgerline/tso/internal/core/store/feed"
 )
 
-// suspectAfterSilence is the silence after which a server is suspected. It is a lease at most, so that Dismissing is in the log
-// by the time the server's grants run out. The try that a short lease skips does not count, or briefer stalls would depose its server.
-func suspectAfterSilence(length time.Duration) time.Duration {
-	return min(length, length*9/10+lease.Interval(length)-lease.RetryInterval(length))
-}
-
-// silenceBorne is suspectAfterSilence for members that may be far apart. Dismissing then takes three round trips to reach them
-// all, and would arrive after the grants have run out. So a long lease is borne for less, down to half of its length.
+// silenceBorne is the silence after which a server is suspected: the length of its lease. But where members are far apart, a
+// dismissal takes three of their round trips to reach them all. A long lease is then borne for less, down to half of its length.
 func silenceBorne(length, distance time.Duration) time.Duration {
-	usual := suspectAfterSilence(length)
-	if length <= lease.TroubleCap {
-		return usual
-	}
-	return max(usual-3*distance, length/2, suspectAfterSilence(lease.TroubleCap))
+	return max(length-3*distance, length/2, min(length, lease.TroubleCap))
 }
 
 // silentAt returns when a live server counts as silent, unless it renews first.

@@ -3,19 +3,17 @@ package grant
 import (
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 // This file is the core's side of the path.
 
-// ReleaseTime stops the grants to a server that is Dismissing, and returns when the member may report that it has released it.
-func (g *Path) ReleaseTime(s *catalog.Server) clock.Instant {
+// Release stops the grants to a server that is Dismissing. The member may then report that it has released it.
+func (g *Path) Release(s *catalog.Server) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	g.setServer(s)
-	return g.grantor.ReleaseTime(s)
 }
 
 // SinceGrants copies the member's standing, and returns what lease.Grantor.Since does. If the member is not serving, it will
@@ -113,11 +111,4 @@ func (g *Path) Forget(incarnation ids.Incarnation) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	g.dropHolder(incarnation)
-}
-
-// Sweep forgets the grants that have run out.
-func (g *Path) Sweep(now clock.Instant) {
-	g.lock.Lock()
-	defer g.lock.Unlock()
-	g.grantor.Sweep(now)
 }

@@ -50,17 +50,24 @@ func (r *renewer) renew(renew msg.Renew) Response {
 
 func granted(r Response) bool { return r.Send && r.Grant.Round != 0 }
 
-func TestReleaseOutlastsTheLastGrantAndEndsAllOthers(t *testing.T) {
+func TestReleaseEndsAllGrants(t *testing.T) {
 	r := newRenewer()
 	if !granted(r.renew(msg.Renew{})) {
 		t.Fatal("a live server got no grant")
 	}
 	r.server.State = catalog.Dismissing
-	if at := r.ReleaseTime(&r.server); at < r.now.Add(length) {
-		t.Errorf("a lease of %v is released after %v", length, at.Sub(r.now))
-	}
+	r.Release(&r.server)
 	if answer := r.renew(msg.Renew{}); granted(answer) || !answer.Grant.Dismissing {
 		t.Errorf("a released server got %+v", answer)
+	}
+}
+
+func TestGrantLastsFromItsRenewalThoughTheCoreIsStalled(t *testing.T) {
+	r := newRenewer()
+	r.now = r.now.Add(time.Minute)
+	r.renew(msg.Renew{})
+	if _, ended := r.SinceGrants(r.serving()); ended > -length {
+		t.Errorf("a lease of %v is granted for %v", length, -ended)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -17,8 +18,19 @@ func TestLeasesOutlastAStallOfEveryMembersCore(t *testing.T) {
 	s.Undisturbed(2*time.Second, 50*sim.Milli)
 }
 
-// Only the grant paths know of the grants that were made during the stall, and the members must wait those out too.
-func TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut(t *testing.T) {
+// askCutOffPrimary makes a call from the first client, which reaches only tenant 1's old primary. The call must fail if a
+// successor has been named.
+func askCutOffPrimary(s scene.Scenario, old *sim.Machine) {
+	replaced := s.Primary(1) != old
+	s.Clients[0].Call(1, 1, 100*sim.Milli).Then = func(call *sim.Call) {
+		if replaced && call.Outcome == history.Issued {
+			s.T.Errorf("%v has a successor, and served %v", old, call.Call)
+		}
+	}
+}
+
+// Only the grant paths know of the grants that were made during the stall.
+func TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallServesNothingBesideItsSuccessor(t *testing.T) {
 	for _, length := range []time.Duration{250 * sim.Milli, 3 * time.Second} {
 		// The cut falls at many points between two renewals, and the stall lasts a little beyond it.
 		for i := range time.Duration(12) {
@@ -34,10 +46,10 @@ func TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut(t *testing.T
 				s.Run(stallAfterCut)
 				scene.Each(s.Members, (*sim.Machine).Resume)
 				for end := s.Now() + 2*length; s.Now() < end; s.Run(sim.Milli) {
-					s.Clients[0].Call(1, 1, 100*sim.Milli)
+					askCutOffPrimary(s, primary)
 					s.Clients[1].Call(1, 1, 100*sim.Milli)
-					s.ExpectNoOverlap(1, primary)
 				}
+				s.Expect(s.Primary(1) != primary, "it has no successor, so nothing was tested")
 			})
 		}
 	}

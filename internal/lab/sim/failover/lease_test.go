@@ -157,7 +157,7 @@ func TestStallOfEveryMachineCostsNoServerItsGroups(t *testing.T) {
 	s.Expect(s.Catalog().Changed == changed, "a server was dismissed")
 }
 
-func TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull(t *testing.T) {
+func TestServerThatNeverHearsOfItsShorterLeaseServesNothingBesideItsSuccessor(t *testing.T) {
 	s := scene.NewOrderScenario(t, scene.WithLease(scene.Adaptive))
 	idle(s)
 	old, shrank := s.Primary(1), false
@@ -173,8 +173,10 @@ func TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull(t *testing.T) {
 	heal := s.Cut(side, s.Others(side...))
 	for range 500 {
 		askOften(s, 1, sim.Milli)
-		s.ExpectNoOverlap(1, old)
+		askCutOffPrimary(s, old)
 	}
+	s.Expect(s.Primary(1) != old, "it has no successor, so nothing was tested")
+	s.Run(100 * sim.Milli) // The last of those calls end.
 	heal()
 	s.Served()
 }
