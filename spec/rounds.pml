@@ -1,12 +1,15 @@
-/* Rounds that overlap, in a store of four whose members have several lanes. No clock is read.
+/* Rounds that overlap or are gathered, in a store of four whose members have several lanes. No clock is read.
  *
  * Every round stays open. Its renewal may reach any member at any time, on any lane, or never, as when a round goes to a bare
  * majority. Every grant may reach either clone of the server at any time, or never. The server's memory is cloned once, and both
  * clones run on. Member 0 is restored from snapshots at will, so it grants and releases whatever it is asked. The tenant gets a
  * new issuer by a dismissal or by a seal. clones.pml has members that restart.
  *
- * The model lets a value leave once a majority has each accepted some later link. The code also waits for one round that a
- * majority has granted, and so allows less. */
+ * A round may also reach a member as an offer, in a gatherer's bundle. Any member may be the gatherer, member 0 included. So it
+ * may pass on any offer that was ever made, and any receipts that were ever given, in any combination and at any time.
+ *
+ * The model lets a value leave once a majority has each accepted some later link. The code also waits for a majority's grants
+ * of one round, or for its receipts in one datagram, and so allows less. */
 
 #include "judge.pml"
 
@@ -16,6 +19,10 @@ mtype = {
 	follow,        /* A member grants only a renewal that holds the last link that it accepted. */
 	one_record,    /* It keeps one link for a server, whichever lane brings the renewal. */
 	stop_all,      /* Dismissing stops its grants on all lanes. */
+	follow_offer,  /* Each member checks an offer's links itself, and does not rely on the gatherer. */
+	stop_offers,   /* Dismissing stops its receipts too. */
+	keep_link,     /* A renewal that an offer has overtaken is granted, but leaves the later link in place. */
+	one_place,     /* A receipt counts only for the member that gave it, since all have one roster. */
 	three_grant,   /* Three members must grant, though each may grant a different round. */
 	three_release, /* Three members must release. */
 	fence_round,   /* A seal is reported only once rounds that began after it was seen have won. */
@@ -50,7 +57,7 @@ hidden byte i, j;
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 #define vacant (highest <= REQUESTS)
 #define runs(c) (c == 0 || cloned)
-#define grants(links) ((links != 0) + ((granted[1] & links) != 0) + ((granted[2] & links) != 0) + ((granted[3] & links) != 0))
+#define grants(links) ((links != 0) + ((granted[1] & links) != 0) + ((granted[1 + kept(one_place)] & links) != 0) + ((granted[3] & links) != 0))
 #define won(c, w) (grants(s[c].later[w]) >= (kept(three_grant) -> 3 : 2))
 #define record(m, lane) link[m + (kept(one_record) -> 0 : 4 * lane)]
 #define forgets(m) (m == 2 && !kept(one_restored))
@@ -70,8 +77,28 @@ inline grant(m, r, lane) {
 	granted[m] = granted[m] | 1 << r; tidy()
 }
 
+/* Unlike a renewal, an offer cannot begin a chain. */
+inline accept(m, r) {
+	r < drawn && (!has(stopped, m) || !kept(stop_offers)) && (holds[r] & link[m] || !kept(follow_offer)) ->
+	link[m] = 1 << r;
+	granted[m] = granted[m] | 1 << r; tidy()
+}
+
+/* A grant or a receipt for an overtaken round repeats the member's last link. */
+inline overtaken(m, r) {
+	!has(stopped, m) && link[m] > 1 << r ->
+	link[m] = (kept(keep_link) -> link[m] : 1 << r);
+	granted[m] = granted[m] | link[m]; tidy()
+}
+
 inline renewal(r) {
 	if
+	:: d_step { accept(1, r) }
+	:: d_step { accept(2, r) }
+	:: d_step { accept(3, r) }
+	:: d_step { overtaken(1, r) }
+	:: d_step { overtaken(2, r) }
+	:: d_step { overtaken(3, r) }
 	:: d_step { grant(1, r, 0) }
 	:: d_step { grant(2, r, 0) }
 	:: d_step { grant(3, r, 0) }

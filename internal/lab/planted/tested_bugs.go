@@ -188,7 +188,7 @@ var testedBugs = []bug{
 		and("core/server/ask.go", "primary.Take(s.now, s.realTime(), p.Tenant, p.Count)", "stamp.Timestamp(1), error(nil)").
 		caughtBy(simulator+"clones", "TestServerRestoredWithGrantsOnTheirWayRepeatsNothing"),
 	plant("a member grants to two copies of a server", "core/store/grant/path.go",
-		"case !renew.Links.Follow(h.link):", "case false:").
+		"case !renew.Links.Follow(h.link) ", "case false ").
 		caughtBy(simulator+"clones", "TestServerRestoredAfterOneRoundRepeatsNothing").caughtBy(simulator+"clones", "TestServerWhoseOriginalStillRunsRepeatsNothing"),
 	plant("a member that has restarted counts at once", "core/store/grant/path.go",
 		"if !h.fromNew {", "if false {").caughtBy(simulator+"clones", "TestFleetRestoredAfterTheMembersRestartedRepeatsNothing"),
