@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -55,13 +56,13 @@ func (d *dials) slot(file os.FileInfo) (inode int64, i int) {
 	return inode, int(inode) % len(d.synced)
 }
 
-func (d *dials) noteSynced(file os.FileInfo) {
+func (d *dials) noteSynced(dir string, file os.FileInfo) {
 	inode, i := d.slot(file)
 	d.synced[i].inode.Store(inode)
-	d.synced[i].size.Store(file.Size())
+	d.synced[i].size.Store(usedSize(filepath.Join(dir, file.Name())))
 }
 
-// syncedSize is how much of a file would survive a power cut.
+// syncedSize is how much of a file would survive a power cut, apart from zeros at its end.
 func (d *dials) syncedSize(file os.FileInfo) int64 {
 	inode, i := d.slot(file)
 	if d.synced[i].inode.Load() != inode {

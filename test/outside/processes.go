@@ -106,7 +106,7 @@ func (c *cluster) bootWith(store []*machine, machines ...*machine) {
 			}
 		}
 		for _, file := range filesOf(m) {
-			m.dials.noteSynced(file)
+			m.dials.noteSynced(m.data(), file)
 		}
 		if !c.TLS {
 			args = append(args, "--insecure")

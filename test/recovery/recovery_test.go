@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -26,7 +27,7 @@ func TestStoreMemberReturnsWhateverBecameOfItsDisk(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			log[len(log)/2] ^= 1
+			log[len(bytes.TrimRight(log, "\x00"))/2] ^= 1 // In the middle of the records.
 			return os.WriteFile(rig.LogOf(member), log, 0o600)
 		},
 	} {

@@ -155,10 +155,11 @@ func startsWithHeader(data []byte) bool {
 
 // holdsHeader reports whether a record begins anywhere in data.
 func holdsHeader(data []byte) bool {
-	for i := range data {
-		if startsWithHeader(data[i:]) {
-			return true
+	for {
+		at := bytes.Index(data, []byte(magic))
+		if at < 0 || startsWithHeader(data[at:]) {
+			return at >= 0
 		}
+		data = data[at+1:]
 	}
-	return false
 }

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"os"
@@ -56,7 +57,7 @@ func (s *stage) swapDisk(damage damage) *Fault {
 		if err != nil {
 			return err
 		}
-		log = damage(random, log, s.oldDisks[p])
+		log = damage(random, bytes.TrimRight(log, "\x00"), s.oldDisks[p]) // Damage to the zeros after the records would be none.
 		if log == nil {
 			err = os.RemoveAll(p.DataDir)
 		} else {

@@ -146,7 +146,7 @@ func redirect(path string) ([]byte, error) {
 	for node := range ast.Preorder(file) {
 		switch n := node.(type) {
 		case *ast.SelectorExpr:
-			if name := text(n); name == "time.Now" || name == "unix.ClockGettime" {
+			if name := text(n); name == "time.Now" || name == "unix.ClockGettime" || name == "durable.SyncData" {
 				standIn(n, n.Sel.Name)
 			}
 		case *ast.CallExpr:

@@ -1,6 +1,7 @@
 package faulty
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,11 +50,18 @@ func (m *Machine) syncedListing(dir string) string {
 // HangDisk makes every sync wait, or lets them go on.
 func (m *Machine) HangDisk(hung bool) { m.settings.diskHung.Store(hung) }
 
+// SlowDisk adds some time to every sync.
+func (m *Machine) SlowDisk(by time.Duration) { m.settings.syncDelay.Store(int64(by)) }
+
+// SyncData stands in for durable.SyncData.
+func SyncData(file *os.File) error { return Sync(file) }
+
 // Sync stands in for (*os.File).Sync.
 func Sync(file *os.File) error {
 	if own == nil {
 		return file.Sync()
 	}
+	time.Sleep(time.Duration(own.settings.syncDelay.Load()))
 	for own.settings.diskHung.Load() {
 		time.Sleep(time.Millisecond)
 	}
@@ -116,9 +124,13 @@ func (m *Machine) reserve(path string, inode uint64) error {
 	return err
 }
 
-// replaceFile happens whole or not at all, even if the process is killed.
+// replaceFile happens whole or not at all, even if the process is killed. A log ends in megabytes of zeros, which it leaves as a hole.
 func replaceFile(path string, data []byte) error {
-	if err := os.WriteFile(path+".next", data, 0o600); err != nil {
+	used, zeros := data, make([]byte, 4096)
+	for bytes.HasSuffix(used, zeros) {
+		used = used[:len(used)-len(zeros)]
+	}
+	if err := errors.Join(os.WriteFile(path+".next", used, 0o600), os.Truncate(path+".next", int64(len(data)))); err != nil {
 		return err
 	}
 	return os.Rename(path+".next", path)

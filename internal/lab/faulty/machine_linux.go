@@ -24,8 +24,9 @@ type Machine struct {
 
 // settings are memory that the test and the process share. All zero is a healthy machine.
 type settings struct {
-	clock    clockSettings
-	diskHung atomic.Bool
+	clock     clockSettings
+	diskHung  atomic.Bool
+	syncDelay atomic.Int64
 }
 
 // own is the machine that this process runs on. Without one, it has the real clock and disk.

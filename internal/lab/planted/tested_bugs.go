@@ -18,18 +18,21 @@ const simulator = "internal/lab/sim/"
 var testedBugs = []bug{
 	// Disks.
 	plant("no write to the log is synced", "node/disk/disk.go",
-		"\treturn file.Sync()\n", "\treturn nil\n").
+		"\treturn durable.SyncData(file)\n", "\treturn nil\n").
 		caughtBy("internal/node/disk", everySync).caughtBy("test/disks", "TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere"),
-	plant("a new log's name is not synced", "node/disk/disk.go",
-		"\treturn durable.SyncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
+	plant("a new log's name is not synced", "node/disk/room.go",
+		"err := durable.SyncDir(d.dir)", "var err error").caughtBy("internal/node/disk", everySync),
+	plant("a new log is not synced", "node/disk/disk.go", ", durable.SyncData(spare))", ")").caughtBy("internal/node/disk", everySync),
+	plant("a spare file keeps its earlier records", "node/disk/room.go",
+		"file.WriteAt(piece, from)", "file.WriteAt(nil, from)").caughtBy("internal/node/disk", "TestNoRecordOfAnEarlierLogComesBack"),
 	plant("a new data directory's name is not synced", "base/durable/durable.go",
 		"return SyncDir(parent)", "return nil").caughtBy("internal/node/disk", everySync),
 	plant("a killed member's last write is used but not synced", "node/disk/disk.go",
-		"d.file.Truncate(d.size), d.file.Sync(),", "d.file.Truncate(d.size),").caughtBy("internal/node/disk", killedMidSave),
+		"unpaced), d.file.Sync(),", "unpaced),").caughtBy("internal/node/disk", killedMidSave),
 	plant("a killed member's last rename is used but not synced", "node/disk/disk.go",
 		"d.file.Sync(), durable.SyncDir(d.dir))", "d.file.Sync())").caughtBy("internal/node/disk", killedMidSave),
 	plant("a failed sync counts as a save", "node/disk/disk.go",
-		"\treturn file.Sync()\n", "\tfile.Sync()\n\treturn nil\n").caughtBy("internal/node/disk", failedSync),
+		"\treturn durable.SyncData(file)\n", "\tdurable.SyncData(file)\n\treturn nil\n").caughtBy("internal/node/disk", failedSync),
 	plant("a backup is not synced", "base/durable/durable.go",
 		"next.Sync(), ", "").caughtBy("internal/api/backup", backupSyncs),
 	plant("a backup's name is not synced", "base/durable/durable.go",
@@ -275,8 +278,8 @@ var testedBugs = []bug{
 		"if err := writeSynced(d.file, record, d.size); err != nil {", "if err := writeSynced(d.file, record, d.size); err != nil { d.size += int64(len(record))").
 		caughtBy("internal/node/disk", "TestASaveAfterAFullDiskLeavesNoGapInTheLog"),
 	plant("the directory is synced before the rename", "node/disk/disk.go",
-		"err = writeSynced(next, record, 0)", "err = errors.Join(writeSynced(next, record, 0), durable.SyncDir(d.dir))").
-		and("node/disk/disk.go", "\treturn durable.SyncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
+		"durable.SyncData(spare))", "durable.SyncData(spare), durable.SyncDir(d.dir))").
+		and("node/disk/room.go", "err := durable.SyncDir(d.dir)", "var err error").caughtBy("internal/node/disk", everySync),
 	plant("a deposed leader confirms the commands that it holds", "node/member.go",
 		"n.conclude(request, submission{err: m.NotLeader()})", "n.conclude(request, submission{err: m.Err()})").
 		caughtBy("test/clocks", "TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone"),

@@ -6,12 +6,13 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
 // A snapshot of millions of tenants takes a second to encode and sync, and its member could save no entry meanwhile.
-// So such a snapshot goes to a new file in the background, while saves go on in the old one.
-// A later save copies their records across, and renames the file. Until then the old file is the log, and lacks nothing.
+// So a compaction goes to the spare file in the background, while saves go on in the old one.
+// A later save copies their records across, and swaps the files. Until then the old file is the log, and lacks nothing.
 
 // syncBytes is how much of a snapshot is written between syncs. A file system may make the log's own sync wait for all of that.
 const syncBytes = 1 << 20
@@ -21,37 +22,51 @@ type compaction struct {
 	from int64         // The size of the old file when the snapshot was taken. The records after that must be copied.
 	done chan struct{} // Closed once the fields below are set.
 
-	file *os.File
-	size int64
-	err  error
+	file       *os.File
+	size, room int64
+	unsynced   int
+	err        error
 }
 
-// compactInBackground takes a large compaction off the front of some writes, and begins it unless another is under way.
+// compactInBackground takes a compaction off the front of some writes, and begins it unless another is under way.
 func (d *Disk) compactInBackground(writes []raftlog.Write) (rest []raftlog.Write) {
-	if len(writes) == 0 || !writes[0].Compacts || writes[0].Data == nil || d.file == nil {
+	if len(writes) == 0 || !writes[0].Compacts || d.size == 0 {
 		return writes
 	}
 	if d.compaction == nil && !d.dirty {
 		d.compaction = &compaction{from: d.size, done: make(chan struct{})}
-		go d.compaction.write(d.path(nextName), writes[0])
+		go d.compaction.write(d.openSpare, writes[0])
 	}
 	return writes[1:]
 }
 
-func (c *compaction) write(path string, w raftlog.Write) {
+func (c *compaction) write(open func() (*os.File, error), w raftlog.Write) {
 	defer close(c.done)
-	c.file, c.err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if c.err != nil {
-		return
+	c.file, c.err = open()
+	if c.err == nil {
+		c.err = c.fill(w)
 	}
+}
+
+func (c *compaction) fill(w raftlog.Write) error {
 	head, data := raftlog.EncodeApart(w)
+	c.size, c.room = int64(len(head)+len(data)), roomFor(len(data))
 	for _, piece := range slices.AppendSeq([][]byte{head}, slices.Chunk(data, syncBytes)) {
-		c.err = writeSynced(c.file, piece, c.size)
-		if c.err != nil {
-			return
+		_, err := c.file.Write(piece)
+		if err := errors.Join(err, c.syncIfDue(len(piece))); err != nil {
+			return err
 		}
-		c.size += int64(len(piece))
 	}
+	return errors.Join(pad(c.file, c.size, c.room, c.syncIfDue), durable.SyncData(c.file))
+}
+
+func (c *compaction) syncIfDue(written int) error {
+	c.unsynced += written
+	if c.unsynced < syncBytes {
+		return nil
+	}
+	c.unsynced = 0
+	return durable.SyncData(c.file)
 }
 
 // finishCompaction makes the new file the log, if its snapshot has been written. A failure costs only space until the next compaction.
@@ -77,16 +92,11 @@ func (d *Disk) finishCompaction() {
 
 func (d *Disk) takeOver(c *compaction) error {
 	later, err := io.Copy(io.NewOffsetWriter(c.file, c.size), io.NewSectionReader(d.file, c.from, d.size-c.from))
-	if err := errors.Join(err, c.file.Sync()); err != nil {
+	if err := errors.Join(err, durable.SyncData(c.file)); err != nil {
 		return err
 	}
-	if err := os.Rename(c.file.Name(), d.path(logName)); err != nil {
-		return err
-	}
-	go d.file.Close() // That frees the old file's blocks, which may take long.
-	// Both files hold all that has been saved. The next save must not count before the rename does, so it syncs the directory first.
-	d.file, d.size, d.dirty, d.compaction = c.file, c.size+later, true, nil
-	return nil
+	d.compaction = nil
+	return d.swap(c.file, c.size+later, c.room) // Both files hold all that has been saved.
 }
 
 func (d *Disk) abandonCompaction() {
@@ -97,7 +107,7 @@ func (d *Disk) abandonCompaction() {
 	<-c.done
 	if c.file != nil {
 		c.file.Close()
-		os.Remove(c.file.Name())
+		d.keepSpare()
 	}
 	d.compaction = nil
 }

@@ -66,11 +66,41 @@ func TestACompactionDoesNotReplaceALaterSnapshot(t *testing.T) {
 func TestACompactionThatFailsLosesNothing(t *testing.T) {
 	d, release := compacting(t)
 	release()
+	assert.NoError(d.compaction.file.Truncate(2 * d.room))
 	d.compaction.file.Close()
 	assert.NoError(d.Save(entryAt(4)))
 	assert.NoError(d.Save(entryAt(5)))
 	expectLog(t, d, "old", 5)
-	if _, err := os.Stat(d.path(nextName)); err == nil {
-		t.Error("the unfinished file still takes up room")
+	if assert.Must(os.Stat(d.path(spareName))).Size() > d.room {
+		t.Error("the unfinished file takes up more than a spare file's room")
 	}
+}
+
+// The spare file is an earlier log, with records that are still valid.
+func TestNoRecordOfAnEarlierLogComesBack(t *testing.T) {
+	for _, compacts := range []bool{false, true} {
+		d := open(t, t.TempDir(), "empty")
+		for _, w := range []raftlog.Write{snapshotAt(1, "same"), entryAt(2), entryAt(3), snapshotAt(1, "other")} {
+			must(t, d.Save(w))
+		}
+		w := snapshotAt(1, "same")
+		w.Compacts = compacts
+		must(t, d.Save(w))
+		for d.compaction != nil {
+			must(t, d.Save())
+		}
+		expectLog(t, d, "same", 1)
+	}
+}
+
+func TestALogThatAlsoHasTheSparesNameIsNotOverwritten(t *testing.T) {
+	dir := plant(t, t.TempDir(), fileOf(snapshotAt(1, "old"), entryAt(2)))
+	must(t, os.Link(filepath.Join(dir, logName), filepath.Join(dir, spareName)))
+	d, w := open(t, dir, "old@1/1 2/1 term=1 vote=0 commit=1"), snapshotAt(2, "")
+	released := make(chan struct{})
+	w.Compacts, w.Data = true, func() []byte { <-released; return []byte("new") }
+	must(t, d.Save(w, entryAt(3)))
+	close(released)
+	<-d.compaction.done
+	expectLog(t, d, "old", 3)
 }

@@ -46,10 +46,16 @@ func plant(t *testing.T, dir string, file []byte) string {
 	return dir
 }
 
+// wantLog demands that the log holds some records, and after them only zeros.
+func wantLog(t *testing.T, d *Disk, want []byte) {
+	t.Helper()
+	wantFile(t, d.dir, logName, append(want, make([]byte, int(d.room)-len(want))...))
+}
+
 func wantFile(t *testing.T, dir, name string, want []byte) {
 	t.Helper()
 	if got, err := os.ReadFile(filepath.Join(dir, name)); err != nil || !bytes.Equal(got, want) {
-		t.Fatalf("%s holds %q, %v; want %q", name, got, err, want)
+		t.Fatalf("%s holds %.500q, %v; want %.500q", name, got, err, want)
 	}
 }
 
@@ -65,7 +71,7 @@ func TestSavedWritesSurviveARestartHoweverTheyWereBatched(t *testing.T) {
 func TestASnapshotReplacesTheLogButKeepsTheVote(t *testing.T) {
 	d := open(t, plant(t, t.TempDir(), fileOf(earlierWrites...)), ending)
 	must(t, d.Save(raftlog.Write{Snapshot: snapshot(20, 2)}))
-	wantFile(t, d.dir, logName, raftlog.Encode(raftlog.Write{Snapshot: snapshot(20, 2), HardState: state(2, 3, 6)}))
+	wantLog(t, d, raftlog.Encode(raftlog.Write{Snapshot: snapshot(20, 2), HardState: state(2, 3, 6)}))
 	must(t, d.Save(raftlog.Write{Entries: entries(21, 2)}))
 	restart(t, d, "catalog@20/2 21/2 term=2 vote=3 commit=20")
 }
@@ -73,7 +79,7 @@ func TestASnapshotReplacesTheLogButKeepsTheVote(t *testing.T) {
 func TestATornTailIsCutOffAndTheLogGoesOn(t *testing.T) {
 	file := fileOf(earlierWrites...)
 	d := open(t, plant(t, t.TempDir(), file[:len(file)-1]), beforeEnding)
-	wantFile(t, d.dir, logName, fileOf(earlierWrites[:3]...))
+	wantLog(t, d, fileOf(earlierWrites[:3]...))
 	must(t, d.Save(earlierWrites[3]))
 	restart(t, d, ending)
 }

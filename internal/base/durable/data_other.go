@@ -1,0 +1,14 @@
+//go:build !linux
+
+package durable
+
+import (
+	"errors"
+	"os"
+)
+
+// SyncData is file.Sync, outside Linux.
+func SyncData(file *os.File) error { return file.Sync() }
+
+// Allocate needs Linux.
+func Allocate(*os.File, int64) error { return errors.ErrUnsupported }

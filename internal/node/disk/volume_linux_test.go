@@ -1,0 +1,83 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/lab/faulty"
+)
+
+// A file system that meets errors often turns itself read-only.
+func TestDiskThatHasBecomeReadOnlyCanBeOpened(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	v := faulty.NewVolume(t, t.TempDir())
+	file := fileOf(earlierWrites...)
+	must(t, open(t, v.Dir, "empty").Close())
+	plant(t, v.Dir, file[:len(file)-1])
+	v.SetReadOnly(true)
+	d := open(t, v.Dir, beforeEnding)
+	if _, _, err := Open(v.Dir, quiet); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("a second Open = %v; want to hear that the directory is in use", err)
+	}
+	for _, w := range saves[3:5] {
+		if err := d.Save(w); !errors.Is(err, syscall.EROFS) {
+			t.Errorf("Save = %v; want %v", err, syscall.EROFS)
+		}
+	}
+	v.SetReadOnly(false)
+	must(t, d.Save(earlierWrites[3]))
+	restart(t, d, ending)
+}
+
+// Nobody has used the directory, so its operator has made a mistake, and must hear of it.
+func TestNewDirectoryThatIsReadOnlyIsRefused(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	v := faulty.NewVolume(t, t.TempDir())
+	v.SetReadOnly(true)
+	if _, _, err := Open(v.Dir, quiet); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("Open = %v; want %v", err, syscall.EROFS)
+	}
+}
+
+// Another program takes whatever room is freed. The log is written over several times, compacted, replaced and opened again.
+func TestSavesGoOnForGoodOnAVolumeThatOthersHaveFilled(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	v := faulty.NewVolume(t, t.TempDir())
+	d, last := open(t, v.Dir, "empty"), uint64(1)
+	must(t, d.Save(snapshotAt(last, "first")))
+	data := bytes.Repeat([]byte{0xEE}, 64<<10)
+	grow := func(by int) {
+		for range by / len(data) {
+			v.Fill()
+			last++
+			w := entryAt(last)
+			w.Entries[0].Data = data
+			must(t, d.Save(w))
+		}
+	}
+	for round := range 8 {
+		grow(storage.MaxGrowth(0))
+		w := snapshotAt(last, fmt.Sprint(round))
+		w.Compacts = round%3 != 0
+		must(t, d.Save(w))
+		if w.Compacts && d.compaction != nil {
+			<-d.compaction.done
+		}
+		grow(len(data))
+		expectLog(t, d, fmt.Sprint(round), last)
+		if round%4 == 3 {
+			d = restart(t, d, fmt.Sprintf("%d@%d/1 %d/1 term=1 vote=0 commit=%[2]d", round, last-1, last))
+		}
+	}
+}
