@@ -14,9 +14,11 @@ import (
 
 // checkConflicts returns a Busy error if op must wait for a transfer.
 func (c *Catalog) checkConflicts(op Operation) *Error {
-	homes := map[ids.GroupID]bool{} // The groups of op's tenants.
-	for _, tenant := range op.Tenants {
-		homes[c.Owners.Of(tenant)] = true
+	homes := map[ids.GroupID]bool{} // The groups of op's tenants, which only a merge needs.
+	if slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Kind == Merge }) {
+		for _, tenant := range op.Tenants {
+			homes[c.Owners.Of(tenant)] = true
+		}
 	}
 	for _, t := range c.Transfers {
 		sameTenant := overlap(op.Tenants, t.Tenants)
