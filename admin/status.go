@@ -38,6 +38,7 @@ type Member struct {
 	Address string
 	State   string // "leader", "voter", "unproven", "unreachable", "joining" or "leaving".
 	Build   string
+	Zone    string
 }
 
 // Server is a timestamp server.
@@ -98,7 +99,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	totals := seen.Totals()
 	return Status{
 		Unconfirmed: seen.Unconfirmed, Problems: seen.Problems, Cluster: uint64(cluster), ClusterVersion: int(seen.Store.ClusterVersion),
-		Members: report.List(seen.Store.Members, func(m report.Member) Member { return Member{string(m.Address), m.State, m.Name} }),
+		Members: report.List(seen.Store.Members, func(m report.Member) Member { return Member{string(m.Address), m.State, m.Name, m.Zone} }),
 		Servers: report.List(seen.Servers, func(s report.Server) Server {
 			return Server{string(s.Address), s.Zone, s.State(), s.Name, s.Primaries, s.Rate}
 		}),

@@ -35,11 +35,26 @@ func TestDeploymentsHaveAnEvenStoreAndAgreeOnItsMembers(t *testing.T) {
 		t.Errorf("secret.sh certifies %d members of %d", certified, pods)
 	}
 	for file, members := range map[string]int{
-		"kubernetes/store.yaml": pods, "kubernetes/server.yaml": pods, "kubernetes/sidecar.yaml": pods, "systemd/store.env": 4, "systemd/serve.env": 4,
+		"kubernetes/store.yaml": pods, "kubernetes/server.yaml": pods, "kubernetes/sidecar.yaml": pods,
+		"systemd/store.env": pods, "systemd/serve.env": pods, "systemd/agent.env": pods,
 	} {
 		list := regexp.MustCompile(`\S+:7001,\S+`).FindString(rig.ReadFile(t, "../../deploy/"+file))
 		if named := len(strings.Split(list, ",")); named != members {
 			t.Errorf("deploy/%s names %d members; want %d", file, named, members)
+		}
+	}
+}
+
+// With fewer zones than minDomains, the scheduler takes the emptiest zone to hold no member. Among more than six, one holds none anyway.
+func TestNoZoneCanGetMoreThanTwoMembers(t *testing.T) {
+	const file = "kubernetes/store.yaml"
+	binding := strings.Contains(rig.ReadFile(t, "../../deploy/"+file), "whenUnsatisfiable: DoNotSchedule")
+	if !binding || deployedNumber(t, file, "maxSkew:", 0) != 2 || deployedNumber(t, file, "minDomains:", 1) <= 6 {
+		t.Error("the scheduler may put three members in one zone")
+	}
+	for _, file := range []string{file, "systemd/store.env"} {
+		if !strings.Contains(rig.ReadFile(t, "../../deploy/"+file), "TSO_ZONE") {
+			t.Errorf("deploy/%s gives a member no zone", file)
 		}
 	}
 }

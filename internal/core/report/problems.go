@@ -133,7 +133,7 @@ func (r Status) problems() []string {
 		lax := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.Voter && !m.Strict })
 		note(&p, "Without --strict, which others have: %s. A majority without it could restart alone after a blackout. Give it to all, or to none.", "store member", lax)
 	}
-	return p
+	return append(p, r.crowdedZones()...)
 }
 
 // Size counts the members of which a majority is needed. That leaves out one that is joining or leaving.

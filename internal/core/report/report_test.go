@@ -52,10 +52,10 @@ func ExampleStatus_Text() {
 	// TRANSFER                                STATE    FOR
 	// move tenant 7 of group 1 into group 2   queued   11s
 	//
-	// STORE MEMBER   STATE
-	// a:1            leader
-	// b:1            voter
-	// c:1            unreachable
+	// STORE MEMBER   STATE         ZONE
+	// a:1            leader        -
+	// b:1            voter         -
+	// c:1            unreachable   -
 	//
 	// SERVER   ZONE   STATE   LAST RENEWAL   PRIMARIES   REQUESTS/S
 	// s:2      -      down    14.3s ago      0           0

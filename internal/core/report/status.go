@@ -78,6 +78,7 @@ type Store struct {
 // Member is a store member in a Status.
 type Member struct {
 	Address       ids.Address `json:"address"`
+	Zone          string      `json:"zone"`  // Known from cluster version 3, once the reporter has heard from the member.
 	Voter         bool        `json:"voter"` // Reachable, proven, and counted toward majorities.
 	Reachable     bool        `json:"reachable"`
 	State         string      `json:"state"`                 // One of MemberStates, "joining" or "leaving".

@@ -90,7 +90,7 @@ func excerpt[R Row](w io.Writer, rows []R, total int, all bool) {
 }
 
 func (m Member) row() (header, cells string) {
-	return "STORE MEMBER\tSTATE", string(m.Address) + "\t" + m.State
+	return "STORE MEMBER\tSTATE\tZONE", string(m.Address) + "\t" + m.State + "\t" + cmp.Or(m.Zone, "-")
 }
 
 func (s Server) row() (header, cells string) {

@@ -27,7 +27,7 @@ type Config struct {
 
 	Members int
 	Servers int
-	Zones   int           // Servers are spread over this many zones. With 0, they have no zone.
+	Zones   int           // Servers are spread over this many zones, and members if they divide evenly. With 0, none has a zone.
 	Lease   time.Duration // 0 leaves the binary's default.
 
 	Strict bool // The members' --strict.
@@ -173,6 +173,9 @@ func (c *Cluster) layOutMember(i int) (*Process, error) {
 		return nil, err
 	}
 	c.place(p, i)
+	if zones := c.config.Zones; zones > 0 && (c.config.Zoned || c.config.Members%zones == 0) {
+		p.Env = append(p.Env, "TSO_ZONE="+ZoneName(i%zones)) // Release 0.1.0 would refuse the flag.
+	}
 	p.DataDir = filepath.Join(c.config.Dir, p.Name)
 	return p, nil
 }

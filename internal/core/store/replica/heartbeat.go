@@ -27,6 +27,9 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	}
 	heartbeat.DiskInDoubt, heartbeat.CatchUpBytes = r.diskInDoubt(), r.start.room.catchUpBytes
 	heartbeat.Strict = r.config.Strict && r.catalog.Version >= version.SharedStrictness
+	if r.catalog.Version >= version.Third {
+		heartbeat.Zone = r.config.Zone
+	}
 	heartbeat.Provisional = r.IsProvisional()
 	heartbeat.SinceStart, heartbeat.SinceGrantsEnded = r.config.Grants.SinceGrants(r.standing())
 	if r.cluster == 0 {

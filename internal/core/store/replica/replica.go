@@ -48,6 +48,7 @@ type StateMachine interface {
 // Config holds a replica's settings, which store.Config describes, and the other parts of its member.
 type Config struct {
 	Self         ids.Address
+	Zone         string
 	Peers        []ids.Address // Sorted.
 	Strict       bool
 	BuildName    string
