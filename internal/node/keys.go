@@ -55,6 +55,7 @@ func (n *memberNode) confirmKeys(now clock.Instant) {
 		if len(pending) > 0 {
 			n.keyring.Revoke(time.Now(), pending)
 		}
+		n.keyring.Restore(time.Now())
 		n.keyring.NoteCurrent(now)
 	})
 }

@@ -64,13 +64,8 @@ func (r *Keyring) revokedProcesses() (keys []ids.KeyID) {
 	return keys
 }
 
-// When all members restart together, they lose the secrets, while servers go on accepting the old tickets. If no check could
-// pass, every client's calls would wait for a handshake, just when CPU is shortest. So a member works out the Store part of
-// each secret that it creates, from a seed, the secret's ID and the revoked keys. It can do so again after a restart,
-// unless a process has been revoked since. It uses such a secret only to answer checks.
-
-// SetSeed tells a member's keyring where to get the seed. Call it before the keyring is used. The keyring asks again for each
-// secret, since a key that has been replaced may be stolen, and must then yield no later secret. A nil seed means a random secret.
+// SetSeed tells a member's keyring where to get the seed of its vouchers and of its file's key, which may be nil. Call it before the
+// keyring is used. The keyring asks again at each revocation, since a key that has been replaced may be stolen.
 func (r *Keyring) SetSeed(seed func() []byte) {
 	r.seed = seed
 	r.mixSeed()
@@ -78,30 +73,14 @@ func (r *Keyring) SetSeed(seed func() []byte) {
 
 // mixSeed brings up to date all that comes from the seed or the revoked keys. The caller holds r.mu.
 func (r *Keyring) mixSeed() {
-	r.mixed, r.own = nil, nil
+	r.own = nil
 	if r.seed == nil {
 		return
 	}
 	r.digest = digestOf(r.revokedProcesses())
 	if seed := r.seed(); seed != nil {
-		r.mixed, r.own = deriveKey(seed, r.digest[:]), deriveKey(seed, []byte("voucher"))
+		r.own = deriveKey(seed, []byte("voucher"))
 	}
-}
-
-// storePart returns the Store part of a secret that this member creates now, or nil without a seed. The caller holds r.mu.
-func (r *Keyring) storePart(id secretID) []byte {
-	if r.mixed == nil {
-		return nil
-	}
-	return deriveKey(r.mixed, be.AppendUint64(nil, uint64(id)))
-}
-
-// recall is like find, for a secret that this member may have created before it restarted. If it did not, nothing decrypts under the result.
-func (r *Keyring) recall(now time.Time, id secretID) (_ Secret, version uint64, found bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := Secret{ID: id, Expires: now.Add(MaxLife), Store: r.storePart(id)}
-	return s, r.version.Load(), s.Store != nil && id != ownSecret
 }
 
 // AnswerCheck returns the envelope that answers a datagram, in buffer. It returns nil unless the datagram is a check or

@@ -8,44 +8,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
-
-func TestRestartedMemberPassesItsOldTicketsOnlyIfNoProcessWasRevokedSince(t *testing.T) {
-	now := time.Now()
-	member := func(seed string, revoked ...ids.KeyID) *Keyring {
-		r := NewKeyring(trust.Store, DefaultLife, new(trust.Revocations))
-		r.SetSeed(func() []byte { return []byte(seed) })
-		for _, key := range revoked {
-			r.Revoke(now, []ids.RevokedKey{{Key: key, Until: now.Add(time.Hour).UnixMilli(), KnewSecrets: true}})
-		}
-		r.NoteCurrent(clock.Now().Add(time.Hour))
-		return r
-	}
-	client := holding(assert.Must(member("own", 1).Issue(now, trust.Identity{Role: trust.Client, Key: 9, Expires: now.Add(time.Hour)})))
-	for name, try := range map[string]struct {
-		restarted *Keyring
-		passes    bool
-	}{
-		"the same member":        {member("own", 1), true},
-		"another member":         {member("other", 1), false},
-		"after a new revocation": {member("own", 1, 2), false},
-	} {
-		verifier, passed := NewVerifier(try.restarted), false
-		if check, session, err := verifier.Open(now, client.Seal(nil, EncodeCheck(1), true)); err == nil {
-			answer, _, _ := client.Open(session.AnswerCheck(func() []byte { return nil }, check))
-			_, passed, _ = ParseCheckAnswer(answer)
-		}
-		if passed != try.passes {
-			t.Errorf("%s: passed = %t", name, passed)
-		}
-		if _, _, err := verifier.Open(now, client.Seal(nil, make([]byte, 100), true)); err == nil {
-			t.Errorf("%s serves a request under a secret that it has lost", name)
-		}
-	}
-}
 
 func TestMemberWithAFastClockTellsClientsOfEveryRevokedKey(t *testing.T) {
 	r := NewKeyring(trust.Store, DefaultLife, new(trust.Revocations))

@@ -84,14 +84,14 @@ func deriveKey(secret, ticket []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// TicketsPath is the HTTP path at which a store member gives tickets to clients.
-const TicketsPath = "/v1/tickets"
+// TicketsPath is the HTTP path at which a store member gives tickets to clients, and PassesPath that at which a server gives passes.
+const TicketsPath, PassesPath = "/v1/tickets", "/v1/passes"
 
-// Issued is a store member's answer to a client that asks for a ticket.
+// Issued is a store member's answer to a client that asks for a ticket. A pass has no StoreKey or voucher, and is not Current.
 type Issued struct {
 	Ticket     []byte `json:"ticket"`
 	ServersKey []byte `json:"servers_key"`
-	StoreKey   []byte `json:"store_key"`
+	StoreKey   []byte `json:"store_key,omitempty"`
 	LifeMillis int64  `json:"life_ms"` // A duration and not a time, so that the client need not trust its own wall clock.
 
 	// Current says that this answer also counts as a revocation check: see check.go.
@@ -104,4 +104,7 @@ type Issued struct {
 	Voucher    []byte        `json:"voucher,omitempty"`
 	VoucherKey []byte        `json:"voucher_key,omitempty"`
 	Members    []ids.Address `json:"members,omitempty"`
+
+	// Chains has the certificates under which members sign exchanges, which would not fit in a datagram. See pass.go.
+	Chains map[ids.Address][]byte `json:"chains,omitempty"`
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 const clientKey, serverKey, memberKey ids.KeyID = 1, 2, 3
@@ -94,9 +93,6 @@ func TestTicketThatHasWorkedIsSoonDoubtedThoughEarlierOnesWereUseless(t *testing
 
 // The client had no call to make between the end of the block and a restart of the store, and its TCP is now blocked.
 func TestTicketIsSoonDoubtedThoughNoneHasWorkedSinceUDPWasBlocked(t *testing.T) {
-	if knownbug.Expect(t, "keeps its ticket") {
-		return
-	}
 	s := newFixture()
 	client := s.newClient()
 	for range 5 {

@@ -67,13 +67,9 @@ func (v *Verifier) Open(now time.Time, envelope []byte) (datagram []byte, from *
 	if !known {
 		secret, version, found := v.keyring.find(secretID(be.Uint64(ticket)))
 		size := len(envelope) - prefixBytes - len(ticket) - nonceBytes - tagBytes
-		switch {
-		case !found && size == questionBytes && secretID(be.Uint64(ticket)) == ownSecret:
+		if !found && size == questionBytes && secretID(be.Uint64(ticket)) == ownSecret {
 			secret, version, found = v.keyring.findOwn(now)
 			known = true // So it is not cached, and serves nothing else.
-		case !found && size == checkBytes:
-			secret, version, found = v.keyring.recall(now, secretID(be.Uint64(ticket)))
-			known = true // So it is not cached, and serves no request.
 		}
 		if !found {
 			return nil, nil, errUnknownSecret

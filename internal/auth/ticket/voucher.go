@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -40,11 +39,11 @@ func digestOf(keys []ids.KeyID) Digest {
 }
 
 // issueVoucher returns a voucher and its key, or nothing if the member has no seed. The caller holds r.mu.
-func (r *Keyring) issueVoucher(to trust.Identity) (voucher, key []byte) {
+func (r *Keyring) issueVoucher(holder ids.KeyID, expires time.Time) (voucher, key []byte) {
 	if r.own == nil {
 		return nil, nil
 	}
-	voucher = claims{secret: ownSecret, serial: entropy.Uint64(), expires: to.Expires, holder: to.Key}.ticket()
+	voucher = claims{secret: ownSecret, serial: entropy.Uint64(), expires: expires, holder: holder}.ticket()
 	return voucher, deriveKey(r.own, voucher)
 }
 

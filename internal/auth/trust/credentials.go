@@ -166,23 +166,31 @@ func (c *Credentials) Accepting() *tls.Config {
 // name the exact address. Only a store member may be reached by another name, such as a load balancer's.
 func (c *Credentials) Dialing(dialed string, roles Role) *tls.Config {
 	config := c.config()
-	host, _, _ := net.SplitHostPort(dialed) // If the address is malformed, host is empty and no certificate matches.
+	host, _, _ := net.SplitHostPort(dialed) // processAt refuses a malformed address.
 	config.ServerName, config.InsecureSkipVerify, config.NextProtos = host, true, nil
 	further := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := c.Dialed(state)
-		alias := id.Role == Store && state.PeerCertificates[0].VerifyHostname(host) == nil
-		switch {
-		case err != nil:
+		_, err := c.processAt(dialed, roles, state.PeerCertificates)
+		if err != nil || further == nil {
 			return err
-		case !id.Role.In(roles&Process) || (!address.Same(id.Name, dialed) && !alias):
-			return fmt.Errorf("expected the %v at %s, but found the certificate of %v", roles, dialed, id)
-		case further != nil:
-			return further(state)
 		}
-		return nil
+		return further(state)
 	}
 	return config
+}
+
+// processAt returns the process that has shown a chain at an address, if it is trusted there, and has one of some roles.
+func (c *Credentials) processAt(at string, roles Role, chain []*x509.Certificate) (Identity, error) {
+	id, err := c.trusted(chain)
+	if err != nil {
+		return Identity{}, err
+	}
+	host, _, _ := net.SplitHostPort(at) // If the address is malformed, host is empty and no certificate matches.
+	alias := id.Role == Store && chain[0].VerifyHostname(host) == nil
+	if !id.Role.In(roles&Process) || (!address.Same(id.Name, at) && !alias) {
+		return Identity{}, fmt.Errorf("expected the %v at %s, but found the certificate of %v", roles, at, id)
+	}
+	return id, nil
 }
 
 // Peer returns who is at the other end of a connection made with Accepting. It does not check for revocation.
@@ -210,7 +218,11 @@ func (c *Credentials) Accepted(state tls.ConnectionState) (Identity, error) {
 
 // Dialed returns who is at the other end of a connection made with Dialing, if that party is still trusted.
 func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
-	id, err := verify(state.PeerCertificates, c.reload().config.RootCAs, x509.ExtKeyUsageServerAuth)
+	return c.trusted(state.PeerCertificates)
+}
+
+func (c *Credentials) trusted(chain []*x509.Certificate) (Identity, error) {
+	id, err := verify(chain, c.reload().config.RootCAs, x509.ExtKeyUsageServerAuth)
 	if err == nil && c.Revoked.Covers(id) {
 		return Identity{}, fmt.Errorf("%v: %w", id, errDialedRevoked)
 	}

@@ -69,6 +69,10 @@ const (
 	// Churn lets creations and deletions share a log entry, remembers more commands, and leaves a group to the balancer
 	// though its tenants come and go.
 	Churn = Third
+
+	// ColdStarts makes members save the tickets' secrets, send crowds of new clients to servers for their handshakes, and
+	// exchange what those give for tickets.
+	ColdStarts = Third
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -328,6 +328,9 @@ func (c *Conn) receiveCheckAnswer(t *ticket.Held, datagram []byte) bool {
 func (c *Conn) noteNewTicket() {
 	t := c.tickets.Latest()
 	c.vouching.noteIssuer(t)
+	for _, other := range t.Others {
+		c.vouching.noteIssuer(other)
+	}
 	c.NoteWord(Source{Ticket: t}, "")
 	c.checks.record(t.Checked, t.Revoked)
 	c.sendDelayed()

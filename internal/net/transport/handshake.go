@@ -56,9 +56,11 @@ type handshakeSlots struct {
 	known knownIPs
 }
 
+func clientSlots() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSlots) }
+
 func newHandshakeSlots() *handshakeSlots {
 	return &handshakeSlots{
-		processes: share.NewSlots(1), newcomers: share.NewSlots(1), others: share.NewSlots(min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSlots)),
+		processes: share.NewSlots(1), newcomers: share.NewSlots(1), others: share.NewSlots(clientSlots()),
 	}
 }
 

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/durable"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+const (
+	// secretsFile, in a member's data directory, holds the tickets' secrets, encrypted. Its loss costs only handshakes.
+	secretsFile = "secrets"
+	// renewalInterval is how often a member looks for a new certificate, which changes that file and its exchanges.
+	renewalInterval = time.Second
+	// listInterval is how often a member lists the servers that may shake new clients' hands.
+	listInterval = 50 * time.Millisecond
+)
+
+// ticketing is a member's state for saving secrets, and for sharing handshakes with servers. It is guarded by the core's lock.
+type ticketing struct {
+	path     string // Of secretsFile. Empty if the file must be left alone.
+	began    bool
+	listedAt clock.Instant
+}
+
+// loadSecrets gives the keyring the file that the member's last run saved.
+func (n *memberNode) loadSecrets(dir string) {
+	if n.keyring == nil {
+		return
+	}
+	path := filepath.Join(dir, secretsFile)
+	file, err := os.ReadFile(path)
+	if err == nil {
+		err = n.keyring.SetSaved(file)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.log.Warn("cannot read the tickets' secrets, and will not save them; delete the file, and restart this member", "file", path, "reason", err)
+		return
+	}
+	n.ticketing.path = path
+}
+
+// tendTickets runs under the core's lock at every tick.
+func (n *memberNode) tendTickets(now clock.Instant) {
+	if n.keyring == nil || n.member.Outsider() { // Nobody follows an outsider, so no server would learn its secrets.
+		return
+	}
+	n.keyring.PrepareSecret(time.Now())
+	t := &n.ticketing
+	if n.member.Catalog().Version < version.ColdStarts || !t.listedAt.TryReset(listInterval, now) {
+		return
+	}
+	if !t.began {
+		t.began = true
+		go n.shareChain(n.running)
+		go n.saveSecrets(n.running, t.path)
+	}
+	var heard []ids.Address
+	for address, s := range n.member.Catalog().Servers {
+		if s.State == catalog.Live && n.member.Hears(now, address) {
+			heard = append(heard, address)
+		}
+	}
+	n.endpoint.Desk().SetServers(heard)
+}
+
+// shareChain keeps the member's present certificate in its keyring, until ctx ends.
+func (n *memberNode) shareChain(ctx context.Context) {
+	for running := true; running; running = dial.Sleep(ctx, renewalInterval) {
+		n.keyring.SetChain(n.self, n.network.Credentials.Chain())
+	}
+}
+
+// saveSecrets keeps a file up to date, until ctx ends. Nothing waits for it.
+func (n *memberNode) saveSecrets(ctx context.Context, path string) {
+	write := func(file []byte) error {
+		return errors.Join(durable.RemoveLeftovers(filepath.Dir(path), secretsFile), durable.WriteFile(path, file, 0o600))
+	}
+	for failing := false; path != "" && ctx.Err() == nil; {
+		changed, err := n.keyring.SaveIfChanged(write)
+		if err != nil && !failing {
+			n.log.Warn("cannot save the tickets' secrets; this member will keep trying", "reason", err)
+		}
+		failing = err != nil
+		select {
+		case <-changed:
+		case <-time.After(renewalInterval):
+		case <-ctx.Done():
+		}
+	}
+}
