@@ -30,6 +30,16 @@
 #define GATHER_LIMIT_NS MILLISECOND_NS
 
 enum { BUFFER_SIZE = 512 * FRAME_SIZE };
+/* Waking dozens of callers one after another takes longer than their calls did. So each wakes this many more. The
+ * thread goes on waking too, so that none depends on a caller that is slow to run. */
+enum { WAKES_PER_CALLER = 2 };
+
+/* A blocking call. */
+struct waiter {
+    sem_t ended;
+    tso_result result;
+    struct waiter *next; /* In the client's `unwoken`. */
+};
 
 struct tso_client {
     struct sockaddr_un address;
@@ -46,6 +56,7 @@ struct tso_client {
     bool closing;
     bool writing; /* Somebody is using `socket` and `output` without the lock. */
     size_t woken; /* Blocking calls that have ended, and whose threads have yet to run. */
+    struct waiter *unwoken, *last_unwoken; /* Those of them that nobody has begun to wake, oldest first. */
     int64_t gather_until_ns; /* Nothing is written before this. It is 0 unless calls are gathering. */
     pthread_cond_t released; /* Tells the thread that `writing` or `woken` has fallen. */
     size_t output_from, output_to;
@@ -78,17 +89,8 @@ static tso_result failure(tso_status status) {
     return (tso_result){.status = status, .retryable = retryable};
 }
 
-/* A blocking call. */
-struct waiter {
-    sem_t ended;
-    tso_result result;
-};
-
-static void release_waiter(void *argument, tso_result result) {
-    struct waiter *waiter = argument;
-    waiter->result = result;
-    sem_post(&waiter->ended);
-}
+/* The callback of a blocking call. */
+static void keep_result(void *waiter, tso_result result) { ((struct waiter *)waiter)->result = result; }
 
 /* The functions from here to `run` are called with the lock held. Those that write, read or end a call release it for
  * a while. */
@@ -134,9 +136,37 @@ static void offer_to_write(tso_client *c) {
     if (can_write(c)) wake(c);
 }
 
+static void add_unwoken(tso_client *c, struct waiter *waiter) {
+    if (c->woken++ == 0) c->gather_until_ns = now_ns() + GATHER_LIMIT_NS;
+    waiter->next = NULL;
+    *(c->unwoken ? &c->last_unwoken->next : &c->unwoken) = waiter;
+    c->last_unwoken = waiter;
+}
+
+/* It does not take the lock again, since the client may have been freed by then. */
+static void unlock_and_wake_callers(tso_client *c) {
+    struct waiter *taken[WAKES_PER_CALLER];
+    size_t count = 0;
+    for (; count < WAKES_PER_CALLER && c->unwoken; c->unwoken = c->unwoken->next) taken[count++] = c->unwoken;
+    pthread_mutex_unlock(&c->lock);
+    for (size_t i = 0; i < count; i++) sem_post(&taken[i]->ended);
+}
+
+static void wake_all_callers(tso_client *c) {
+    while (c->unwoken) {
+        unlock_and_wake_callers(c);
+        pthread_mutex_lock(&c->lock);
+    }
+}
+
 static void end_call(tso_client *c, struct call *slot, tso_result result) {
     struct call call = calls_take(&c->calls, slot);
-    if (call.callback == release_waiter && c->woken++ == 0) c->gather_until_ns = now_ns() + GATHER_LIMIT_NS;
+    if (call.callback == keep_result) {
+        keep_result(call.argument, result);
+        add_unwoken(c, call.argument);
+        return;
+    }
+    wake_all_callers(c); /* They must not wait for the program's code. */
     pthread_mutex_unlock(&c->lock);
     call.callback(call.argument, result);
     pthread_mutex_lock(&c->lock);
@@ -269,12 +299,14 @@ static void *run(void *client) {
     while (!c->closing) {
         if (await_work(c)) read_answers(c);
         end_late_calls(c);
+        wake_all_callers(c);
         if (wants_connection(c) && now_ns() >= c->next_dial_ns) dial(c);
         if (now_ns() >= c->gather_until_ns) c->gather_until_ns = 0;
         if (can_write(c)) write_calls(c);
     }
     if (c->socket >= 0) disconnect(c, TSO_CLOSED);
     end_calls_up_to(c, UINT64_MAX, TSO_CLOSED);
+    wake_all_callers(c);
     while (c->woken > 0) pthread_cond_wait(&c->released, &c->lock);
     pthread_mutex_unlock(&c->lock);
     if (c->frees_itself) free_client(c);
@@ -378,7 +410,7 @@ tso_result tso_reserve(tso_client *c, uint64_t tenant, uint32_t count, uint32_t 
     int cancellation = defer_cancellation();
     struct waiter waiter;
     sem_init(&waiter.ended, 0, 0);
-    tso_result result = tso_reserve_async(c, tenant, count, timeout_ms, release_waiter, &waiter);
+    tso_result result = tso_reserve_async(c, tenant, count, timeout_ms, keep_result, &waiter);
     if (result.status == TSO_OK) {
         while (sem_wait(&waiter.ended) < 0) continue; /* A signal has interrupted it. */
         result = waiter.result;
@@ -388,7 +420,7 @@ tso_result tso_reserve(tso_client *c, uint64_t tenant, uint32_t count, uint32_t 
             pthread_cond_signal(&c->released);
         }
         offer_to_write(c);
-        pthread_mutex_unlock(&c->lock);
+        unlock_and_wake_callers(c);
     }
     sem_destroy(&waiter.ended);
     pthread_setcancelstate(cancellation, &cancellation);

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::call::Outcome;
 use crate::frame::{self, Answer};
-use crate::shared::{is_passing, Locked, Pending, Shared, State, BUFFER_SIZE, REASON_MARGIN};
+use crate::shared::{is_passing, unlock_and_wake_callers, Locked, Pending, Shared, State, BUFFER_SIZE, REASON_MARGIN};
 use crate::{poll, Error, ErrorKind, Timestamp};
 
 /// The least time between two attempts to connect.
@@ -215,13 +215,18 @@ impl<'a> Connection<'a> {
     }
 
     fn deliver(&mut self, mut state: Locked<'a>) -> Locked<'a> {
-        let woken = self.ended.iter().filter(|(call, _)| call.blocking).count();
-        if state.woken == 0 && woken > 0 {
+        let (blocking, others): (Vec<_>, Vec<_>) = self.ended.drain(..).partition(|(call, _)| call.blocking);
+        if state.woken == 0 && !blocking.is_empty() {
             state.gather_until = Some(Instant::now() + GATHER_LIMIT);
         }
-        state.woken += woken;
+        state.woken += blocking.len();
+        state.unwoken.extend(blocking.into_iter().map(|(call, outcome)| (call.ending, outcome)));
+        while !state.unwoken.is_empty() {
+            unlock_and_wake_callers(state);
+            state = self.shared.lock();
+        }
         drop(state);
-        for (call, outcome) in self.ended.drain(..) {
+        for (call, outcome) in others {
             call.ending.end(outcome);
         }
         self.shared.lock()

@@ -4,21 +4,24 @@
 //! awake, or callers that it has woken have yet to run, calls gather, and are written together. That spares the agent
 //! and the cluster many small requests. See journal/decisions/libraries.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use std::{mem, process};
+use std::{array, mem, process};
 
-use crate::call::Ending;
+use crate::call::{Ending, Outcome};
 use crate::{frame, poll, Call, ErrorKind, MAX_COUNT, MAX_TIMEOUT};
 
 const MAX_CALLS: usize = 65_536;
 pub(crate) const BUFFER_SIZE: usize = 512 * frame::SIZE;
 /// The agent is told to give up a sixteenth early, and at most this much, so that its reason arrives in time.
 pub(crate) const REASON_MARGIN: Duration = Duration::from_millis(10);
+/// Waking dozens of callers one after another takes longer than their calls did. So each wakes this many more. The
+/// thread goes on waking too, so that none depends on a caller that is slow to run.
+const WAKES_PER_CALLER: usize = 2;
 
 pub(crate) struct Pending {
     tenant: u64,
@@ -48,6 +51,8 @@ pub(crate) struct State {
     pub asleep: bool,
     /// Blocking calls that have ended, and whose threads have yet to run.
     pub woken: usize,
+    /// Those of them that nobody has begun to wake, oldest first.
+    pub unwoken: VecDeque<(Ending, Outcome)>,
     /// Nothing is written before this.
     pub gather_until: Option<Instant>,
     pub closing: bool,
@@ -90,6 +95,14 @@ pub(crate) fn is_passing(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
 }
 
+pub(crate) fn unlock_and_wake_callers(mut state: Locked<'_>) {
+    let taken: [_; WAKES_PER_CALLER] = array::from_fn(|_| state.unwoken.pop_front());
+    drop(state);
+    for (ending, outcome) in taken.into_iter().flatten() {
+        ending.end(outcome);
+    }
+}
+
 impl Shared {
     pub fn new(alarm: UnixStream) -> Self {
         Self { state: Mutex::default(), alarm, process: process::id() }
@@ -123,7 +136,7 @@ impl Shared {
         if is_earliest || state.socket.is_none() {
             self.wake(&mut state);
         }
-        self.offer_to_write(state);
+        drop(self.offer_to_write(state));
         Ok(call)
     }
 
@@ -133,17 +146,18 @@ impl Shared {
         if state.woken == 0 {
             state.gather_until = None;
         }
-        self.offer_to_write(state);
+        unlock_and_wake_callers(self.offer_to_write(state));
     }
 
     /// A caller writes once at most, and leaves the rest to the thread.
-    fn offer_to_write<'a>(&'a self, mut state: Locked<'a>) {
+    fn offer_to_write<'a>(&'a self, mut state: Locked<'a>) -> Locked<'a> {
         if state.asleep && state.can_write() {
             state = self.write(state);
         }
         if state.can_write() {
             self.wake(&mut state);
         }
+        state
     }
 
     pub fn close(&self) {

@@ -86,6 +86,7 @@ public final class Client implements AutoCloseable {
         } catch (ExecutionException e) {
             throw (TsoException) e.getCause().fillInStackTrace();
         } finally {
+            connection.wakeCallers(Connection.WAKES_PER_CALLER);
             connection.resume(call);
         }
     }

@@ -14,6 +14,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -35,6 +37,11 @@ final class Connection {
     private static final long REASON_MARGIN = 10 * MILLISECOND;
     /** The longest that calls gather, if a woken caller is slow to run. */
     private static final long GATHER_LIMIT = MILLISECOND;
+    /**
+     * Waking dozens of callers one after another takes longer than their calls did. So each wakes this many more. The
+     * thread goes on waking too, so that none depends on a caller that is slow to run.
+     */
+    static final int WAKES_PER_CALLER = 2;
     private static final long ORIGIN = System.nanoTime();
 
     /** One socket. A writer that is late for its end can harm no later one. */
@@ -58,6 +65,8 @@ final class Connection {
 
     private final UnixDomainSocketAddress address;
     private final Selector selector;
+    /** Blocking calls that have ended, and whose callers nobody has begun to wake. */
+    private final Queue<Call> unwoken = new ConcurrentLinkedQueue<>();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -138,6 +147,17 @@ final class Connection {
             }
         } finally {
             lock.unlock();
+        }
+    }
+
+    /** Wakes up to so many callers whose calls have ended. It is called without the lock. */
+    void wakeCallers(int most) {
+        for (int i = 0; i < most; i++) {
+            Call call = unwoken.poll();
+            if (call == null) {
+                return;
+            }
+            call.complete();
         }
     }
 
@@ -391,10 +411,11 @@ final class Connection {
                         call.complete();
                     });
                 } else {
-                    call.complete();
+                    unwoken.add(call);
                 }
             }
             ended.clear();
+            wakeCallers(Integer.MAX_VALUE);
         } finally {
             lock.lock();
         }
