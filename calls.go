@@ -22,6 +22,10 @@ type waiter struct {
 	done  chan struct{}
 }
 
+// Flush wakes the caller. That is most of what a busy client's reader would do, so it goes through async.Flushers, which
+// spreads a large batch over the cores.
+func (w *waiter) Flush() { w.done <- struct{}{} }
+
 var waiters = sync.Pool{New: func() any {
 	w := &waiter{done: make(chan struct{}, 1)}
 	w.call.Owner = w
