@@ -11,9 +11,12 @@ import (
 //
 // The tenant that has gone longest without a reply comes first, as a lost packet's data does in TCP. If it went to the back after
 // each loss, a lossy path would leave some tenants waiting many times as long as most.
+//
+// Tenants that have a route alternate with those that have none. Callers can make up any number of the second kind.
 type queue struct {
-	turns  turns
-	joined uint64 // How many tenants have.
+	turns  [2]turns // Of those with a route, and of those without.
+	last   int      // Which of the two had the last turn.
+	joined uint64   // How many tenants have.
 }
 
 type turn struct {
@@ -22,28 +25,43 @@ type turn struct {
 	number  uint64        // Breaks ties.
 }
 
-func (q *queue) len() int { return len(q.turns) }
+func (q *queue) len() int { return len(q.turns[0]) + len(q.turns[1]) }
 
-func (q *queue) front() *tenant { return q.turns[0].tenant }
+// next returns which of turns has the next one.
+func (q *queue) next() int {
+	if other := 1 - q.last; len(q.turns[other]) > 0 {
+		return other
+	}
+	return q.last
+}
+
+func (q *queue) first() *turn { return &q.turns[q.next()][0] }
+
+func (q *queue) front() *tenant { return q.first().tenant }
 
 func (q *queue) holds(t *tenant) bool { return slices.Contains(t.queuedAt, q) }
 
 // before reports whether a queue's first turn comes before another's. Neither may be empty.
-func (q *queue) before(other *queue) bool { return q.turns[0].unheard < other.turns[0].unheard }
+func (q *queue) before(other *queue) bool { return q.first().unheard < other.first().unheard }
 
 func (q *queue) push(t *tenant) {
 	if q.holds(t) {
 		return
 	}
 	q.joined++
-	t.queuedAt, q.turns = append(t.queuedAt, q), append(q.turns, turn{t, max(t.since, t.heard), q.joined})
-	heap.Fix(&q.turns, q.len()-1) // Push would allocate.
+	turns := &q.turns[0]
+	if len(t.Members) == 0 {
+		turns = &q.turns[1]
+	}
+	t.queuedAt, *turns = append(t.queuedAt, q), append(*turns, turn{t, max(t.since, t.heard), q.joined})
+	heap.Fix(turns, turns.Len()-1) // Push would allocate.
 }
 
 func (q *queue) pop() *tenant {
 	t := q.front()
 	t.queuedAt = slices.DeleteFunc(t.queuedAt, func(other *queue) bool { return other == q })
-	heap.Pop(&q.turns)
+	q.last = q.next()
+	heap.Pop(&q.turns[q.last])
 	return t
 }
 
