@@ -42,6 +42,8 @@ final class Connection {
      * thread goes on waking too, so that none depends on a caller that is slow to run.
      */
     static final int WAKES_PER_CALLER = 2;
+    /** So many tries for the lock take about as long as waking a thread does. */
+    private static final int LOCK_TRIES = 500;
     private static final long ORIGIN = System.nanoTime();
 
     /** One socket. A writer that is late for its end can harm no later one. */
@@ -119,8 +121,19 @@ final class Connection {
         return (nanos + MILLISECOND - 1) / MILLISECOND;
     }
 
-    void begin(Call call) throws TsoException {
+    /** Takes the lock. Callers that parked for it would each be woken only once the one before had run. */
+    private void acquire() {
+        for (int i = 0; i < LOCK_TRIES; i++) {
+            if (!lock.isLocked() && lock.tryLock()) {
+                return;
+            }
+            Thread.onSpinWait();
+        }
         lock.lock();
+    }
+
+    void begin(Call call) throws TsoException {
+        acquire();
         try {
             if (closing || calls.size() == MAX_CALLS) {
                 throw new TsoException(closing ? Kind.CLOSED : Kind.TOO_MANY_CALLS);
@@ -138,7 +151,7 @@ final class Connection {
 
     /** Notes that a call's caller runs again. An interrupted one does so before the call has ended. */
     void resume(Call call) {
-        lock.lock();
+        acquire();
         try {
             call.resumed = true;
             if (call.woken) {
@@ -162,7 +175,7 @@ final class Connection {
     }
 
     void close() {
-        lock.lock();
+        acquire();
         try {
             closing = true;
             wake();
@@ -172,7 +185,7 @@ final class Connection {
     }
 
     private void run() {
-        lock.lock();
+        acquire();
         try (selector) {
             while (!closing) {
                 if (awaitWork()) {
@@ -251,7 +264,7 @@ final class Connection {
             shutInput(to.channel); // The thread reads the end.
         } finally {
             to.output.compact();
-            lock.lock();
+            acquire();
             to.writing = false;
         }
     }
@@ -270,7 +283,7 @@ final class Connection {
             Thread.interrupted(); // An interrupt would end every later select at once.
             return selector.select(key -> {}, timeoutMillis) > 0 && link.key.isReadable();
         } finally {
-            lock.lock();
+            acquire();
             asleep = false;
         }
     }
@@ -318,7 +331,7 @@ final class Connection {
         } catch (IOException e) {
             return -1;
         } finally {
-            lock.lock();
+            acquire();
         }
     }
 
@@ -417,7 +430,7 @@ final class Connection {
             ended.clear();
             wakeCallers(Integer.MAX_VALUE);
         } finally {
-            lock.lock();
+            acquire();
         }
     }
 
