@@ -30,6 +30,7 @@ type List[Call any] struct {
 	slots []slot[Call] // Invariant: the first slot holds a call.
 	live  int          // Slots that hold a call.
 	end   Place
+	array []slot[Call] // All of the array that slots is part of.
 }
 
 // slot is a call's places. It is left empty when the call ends, until that is worth tidying.
@@ -54,9 +55,21 @@ func (l *List[Call]) End() Place { return l.end }
 func (l *List[Call]) Push(call *Call, count uint32) Place {
 	start := l.end
 	l.end += Place(count)
+	if len(l.slots) == cap(l.slots) {
+		l.makeRoom()
+	}
 	l.slots = append(l.slots, slot[Call]{Span{start, l.end}, call})
 	l.live++
 	return start
+}
+
+// makeRoom moves the slots to the start of an array that they at most half fill. So a busy tenant leaves no garbage.
+func (l *List[Call]) makeRoom() {
+	if len(l.array) <= 2*len(l.slots) {
+		l.array = make([]slot[Call], 3*len(l.slots)+1)
+	}
+	l.slots = l.array[:copy(l.array, l.slots)]
+	clear(l.array[len(l.slots):])
 }
 
 // search returns the index of the first slot that starts at or after a place.
