@@ -85,7 +85,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	wordsFlag(flags, &options.clientZones, "client-zones", "zones to put the clients in, by turns; with --share, each generator may name its own")
 	// --home-zones and --zone-rtt gain nothing: they measure a region. They are off because every packet then passes a
 	// relay. Turn them on to measure placement. See journal/decisions/zones-on-one-machine.md.
-	flags.BoolVar(&options.Workload.HomeZones, "home-zones", false, "put all of a tenant's clients in one zone")
+	flags.BoolVar(&options.Workload.HomeZones, "home-zones", false, "put all of a tenant's clients in one zone; without --warmup, warm up until primaries have followed them")
 	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
 	storeFlag(flags, &options.Store, "store", "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)
@@ -181,6 +181,7 @@ func (o *BenchOptions) Print(cmd *cobra.Command, figures bench.Figures) error {
 
 func runBench(cmd *cobra.Command, options BenchOptions) error {
 	options.ThinEcho.Raw = options.Raw
+	options.Settle = options.Workload.HomeZones && !cmd.Flags().Changed("warmup")
 	for _, name := range options.clientZones {
 		options.Workload.Zones = append(options.Workload.Zones, bench.Zone{Name: strings.TrimSpace(name)})
 	}

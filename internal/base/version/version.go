@@ -70,6 +70,9 @@ const (
 	// though its tenants come and go.
 	Churn = Third
 
+	// Homes makes servers report which zones their requests come from, so that primaries can follow their clients.
+	Homes = Third
+
 	// ColdStarts makes members save the tickets' secrets, send crowds of new clients to servers for their handshakes, and
 	// exchange what those give for tickets.
 	ColdStarts = Third

@@ -49,6 +49,9 @@ type Ledger struct {
 	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
 	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.
 
+	// Initialized is the time of Init, and so the Touched of each group that no operator has changed since.
+	Initialized stamp.Timestamp `cbor:"90,keyasint,omitempty" since:"3"`
+
 	Creations map[ids.TenantID]Creation `cbor:"26,keyasint,omitempty"`           // See creations.go.
 	Deletions []Deletion                `cbor:"80,keyasint,omitempty" since:"3"` // The latest maxDeletions, oldest first.
 

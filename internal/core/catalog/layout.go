@@ -15,6 +15,9 @@ func (c *Catalog) initialize(initial Initial) {
 		return
 	}
 	c.Initial = initial
+	if c.Version >= version.Homes {
+		c.Initialized = c.Time
+	}
 	c.passLostCluster()
 	groups := make([]SavedGroup, initial.Groups)
 	for i := range groups {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -38,12 +39,17 @@ type fixture struct {
 
 // begin deals servers s1, s2 and so on into zones, and initialises the cluster.
 func begin(t testing.TB, servers, zones int, groups, tenants uint64) *fixture {
+	return beginAt(t, 0, servers, zones, groups, tenants)
+}
+
+// beginAt is begin, for a cluster that forms at a version.
+func beginAt(t testing.TB, at version.Cluster, servers, zones int, groups, tenants uint64) *fixture {
 	s := &fixture{
 		Catalog: catalog.New(), t: t, config: Config{GroupSize: DefaultGroupSize, MergeAfter: DefaultMergeAfter},
 		now: 1_800_000_000 * stamp.Second, rand: rand.New(rand.NewPCG(1, 2)),
 		unheard: map[ids.Address]bool{}, rates: map[ids.TenantID]float64{},
 	}
-	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 7, Peers: []ids.Address{"m1", "m2", "m3"}}})
+	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 7, Version: at, Peers: []ids.Address{"m1", "m2", "m3"}}})
 	for i := range servers {
 		s.start(ids.Address(fmt.Sprint("s", i+1)), fmt.Sprint("z", i%zones+1))
 	}
@@ -64,7 +70,7 @@ func (s *fixture) commit(cmd catalog.Command) {
 func (s *fixture) start(address ids.Address, zone string) {
 	s.drawn++
 	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: ids.Incarnation(s.drawn),
-		Register: &catalog.Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
+		Register: &catalog.Register{Zone: zone, Seen: s.Changed, Lease: time.Second, Build: version.Named("test")}}})
 }
 
 func (s *fixture) kill(address ids.Address) {

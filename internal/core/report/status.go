@@ -32,6 +32,10 @@ type Status struct {
 	Failovers      []Failover  `json:"failovers"`      // Those that the history still holds, newest first.
 	FailoverCount  uint64      `json:"failover_count"` // Since the cluster formed.
 
+	// The requests a second whose clients are in their primary's zone, and in another. Some clients' zones may be unknown.
+	SameZoneRate  uint64 `json:"same_zone_rate"`
+	CrossZoneRate uint64 `json:"cross_zone_rate"`
+
 	// Unconfirmed says that no leader answered the operator's client, so that this is only what one member last knew.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 

@@ -32,6 +32,9 @@ func (r Status) Text(all bool) string {
 		fmt.Fprintf(w, "\n%s in %s on %s, %d requests/s.\nCluster %s, revision %d, lease %s.\n",
 			Count(totals.Tenants, "tenant"), Count(totals.Groups, "group"), Count(len(r.Servers), "server"), totals.Rate,
 			r.Store.Cluster, r.Store.Revision, Brief(r.Store.LeaseMS))
+		if known := r.SameZoneRate + r.CrossZoneRate; known > 0 {
+			fmt.Fprintf(w, "Of %d requests/s from known zones, %.0f%% cross to another zone.\n", known, 100*float64(r.CrossZoneRate)/float64(known))
+		}
 		if r.BalancerPaused {
 			fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
 		}

@@ -33,6 +33,7 @@ const (
 type Config struct {
 	Workload Workload
 	Warmup   time.Duration // Checked, but not timed.
+	Settle   bool          // In a network with zones, the warm-up instead lasts until primaries have followed their clients.
 	Duration time.Duration
 	Progress io.Writer // Gets a line a second.
 	Rivals   Rivals
@@ -114,6 +115,7 @@ type run struct {
 	ahead   bool             // The cluster starts an hour ahead of real time.
 
 	begin, end    time.Duration // Requests that were due between these are timed.
+	settling      time.Duration // How long the warm-up took, if it lasted until primaries had settled.
 	before, after usage
 	traffic       *cluster.Traffic // While the load was timed, if the network has zones.
 	clientRSS     int64            // Measured once the clients have connected. Later it would be mostly recorded calls and garbage.
@@ -202,6 +204,9 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 		}
 	}
 	figures := r.figures(calls)
+	if r.settling > 0 {
+		figures.addDecimal("warmup_s", r.settling.Seconds())
+	}
 	for _, part := range r.Workload.SplitCalls(calls, r.Busiest, thinCalls) {
 		figures = append(figures, r.partFigures(part)...)
 	}
@@ -265,8 +270,7 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	if err := load.offer(); err != nil {
 		return err
 	}
-	r.log.printf("warming up for %v", r.Warmup)
-	if err := sleep(ctx, r.Warmup); err != nil {
+	if err := r.warmUp(ctx); err != nil {
 		return err
 	}
 	r.log.printf("timing for %v", r.Duration)

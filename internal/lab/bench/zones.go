@@ -140,9 +140,10 @@ func (c Config) validateZones() error {
 	)
 }
 
+func share(part, all int64) float64 { return float64(part) / float64(max(all, 1)) }
+
 // addTraffic adds what crossed between zones, and how exactly the relay kept time.
 func (f *Figures) addTraffic(t cluster.Traffic, relayCPU time.Duration, requests float64) {
-	share := func(part, all int64) float64 { return float64(part) / float64(max(all, 1)) }
 	f.addDecimal("cross_zone_share", share(t.Crossing.Packets, t.All.Packets))
 	f.addDecimal("cross_zone_client_share", share(t.ClientsCrossing.Packets, t.Clients.Packets))
 	f.addDecimal("cross_zone_byte_share", share(t.Crossing.Bytes, t.All.Bytes))

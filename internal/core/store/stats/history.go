@@ -30,6 +30,7 @@ type History struct {
 func (past *History) Add(now clock.Instant, load *msg.Load) Report {
 	latest := Report{Arrived: now, Load: *load}
 	latest.Tenants = slices.Clone(load.Tenants[:min(len(load.Tenants), msg.MaxReported)]) // A slice would keep all of them in memory.
+	latest.Zones.Groups, latest.Zones.Strays = nil, nil                                   // Only the balancer reads them.
 	past.recent.Add(describeLoad(msg.Usage{Waits: load.Total.Waits}))
 	past.reports.add(latest)
 	return latest
