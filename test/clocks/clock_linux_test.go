@@ -129,15 +129,18 @@ func restartUnderALease(t *testing.T, newLease time.Duration) {
 	expectNoOverlap(r, old, standby)
 }
 
-// docs/guarantees.md assumes that clocks run within 4% of each other.
-func TestLeaseEndsOnTimeThoughThePrimarysClockIsSlow(t *testing.T) {
+// A successor does not wait for the lease, so a primary whose clock is slow still believes in it.
+func TestPrimaryWhoseClockIsSlowAnswersNothingBesideItsSuccessor(t *testing.T) {
 	r, members := rig.StartOneGroup(t, 2, rig.LongLease)
 	old, standby := members[0], members[1]
+	requests := r.WarmUp(map[string]rig.Probe{"a datagram": rig.ByDatagram(old, rig.Direct), "a stream": r.ByStream(old, rig.Direct)})
 
 	r.Machines[old].SetClockRate(0.96)
 	r.CutFromStore(old)
 
-	expectNoOverlap(r, old, standby)
+	answered := r.AskAll(requests, r.AwaitSuccessor(standby))
+	answered()
+	rig.Eventually(t, "its lease has ended", func() bool { return !believesInLease(r, old) })
 }
 
 // By their wall clocks, the members' grants are long over and the primary's lease has an hour to go.

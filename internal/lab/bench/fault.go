@@ -37,7 +37,7 @@ type injection struct {
 
 // prepare pauses the balancer, and hands groups to the future victim until it is primary of f.Primaries.
 func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
-	if (f.Name == "" || faults[f.Name].harmless) && f.Primaries == 0 {
+	if (f.Name == "" || faults[f.Name].balanced) && f.Primaries == 0 {
 		return nil
 	}
 	// The balancer would take the victim's groups away, and its handovers would be mistaken for effects of the fault.
@@ -136,8 +136,9 @@ func (r *run) apply(ctx context.Context, before cluster.Status) (*injection, err
 		}
 	}
 	injected.needless = len(deposed)
-	if faults[r.Fault.Name].harmless {
-		injected.needless = int(after.FailoverCount - min(before.FailoverCount, after.FailoverCount))
+	if faults[r.Fault.Name].balanced {
+		struck := slices.DeleteFunc(slices.Clone(before.Servers), func(server cluster.Server) bool { return !s.victims[server.Address] })
+		injected.needless = max(int(after.FailoverCount)-int(before.FailoverCount)-len(struck), 0)
 	}
 	return injected, nil
 }

@@ -17,8 +17,8 @@ import (
 type fault struct {
 	act     func(ctx context.Context, s *faultEnv) error
 	network bool // The fault needs the cluster's proxies, which add a hop to every packet.
-	// No process fails, so every failover is needless. The balancer stays on, since it is what makes up for one.
-	harmless bool
+	// The balancer stays on, since it is what makes up for the fault.
+	balanced bool
 }
 
 var faults = map[string]fault{
@@ -31,6 +31,7 @@ var faults = map[string]fault{
 	"cut-clients": {network: true, act: func(ctx context.Context, s *faultEnv) error {
 		return s.holdThen(ctx, s.cluster.Network().Cut([]string{s.addVictim(s.victim).Address}, []string{cluster.Clients}))
 	}},
+	"slow-link":      {network: true, act: slowLink},
 	"bad-link":       {network: true, act: impairVictim(cluster.Condition{Loss: 0.2, Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond})},
 	"very-bad-link":  {network: true, act: impairVictim(cluster.Condition{Loss: 0.3, Delay: 100 * time.Millisecond, Jitter: 50 * time.Millisecond})},
 	"kill-successor": {act: killSuccessor},
@@ -39,7 +40,11 @@ var faults = map[string]fault{
 	"pause-leader":     {act: func(ctx context.Context, s *faultEnv) error { return s.pause(ctx, s.leader) }},
 	"stop-leader-disk": {act: stopLeaderDisk},
 	"kill-with-leader": {act: func(_ context.Context, s *faultEnv) error { return s.kill(s.victim, s.leader) }},
-	"kill-zone":        {act: killZone},
+
+	"kill-zone":     {act: func(_ context.Context, s *faultEnv) error { return s.kill(s.zone()...) }},
+	"pause-zone":    {act: func(ctx context.Context, s *faultEnv) error { return s.pause(ctx, s.zone()...) }},
+	"restart-zone":  {balanced: true, act: restartZone},
+	"pause-in-turn": {act: pauseInTurn},
 
 	"kill-store": {act: killStore},
 	"cut-store": {network: true, act: func(ctx context.Context, s *faultEnv) error {
@@ -50,7 +55,7 @@ var faults = map[string]fault{
 	"rolling-restart": {act: rollingRestart},
 	"change-members":  {act: changeMembers},
 	"stampede":        {act: stampede},
-	"noise":           {network: true, harmless: true, act: noise},
+	"noise":           {network: true, balanced: true, act: noise},
 }
 
 // FaultNames lists the faults that a run can apply.
@@ -86,9 +91,12 @@ func (s *faultEnv) kill(processes ...*cluster.Process) error {
 	return nil
 }
 
-func (s *faultEnv) pause(ctx context.Context, p *cluster.Process) error {
-	p.Pause()
-	return s.holdThen(ctx, p.Resume)
+func (s *faultEnv) pause(ctx context.Context, processes ...*cluster.Process) error {
+	for _, p := range processes {
+		p.Pause()
+		defer p.Resume()
+	}
+	return sleep(ctx, s.lasts)
 }
 
 // holdThen waits for the fault's duration, and then calls end.
@@ -125,8 +133,14 @@ func impairVictim(condition cluster.Condition) func(context.Context, *faultEnv) 
 	}
 }
 
+// slowLink delays all that the victim receives by 50 ms. A sudden delay of its renewals would count as a silence.
+func slowLink(ctx context.Context, s *faultEnv) error {
+	network, victim := s.cluster.Network(), s.addVictim(s.victim).Address
+	return s.holdThen(ctx, network.Impair(network.Others(victim), []string{victim}, cluster.Condition{Delay: 50 * time.Millisecond}))
+}
+
 // killSuccessor kills the victim, and then the server that is standby for most of the victim's groups. The second
-// kill comes as the victim's lease ends, too late for the store to notice before it promotes that standby.
+// kill comes as the victim's lease ends, when that standby has only just been promoted.
 func killSuccessor(ctx context.Context, s *faultEnv) error {
 	standbyFor, successor := map[string]int{}, ""
 	for _, g := range s.status.Groups {
@@ -147,20 +161,6 @@ func killSuccessor(ctx context.Context, s *faultEnv) error {
 		length = time.Duration(s.status.Server(s.victim.Address).LeaseMS) * time.Millisecond
 	}
 	return errors.Join(s.kill(s.victim), sleep(ctx, lease.GrantLength(length)-lease.Interval(length)), s.kill(s.cluster.Process(successor)))
-}
-
-// killZone kills the victim's zone. If the members are in no zones, it takes as many as one may hold: the largest minority.
-func killZone(_ context.Context, s *faultEnv) error {
-	zone := s.storeShare((len(s.cluster.Members()) - 1) / 2)
-	if s.victim.Zone != "" {
-		zone = slices.DeleteFunc(s.cluster.Members(), func(p *cluster.Process) bool { return p.Zone != s.victim.Zone })
-	}
-	for _, server := range s.status.Servers {
-		if server.Zone == s.status.Server(s.victim.Address).Zone {
-			zone = append(zone, s.cluster.Process(server.Address))
-		}
-	}
-	return s.kill(zone...)
 }
 
 func stopLeaderDisk(ctx context.Context, s *faultEnv) error {

@@ -1,7 +1,6 @@
 package detector
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -14,7 +13,8 @@ import (
 // An overloaded server renews late, and for the length of a short lease it looks like a dead one. To dismiss it passes its load
 // to the others and leaves clients with wrong routes, so each such dismissal causes the next.
 //
-// So quick dismissals have an allowance. Beyond it a member is patient: it bears each server's trouble as it would under
+// So quick dismissals have an allowance, which those use up that load may have caused.
+// Beyond it a member is patient: it bears each server's trouble as it would under
 // a lease of lease.TroubleCap, and takes no server's trouble for its own alone. The promise of 10 s allows for such leases,
 // even if successors fail in turn.
 
@@ -24,55 +24,78 @@ const allowance = ids.GroupSize
 // patientSilence is the silence that a patient member bears. It leaves the rest of lease.TroubleCap to the dismissal.
 const patientSilence = lease.TroubleCap * 9 / 10
 
-// allowanceUsed counts the primaries that were lately dismissed though they ran. One that has not been heard since counts
-// only until a patient member would have given up on it too.
-func (j Judge) allowanceUsed() (used int) {
+// allowanceUsed counts the primaries whose recent dismissal load may have caused: they were in trouble first, or were heard again
+// before a patient member would have given up on them. Those that stopped abruptly, and may yet be heard so soon, are undecided.
+func (j Judge) allowanceUsed() (used, undecided int) {
 	for _, c := range j.all {
-		if c.deposed.Within(lease.TroubleCap, j.now) || c.ran && c.deposed.Within(sharedMemory, j.now) {
+		switch justNow := c.deposed.Within(lease.TroubleCap, j.now); {
+		case justNow && !c.abrupt, c.needless && c.deposed.Within(sharedMemory, j.now):
 			used++
+		case justNow:
+			undecided++
 		}
 	}
-	return used
+	return used, undecided
 }
 
 // noteRunning finds out from a renewal whether a dismissed server was running. Such a server may take a new incarnation before it
 // says any more. Unlike a new process, it then has a view from the start.
 func (j Judge) noteRunning(c *Server, renew *grant.Renewal) {
-	c.ran = c.deposed != 0
+	j.noteReturn(c)
 	if !c.renewed && renew.View != (ids.Position{}) {
 		for _, earlier := range j.all {
-			earlier.ran = earlier.ran || earlier.Address == c.Address && earlier.deposed != 0
+			if earlier.Address == c.Address {
+				j.noteReturn(earlier)
+			}
 		}
 	}
 	c.renewed = true
 }
 
-// chooseSuspects lists the doubted servers that the allowance covers, and those that even a patient member suspects.
-// If it does not cover them all, none is listed quickly: so many at once may have a common cause, which will pass.
-func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) (suspects []ids.Incarnation) {
-	used := j.allowanceUsed()
+// noteReturn decides whether a server's dismissal was needless, when its process is first heard after that.
+func (j Judge) noteReturn(c *Server) {
+	if c.deposed != 0 && !c.returned {
+		c.returned, c.needless = true, !c.abrupt || c.Heard.Within(patientSilence, j.now)
+	}
+}
+
+// chooseSuspects lists the doubted servers that even a patient member suspects, and the rest if the allowance covers them all.
+// If they are too many, only those that have stopped together are listed: see together.go.
+func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) []ids.Incarnation {
+	used, undecided := j.allowanceUsed()
 	// An overload may outlast the memory of the dismissals that it began with.
 	if used >= allowance || j.allowanceSpent.Within(sharedMemory, j.now) && j.sharedTrouble == j.now {
 		j.allowanceSpent = j.now
 	}
 	fleet.patient = true
-	var quick []ids.Incarnation
+	var suspects, quick []*Server
 	for _, c := range doubted {
 		s := j.Record(c)
 		if j.suspects(c, s, fleet) {
-			suspects = append(suspects, c.Incarnation)
+			suspects = append(suspects, c)
 			continue
 		}
-		quick = append(quick, c.Incarnation)
+		quick = append(quick, c)
 		if j.catalog.Leads(s.Address) > 0 {
 			used++
 		}
 	}
-	j.patient = j.allowanceSpent.Within(sharedMemory, j.now) || used > allowance
-	if j.patient {
-		return suspects
+	if len(quick) > 0 {
+		used += j.overduePrimaries(doubted)
 	}
-	return slices.Concat(suspects, quick)
+	spent := j.allowanceSpent.Within(sharedMemory, j.now)
+	j.patient, j.expectsFailover = spent || used+undecided > allowance, false
+	switch {
+	case !j.patient:
+		suspects = append(suspects, quick...)
+	case !spent:
+		stopped := j.stoppedTogether(quick, undecided)
+		j.expectsFailover = len(stopped) > 0
+		if j.silentTogether(stopped, fleet) {
+			suspects = append(suspects, stopped...)
+		}
+	}
+	return incarnationsOf(suspects)
 }
 
 // leaseBorne returns the length of lease by which a server's silence is judged.

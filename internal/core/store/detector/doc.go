@@ -6,9 +6,11 @@
 //
 //	signal          threshold                                            action
 //	--------------  -------------------------------------------------    --------------------------------------
-//	silent          no renewal for about its lease, counted while        suspect
+//	silent          no renewal for its lease, counted while              suspect
 //	                some other server is ready, or a new process is
 //	                ready at its address
+//	hung up         its side has closed its connection, and one renewal  suspect, whatever the allowance
+//	                is missing; only under an adaptive lease
 //	failing         far more of its renewals are bad than of any other   suspect
 //	                server's, for half the lease's cap. If others are
 //	                in trouble too, or just were: than of the best
@@ -23,10 +25,15 @@
 //	                any lease: the same for 2 s and its distance, if it
 //	                also hears no majority, or is far itself
 //	spared          it is failing, but leads no group, or was on trial   do not suspect it for that; put it
-//	                when it claimed one in the last 10 s                 on trial
-//	allowance       three primaries were dismissed in 1 s, or in 10 s      bear silence as under a lease of
-//	spent           though they ran; until 10 s after that and any       1 s, and a busy server's trouble
-//	                shared trouble that follows. Or more would be        for 10 s: see allowance.go
+//	                when it claimed one; for 10 s after that, and after  on trial
+//	                any loss of a group meanwhile
+//	allowance       three primaries were dismissed in 1 s after signs    bear silence for 0.9 s, and a busy
+//	spent           of trouble; or in 10 s, and have since shown that    server's trouble for 10 s: see
+//	                patience might have kept them. Until 10 s after      allowance.go
+//	                that and any shared trouble that follows. Or over
+//	                three would be dismissed in 1 s
+//	stopped         the last alone holds; they went from health to       suspect them all after 120 ms: see
+//	together        silence, and at least as many servers are calm       together.go
 //	holds up        for 500 ms its view has been behind, or it has been  suspect
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal of a standby's claim
@@ -44,7 +51,8 @@
 //
 // To suspect a server is to list it in this member's heartbeats. The leader starts to dismiss a server that a
 // majority of members list. A renewal is bad if the server says that it cannot serve, hears no majority,
-// or got this member's last grant late or never, or lost its majority in that way, or if the server's view is behind. So one measure
+// or got this member's last grant late or never, or lost its majority in that way, or if the server's view is behind. So is one
+// whose round trip has for 375 ms been 40 ms above the servers' median. So one measure
 // covers a link that is lossy, slow or deaf, a server that cannot save its ceilings, and one that does not follow the catalog.
 //
 // Both grounds for suspicion compare a server with the others, so a fault of this member or of the whole network condemns nobody.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/store/feed"
@@ -17,20 +18,45 @@ func silenceBorne(length, distance time.Duration) time.Duration {
 }
 
 // silentAt returns when a live server counts as silent, unless it renews first.
+func (j Judge) silentAt(c *Server, s *catalog.Server, fleet fleetHealth) clock.Instant {
+	silence := j.silenceOf(c, fleet)
+	if j.hasHungUp(c, s) {
+		length := j.LeaseOf(c, s)
+		return j.now.Add(lease.Interval(length) + lease.RetryInterval(length)/2 - silence)
+	}
+	patient := fleet.patient && !slices.Contains(fleet.restarted, c.Address)
+	// A server cannot renew while it applies a large change. The limit keeps a stream of changes from hiding a dead one.
+	applying := min(fleet.DeliveredBy, c.Heard.Add(feed.MaxTransit))
+	return max(j.now.Add(silenceBorne(j.leaseBorne(c, s, patient), fleet.Distance)-silence), applying)
+}
+
+// silenceOf returns how much of a server's silence counts against it.
 //
 // Silence counts only for as long as some server has been ready. So after a dismissal there is a server
 // to take over, and a cut at this member, which silences all servers alike, condemns none. A new process at the
 // server's own address shows both things at once, however briefly it has been ready. The time need not be unbroken, or a
 // member that stalls now and then would start its count afresh each time.
-func (j Judge) silentAt(c *Server, s *catalog.Server, fleet fleetHealth) clock.Instant {
+func (j Judge) silenceOf(c *Server, fleet fleetHealth) time.Duration {
 	silence := min(j.now.Sub(c.Heard)-c.excused, j.now.Sub(c.Registered))
-	replaced := slices.Contains(fleet.restarted, c.Address)
-	if !replaced {
-		silence = min(silence, max(fleet.longestReady, j.hearing.total-c.hearingAtHeard))
+	if slices.Contains(fleet.restarted, c.Address) {
+		return silence
 	}
-	// A server cannot renew while it applies a large change. The limit keeps a stream of changes from hiding a dead one.
-	applying := min(fleet.DeliveredBy, c.Heard.Add(feed.MaxTransit))
-	return max(j.now.Add(silenceBorne(j.leaseBorne(c, s, fleet.patient && !replaced), fleet.Distance)-silence), applying)
+	return min(silence, max(fleet.longestReady, j.hearing.total-c.hearingAtHeard))
+}
+
+// NoteHangUp records that the process at an address has closed its connection to this member, or that its kernel has.
+func (d *Detector) NoteHangUp(now clock.Instant, address ids.Address) {
+	for _, c := range d.all {
+		if c.Address == address {
+			c.hungUp = now
+		}
+	}
+}
+
+// hasHungUp reports whether a server's connection was closed as its renewals ended. Neither a stall nor an overload does that, but
+// the death of its process does. So one missing renewal is then enough, unless an operator has fixed the silence to be borne.
+func (j Judge) hasHungUp(c *Server, s *catalog.Server) bool {
+	return s.Adaptive && c.hungUp != 0 && c.Heard.Sub(c.hungUp) < lease.RetryInterval(lease.Min)
 }
 
 // hearingTime adds up the time in which this member has heard some server that was ready.

@@ -39,9 +39,9 @@ func (r *Replica) leaderTimeout() time.Duration {
 	return electionTimeout + patience
 }
 
-// FailoverWaits reports whether this member suspects a server, or has released one.
+// FailoverWaits reports whether this member suspects a server, is about to, or has released one.
 func (r *Replica) FailoverWaits() bool {
-	return len(r.peers.Self.Heartbeat.Suspects)+len(r.peers.Self.Heartbeat.Released) > 0
+	return len(r.peers.Self.Heartbeat.Suspects)+len(r.peers.Self.Heartbeat.Released) > 0 || r.Serving() && r.config.Detector.ExpectsFailover()
 }
 
 // awaitsSlowVote reports whether an election is under way that a slow disk may yet decide. If every majority has such a

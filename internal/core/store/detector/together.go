@@ -1,0 +1,74 @@
+package detector
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+)
+
+// Many servers fall silent at once when their zone, rack or host is lost, and also in an overload. The two leave different evidence.
+// An overload builds up: its servers lose grants before they fall silent, and so do the others, which carry the same load.
+// A lost server stops abruptly, in good health, and the others stay calm.
+
+// togetherSilence is borne of servers that stop together. It is several leases, since a needless failover of so many costs more than
+// one server's. The store needs about as long to elect a leader, if that was lost with them.
+const togetherSilence = 4 * lease.Min
+
+// lastSeenHealthy reports whether a server's latest renewals showed no trouble.
+func (c *Server) lastSeenHealthy() bool { return c.Ready && c.bad <= degradedMargin }
+
+// stoppedAbruptly reports whether a server has gone from health to silence.
+func (j Judge) stoppedAbruptly(c *Server) bool {
+	return c.lastSeenHealthy() && !j.renewsOnTime(c, j.Record(c))
+}
+
+// overduePrimaries counts the primaries that have stopped renewing, but are not yet among the doubted. Servers renew at different
+// moments, so the first few of many that stop together would otherwise pass for lone failures.
+func (j Judge) overduePrimaries(doubted []*Server) (n int) {
+	for _, c := range j.all {
+		s := j.Record(c)
+		overdue := s != nil && s.State == catalog.Live && !j.renewsOnTime(c, s)
+		if overdue && j.catalog.Leads(s.Address) > 0 && !slices.Contains(doubted, c) {
+			n++
+		}
+	}
+	return n
+}
+
+// stoppedTogether returns those of the doubted servers that have stopped abruptly, unless the fleet shows signs of an overload or
+// would be brought into one. So the calm servers must outnumber those in trouble, and be no fewer than those whose load they would
+// inherit, among which are some that were dismissed just now.
+func (j Judge) stoppedTogether(doubted []*Server, justDismissed int) []*Server {
+	stopped := slices.DeleteFunc(slices.Clone(doubted), func(c *Server) bool { return !j.stoppedAbruptly(c) })
+	live, calm := 0, 0
+	for _, c := range j.all {
+		if s := j.Record(c); s != nil && s.State == catalog.Live {
+			live++
+			if c.lastSeenHealthy() && j.renewsOnTime(c, s) {
+				calm++
+			}
+		}
+	}
+	if troubled := live - calm - len(stopped); calm <= troubled || calm < len(stopped)+justDismissed {
+		return nil
+	}
+	return stopped
+}
+
+// silentTogether reports whether servers that have stopped together have been borne for long enough. They are all suspected at
+// one moment, so that they share their log entries.
+func (j Judge) silentTogether(stopped []*Server, fleet fleetHealth) bool {
+	return slices.ContainsFunc(stopped, func(c *Server) bool { return j.silenceOf(c, fleet) >= togetherSilence })
+}
+
+// ExpectsFailover reports whether some servers had stopped together, at the last judgement. The store will soon need a leader then.
+func (d *Detector) ExpectsFailover() bool { return d.expectsFailover }
+
+func incarnationsOf(servers []*Server) (incarnations []ids.Incarnation) {
+	for _, c := range servers {
+		incarnations = append(incarnations, c.Incarnation)
+	}
+	return incarnations
+}

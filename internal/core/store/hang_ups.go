@@ -1,0 +1,12 @@
+package store
+
+import (
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// NoteHangUp takes in that the process at an address has closed its connection to this member, as its kernel does when it dies.
+func (m *Member) NoteHangUp(now clock.Instant, address ids.Address) {
+	m.detector.NoteHangUp(now, address)
+	m.tickAt = min(m.tickAt, now)
+}
