@@ -28,7 +28,8 @@ func KeyOf(certificate *x509.Certificate) ids.KeyID {
 // expired, so a store member with an old disk cannot bring a key back. The zero value is empty, and is safe for
 // concurrent use. Lookups take no lock.
 type Revocations struct {
-	keys atomic.Pointer[map[ids.KeyID]ids.RevokedKey] // The map is replaced, and never changed.
+	keys    atomic.Pointer[map[ids.KeyID]ids.RevokedKey] // The map is replaced, and never changed.
+	changes atomic.Uint64
 
 	mu      sync.Mutex // Held to replace keys.
 	watches sync.Map   // From *Identity to func(): the calls of AfterRevoked that have not been stopped.
@@ -55,6 +56,9 @@ func (r *Revocations) Covers(id Identity) bool {
 // List returns every entry, in no order.
 func (r *Revocations) List() []ids.RevokedKey { return slices.Collect(maps.Values(r.current())) }
 
+// Changes counts the calls of Add that have changed the set.
+func (r *Revocations) Changes() uint64 { return r.changes.Load() }
+
 // Add revokes keys, and returns the entries that it added or extended. An entry that has expired counts too, while there is
 // room: the wall clock may be wrong, and be set back later.
 func (r *Revocations) Add(now time.Time, entries []ids.RevokedKey) (changed []ids.RevokedKey) {
@@ -77,6 +81,7 @@ func (r *Revocations) Add(now time.Time, entries []ids.RevokedKey) (changed []id
 		return nil
 	}
 	r.keys.Store(&keys)
+	r.changes.Add(1)
 	go r.endWatches() // There may be thousands of connections to close, and the caller may hold up a lease.
 	return changed
 }

@@ -105,6 +105,14 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 	return c.exclusive > before
 }
 
+// vouchedStart returns the start of a member that has restarted, once that member counts again. Otherwise it returns zero.
+func (s *Server) vouchedStart(m *member) ids.Nonce {
+	if s.current.exclusive >= m.history.countsFrom {
+		return m.history.start
+	}
+	return 0
+}
+
 // forkInterval is how seldom one member may cost a server its groups, while the store works without that member. Until
 // then the member grants the server nothing, and cannot judge it.
 const forkInterval = 20 * lease.Max

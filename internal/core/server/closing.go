@@ -16,6 +16,7 @@ import (
 type closing struct {
 	sealsChecked clock.Instant    // When confirmSeals last ran.
 	final        *catalog.Closing // Of every group that the incarnation led when it stopped.
+	taken        catalog.Taken    // It goes with every renewal, in case the incarnation fails and makes no report.
 }
 
 // reportOn returns what has been taken in those of some groups that match. It is nil if the cluster takes no reports.
