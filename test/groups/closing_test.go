@@ -122,6 +122,18 @@ func TestCreationSpreadsNoLeadFromAGroupThatFailedOver(t *testing.T) {
 	})
 }
 
+func TestFailoversShiftNoTenantsTime(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.Start(t, rig.Shape{Config: cluster.Config{Servers: 4, Secure: true}})
+	for name, harm := range map[string]func(*cluster.Process){"a kill": (*cluster.Process).Kill, "a pause": (*cluster.Process).Pause} {
+		expectNoShift(r, name, rig.UpTo(3), func() {
+			old := r.Primary(rig.GroupA)
+			harm(old)
+			r.Await("the group has a successor", func(s cluster.Status) bool { return s.Group(rig.GroupA).Primary != old.Address })
+		})
+	}
+}
+
 func TestBalancerShiftsNoTenantsTime(t *testing.T) {
 	rig.LongTest(t)
 	const groups = 8

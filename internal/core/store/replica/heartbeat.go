@@ -40,6 +40,9 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	}
 	if r.Serving() {
 		heartbeat.Suspects, heartbeat.Released = judge()
+		if r.catalog.Version >= version.ClosingCeilings {
+			heartbeat.Taken = r.config.Grants.Taken(heartbeat.Released)
+		}
 		heartbeat.Suspects = append(heartbeat.Suspects, r.unknownSuspects()...)
 	} else if heartbeat.Provisional {
 		heartbeat.Suspects = r.secondedSuspects(func(p *peers.Peer) bool { return !p.Heartbeat.Provisional })

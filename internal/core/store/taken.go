@@ -1,0 +1,58 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+)
+
+// takenPatience is how long a failover may wait, beyond the members' distance, for a member that can spare its tenants a jump.
+// Members release a server within a sync of each other, so a third of the shortest lease is enough for any that is healthy.
+const takenPatience = lease.Min / 3
+
+// addTaken adds to a dismissal what its servers have taken, as far as a majority knows: see taken.go in package grant. It
+// reports whether the dismissal is ready to be proposed. It is not while the first to release a server include one that
+// does not know, and the others may soon make up for it.
+func (m *Member) addTaken(d *catalog.Dismissal) (ready bool) {
+	awaits := false
+	for _, incarnation := range d.Incarnations {
+		taken, know := pollTaken(m.peers.Members, m.catalog.Membership.Since, incarnation)
+		mayKnow := m.peers.Count(func(p *peers.Peer) bool {
+			return m.peers.HeardLately(p) && !slices.Contains(p.Heartbeat.Released, incarnation)
+		})
+		switch {
+		case know >= m.peers.Majority():
+			if d.Taken == nil {
+				d.Taken = map[ids.Incarnation]catalog.Taken{}
+			}
+			d.Taken[incarnation] = taken
+		case know+mayKnow >= m.peers.Majority():
+			awaits = true
+		}
+	}
+	if !awaits {
+		return true
+	}
+	m.duties.takenDue = cmp.Or(m.duties.takenDue, m.now.Add(takenPatience+m.peers.Distance()))
+	if m.now >= m.duties.takenDue {
+		return true
+	}
+	m.tickAt = min(m.tickAt, m.duties.takenDue)
+	return false
+}
+
+// pollTaken returns what some members say that an incarnation has taken, and how many say so. Only what was said under the
+// present membership counts, since a majority of it may be too few of an earlier one.
+func pollTaken(members []*peers.Peer, since ids.Position, incarnation ids.Incarnation) (taken catalog.Taken, know int) {
+	for _, p := range members {
+		if its, said := p.Heartbeat.Taken[incarnation]; said && p.Heartbeat.Membership.Applied == since {
+			taken.Merge(its)
+			know++
+		}
+	}
+	return taken, know
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/store/grant"
+)
+
+func TestRevocationVoidsWhatRenewalsHaveSaid(t *testing.T) {
+	config := store.Config{
+		Self: "a:1", Peers: []ids.Address{"a:1", "b:1", "c:1", "d:1"},
+		Rand: rand.New(rand.NewPCG(1, 2)), GrantLock: new(sync.Mutex), Log: slog.New(slog.DiscardHandler),
+	}
+	n := &memberNode{member: assert.Must(store.New(config, clock.Now(), raftlog.Image{})), writes: make(chan []raftlog.Write, 1)}
+	n.network.Credentials = new(trust.Credentials)
+
+	grants, since := n.member.Grants, ids.Position{Term: 1, Revision: 1}
+	server := catalog.Server{Address: "s:1", Incarnation: 1, Lease: time.Second, State: catalog.Live}
+	grants.UpdateServers(grant.Standing{Cluster: 7, Serving: true, MembersSince: since}, []catalog.Server{server})
+	grants.Answer(clock.Now(), server.Address, 7, &msg.Renew{Incarnation: 1, Round: 1, Length: time.Second, View: since, Fenced: since, AsksLanes: true})
+	server.State = catalog.Dismissing
+	grants.Release(&server)
+
+	knows := func() bool {
+		n.takeEffects()
+		return len(grants.Taken([]ids.Incarnation{1})) > 0
+	}
+	if !knows() {
+		t.Fatal("the member does not know what the server took, so this test proves nothing")
+	}
+	n.network.Credentials.Revoked.Add(time.Now(), []ids.RevokedKey{{Key: 7, Until: time.Now().Add(time.Hour).UnixMilli()}})
+	if knows() {
+		t.Error("the member still goes by a renewal that the revoked key may have sent")
+	}
+}
