@@ -61,7 +61,7 @@ func (c *Client) concludeFor(owner async.Receiver, from clientconn.Source, known
 	first, err := c.conclude(ctx, w)
 	call.First, call.Err, call.Cluster = stamp.Timestamp(first), err, ids.ClusterID(c.Cluster())
 	if err == nil {
-		call.Cluster = w.call.Cluster
+		call.Cluster, call.Max = w.call.Cluster, w.call.Max
 	}
 	var ended async.Flushers
 	ended.End(owner)

@@ -66,7 +66,12 @@ func (c *Client) reserve(ctx context.Context, tenant TenantID, count int) (Times
 	}
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
-	w.call.Tenant, w.call.Count = ids.TenantID(tenant), uint32(count)
+	return c.call(ctx, w, ids.TenantID(tenant), uint32(count))
+}
+
+// call makes a call that has been vetted, and waits for its outcome.
+func (c *Client) call(ctx context.Context, w *waiter, tenant ids.TenantID, count uint32) (Timestamp, error) {
+	w.call.Tenant, w.call.Count = tenant, count
 	w.call.Impatient, w.call.Repeated = patience.IsImpatient(ctx), false
 	if err := c.await(ctx, w); err != nil {
 		return 0, err
@@ -92,7 +97,7 @@ func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 		default:
 			c.findMembersIfUnchecked(w.call.Tenant)
 			if ctx.Err() != nil {
-				return 0, fmt.Errorf("tso: no timestamp for tenant %d, as the store has not confirmed that the process which answered is not revoked: %w", w.call.Tenant, ctx.Err())
+				return 0, fmt.Errorf("tso: no %s, as the store has not confirmed that the process which answered is not revoked: %w", wanted(TenantID(w.call.Tenant)), ctx.Err())
 			}
 		}
 		w.call.Impatient, w.call.Repeated = false, true

@@ -60,9 +60,17 @@ type timeoutError struct {
 
 func (e *timeoutError) Error() string {
 	if e.why != nil {
-		return fmt.Sprintf("tso: no timestamp for tenant %d, as %v: %v", e.tenant, e.why, e.ended)
+		return fmt.Sprintf("tso: no %s, as %v: %v", wanted(e.tenant), e.why, e.ended)
 	}
-	return fmt.Sprintf("tso: no timestamp for tenant %d, as nothing answered%s: %v", e.tenant, e.failed, e.ended)
+	return fmt.Sprintf("tso: no %s, as nothing answered%s: %v", wanted(e.tenant), e.failed, e.ended)
+}
+
+// wanted names what a call for a tenant asks for.
+func wanted(tenant TenantID) string {
+	if ids.TenantID(tenant) == wire.AllTenants {
+		return "bounds"
+	}
+	return fmt.Sprint("timestamp for tenant ", tenant)
 }
 
 func (e *timeoutError) Unwrap() []error {

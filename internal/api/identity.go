@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/convert"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // maxAddressesAsked bounds the work of one GET /v1/cluster.
@@ -62,7 +63,8 @@ func clusterOfCall(ctx context.Context, field ids.ClusterID) (ids.ClusterID, err
 // guardAdmin refuses an operator's unary call that is meant for another cluster. A stream checks for itself.
 func guardAdmin(store Store) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if strings.HasPrefix(call.FullMethod, "/ledgerline.tso.v1.Admin/") {
+		forBounds := store != nil && call.FullMethod == tsov1.Oracle_Bounds_FullMethodName
+		if forBounds || strings.HasPrefix(call.FullMethod, "/ledgerline.tso.v1.Admin/") {
 			if err := checkCluster(ctx, store); err != nil {
 				return nil, err
 			}

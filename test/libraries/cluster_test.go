@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/test/libraries/drivers"
@@ -82,6 +83,13 @@ func throughFaults(t *testing.T, l library) {
 	}
 	stop()
 	asking.Wait()
+
+	low := await(t, d.Call(drivers.Min, 0, 0, ample))
+	value := await(t, d.Call(drivers.Blocking, 1, 1, ample))
+	high := await(t, d.Call(drivers.Max, 0, 0, ample))
+	if low.First == 0 || low.First >= value.First || value.First > high.First || high.First-low.First > uint64(stamp.Span(24*time.Hour)) {
+		t.Errorf("%+v is not between the bounds %+v and %+v", value, low, high)
+	}
 
 	// The driver's own clock judges more sharply than one on the other side of a pipe.
 	for _, mode := range []drivers.Mode{drivers.Blocking, drivers.Async} {

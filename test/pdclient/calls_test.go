@@ -19,13 +19,26 @@ import (
 )
 
 // answerable are the client's calls to which the oracle has a true answer. The last two find nothing, and nothing can be put.
-var answerable = []string{"GetTS", "GetTSAsync", "GetLocalTS", "GetLocalTSAsync", "GetAllMembers", "Get", "LoadResourceGroups"}
+var answerable = []string{"GetTS", "GetTSAsync", "GetLocalTS", "GetLocalTSAsync", "GetMinTS", "GetAllMembers", "Get", "LoadResourceGroups"}
 
 // The client takes some errors for a sign of an old PD, and makes up an answer. It did so for GetMinTS,
 // with its own tenant's next value. This tries every call, so it covers those that a new version adds.
 func TestEveryCallThatTheOracleCannotAnswerFails(t *testing.T) {
 	r := startIdle(t, cluster.Config{})
 	r.failsAllBut(t, r.dial(1), answerable...)
+}
+
+func TestMinimumIsBelowEveryKeyspacesNextTimestamp(t *testing.T) {
+	r := startIdle(t, cluster.Config{})
+	if _, err := r.PushAhead(r.within(promise), 1); err != nil {
+		t.Fatal(err)
+	}
+	asked := time.Now()
+	least, leastLogical, minErr := r.dial(1).GetMinTS(r.within(promise))
+	next, nextLogical, nextErr := r.dial(2).GetTS(r.within(promise))
+	if minErr != nil || nextErr != nil || least<<18+leastLogical >= next<<18+nextLogical || asked.UnixMilli()-least > 7500 {
+		t.Errorf("the minimum is %d.%d (%v), and another keyspace then gets %d.%d (%v)", least, leastLogical, minErr, next, nextLogical, nextErr)
+	}
 }
 
 // failsAllBut makes every call of a client, and demands a prompt error from all that are not named.

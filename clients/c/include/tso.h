@@ -50,7 +50,8 @@ typedef struct tso_result {
     bool retryable; /* The same call may succeed later without anybody's help. */
     uint8_t reason; /* What was in the agent's way, for tso_message. */
     int os_error;   /* With TSO_NO_AGENT, the errno of the last attempt to connect. */
-    uint64_t first; /* With TSO_OK, the first timestamp. The others follow it. */
+    uint64_t first; /* With TSO_OK, the first timestamp. The others follow it. From tso_bounds, the minimum. */
+    uint64_t max;   /* With TSO_OK from tso_bounds, the maximum. */
 } tso_result;
 
 typedef struct tso_client tso_client;
@@ -79,6 +80,10 @@ tso_result tso_reserve(tso_client *client, uint64_t tenant, uint32_t count, uint
  * returns. Otherwise it never runs. */
 tso_result tso_reserve_async(tso_client *client, uint64_t tenant, uint32_t count, uint32_t timeout_ms,
                              tso_callback callback, void *argument);
+
+/* Gets two timestamps that hold for all tenants. A call that begins afterwards gets only values above `first`, and no
+ * tenant had received one above `max` when this call began. */
+tso_result tso_bounds(tso_client *client, uint32_t timeout_ms);
 
 /* Returns a name such as "timed_out", for logs and metrics. */
 const char *tso_status_name(tso_status status);

@@ -23,6 +23,11 @@ using Timeout = std::chrono::milliseconds;
 
 inline constexpr Timeout default_timeout{TSO_DEFAULT_TIMEOUT_MS};
 
+// See tso_bounds.
+struct Bounds {
+    Timestamp min, max;
+};
+
 // Why a call gave no timestamp.
 class Error : public std::runtime_error {
 public:
@@ -94,6 +99,12 @@ public:
     template <class Callback>
     void reserve_async(std::uint64_t tenant, std::uint32_t count, Timeout timeout, Callback callback) const {
         value(begin(tenant, count, timeout, std::move(callback)));
+    }
+
+    // Gets two timestamps that hold for all tenants, or throws an Error.
+    Bounds bounds(Timeout timeout = default_timeout) const {
+        tso_result result = tso_bounds(handle(), milliseconds(timeout));
+        return {value(result), result.max};
     }
 
     // The client, for the functions of tso.h.

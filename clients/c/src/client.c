@@ -228,11 +228,11 @@ static void disconnect(tso_client *c, tso_status why) {
 
 /* Returns false if the answer cannot have come from a working agent. */
 static bool take_answer(tso_client *c, struct answer answer) {
-    if (!answer.reserves || answer.id == 0 || answer.id > c->last_written) return false;
+    if (!answer.well_formed || answer.id == 0 || answer.id > c->last_written) return false;
     struct call *call = calls_find(&c->calls, answer.id);
     if (!call) return true; /* It is late. */
     if (answer.count != call->count) return false;
-    if (answer.result.status == TSO_OK) {
+    if (answer.result.status == TSO_OK && call->count > 0) {
         if (answer.result.first == 0 || answer.result.first > UINT64_MAX - (call->count - 1)) return false;
         if (c->cluster == 0) c->cluster = answer.cluster;
         if (c->cluster != answer.cluster) answer.result = failure(TSO_WRONG_CLUSTER);
@@ -388,13 +388,11 @@ static int defer_cancellation(void) {
     return before;
 }
 
-tso_result tso_reserve_async(tso_client *c, uint64_t tenant, uint32_t count, uint32_t timeout_ms, tso_callback callback,
-                             void *argument) {
+static tso_result call_async(tso_client *c, uint8_t kind, struct call call, uint32_t timeout_ms) {
     /* A child would write IDs that its parent also uses, on the parent's connection. */
     if (c->process != getpid()) return failure(TSO_FORKED);
-    if (count < 1 || count > TSO_MAX_COUNT) return failure(TSO_INVALID);
+    if (kind != frame_kind(call.count) || call.count > TSO_MAX_COUNT) return failure(TSO_INVALID);
     if (timeout_ms == 0) return failure(TSO_TIMED_OUT);
-    struct call call = {.tenant = tenant, .count = count, .callback = callback, .argument = argument};
     call.deadline_ns = now_ns() + least(timeout_ms, TSO_MAX_TIMEOUT_MS) * MILLISECOND_NS;
 
     int cancellation = defer_cancellation();
@@ -405,12 +403,13 @@ tso_result tso_reserve_async(tso_client *c, uint64_t tenant, uint32_t count, uin
     return failure(status);
 }
 
-tso_result tso_reserve(tso_client *c, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
+static tso_result call_and_wait(tso_client *c, uint8_t kind, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
     if (pthread_equal(pthread_self(), c->thread) && c->process == getpid()) return failure(TSO_IN_CALLBACK);
     int cancellation = defer_cancellation();
     struct waiter waiter;
     sem_init(&waiter.ended, 0, 0);
-    tso_result result = tso_reserve_async(c, tenant, count, timeout_ms, keep_result, &waiter);
+    struct call call = {.tenant = tenant, .count = count, .callback = keep_result, .argument = &waiter};
+    tso_result result = call_async(c, kind, call, timeout_ms);
     if (result.status == TSO_OK) {
         while (sem_wait(&waiter.ended) < 0) continue; /* A signal has interrupted it. */
         result = waiter.result;
@@ -426,5 +425,17 @@ tso_result tso_reserve(tso_client *c, uint64_t tenant, uint32_t count, uint32_t 
     pthread_setcancelstate(cancellation, &cancellation);
     return result;
 }
+
+tso_result tso_reserve_async(tso_client *c, uint64_t tenant, uint32_t count, uint32_t timeout_ms, tso_callback callback,
+                             void *argument) {
+    struct call call = {.tenant = tenant, .count = count, .callback = callback, .argument = argument};
+    return call_async(c, FRAME_RESERVE, call, timeout_ms);
+}
+
+tso_result tso_reserve(tso_client *c, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
+    return call_and_wait(c, FRAME_RESERVE, tenant, count, timeout_ms);
+}
+
+tso_result tso_bounds(tso_client *c, uint32_t timeout_ms) { return call_and_wait(c, FRAME_BOUNDS, 0, 0, timeout_ms); }
 
 tso_result tso_next(tso_client *c, uint64_t tenant) { return tso_reserve(c, tenant, 1, TSO_DEFAULT_TIMEOUT_MS); }

@@ -7,10 +7,13 @@
 #include "tso.h"
 
 #define FRAME_MAGIC "\x89TSO\r\n\r\n"
-enum { FRAME_SIZE = 32, FRAME_MAGIC_SIZE = 8, FRAME_VERSION = 1, FRAME_RESERVE = 1 };
+enum { FRAME_SIZE = 32, FRAME_MAGIC_SIZE = 8, FRAME_VERSION = 1, FRAME_RESERVE = 1, FRAME_BOUNDS = 2 };
+
+/* A call for no values is one for bounds. */
+static inline uint8_t frame_kind(uint32_t count) { return count == 0 ? FRAME_BOUNDS : FRAME_RESERVE; }
 
 struct answer {
-    bool reserves; /* It is of the one kind that this library asks for. */
+    bool well_formed; /* Its kind goes with its count. */
     uint32_t count;
     uint64_t id, cluster;
     tso_result result;
@@ -39,7 +42,7 @@ static inline bool frame_is_welcome(const uint8_t *frame) {
 
 static inline void frame_call(uint8_t *frame, uint64_t id, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
     memset(frame, 0, FRAME_SIZE);
-    frame[0] = FRAME_RESERVE;
+    frame[0] = frame_kind(count);
     frame_put(frame + 4, 4, count);
     frame_put(frame + 8, 8, id);
     frame_put(frame + 16, 8, tenant);
@@ -52,15 +55,17 @@ static inline struct answer frame_answer(const uint8_t *frame) {
         TSO_FORBIDDEN, TSO_REJECTED, TSO_WRONG_CLUSTER, TSO_INVALID,   TSO_PROTOCOL,
     };
     tso_status status = frame[1] < sizeof statuses / sizeof *statuses ? statuses[frame[1]] : TSO_OTHER;
+    uint32_t count = (uint32_t)frame_get(frame + 4, 4);
     return (struct answer){
-        .reserves = frame[0] == FRAME_RESERVE,
-        .count = (uint32_t)frame_get(frame + 4, 4),
+        .well_formed = frame[0] == frame_kind(count),
+        .count = count,
         .id = frame_get(frame + 8, 8),
         .cluster = frame_get(frame + 24, 8),
         .result = {.status = status,
                    .retryable = frame[2] & 1,
                    .reason = frame[3],
-                   .first = status == TSO_OK ? frame_get(frame + 16, 8) : 0},
+                   .first = status == TSO_OK ? frame_get(frame + 16, 8) : 0,
+                   .max = status == TSO_OK && count == 0 ? frame_get(frame + 24, 8) : 0},
     };
 }
 

@@ -45,6 +45,8 @@ static const char *const reasons[] = {
     "the primary has not answered",
     "the tenant has taken its share of its group's values",
     "the tenant is over the limit that an operator has set",
+    "the request's milestone is not signed by this cluster",
+    "the cluster's upgrade has not been finalized",
 };
 
 static tso_status known(tso_status status) { return (unsigned)status < TSO_OTHER ? status : TSO_OTHER; }

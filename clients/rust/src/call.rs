@@ -8,7 +8,14 @@ use std::thread::{self, Thread};
 
 use crate::{Error, ErrorKind, Timestamp};
 
-pub(crate) type Outcome = Result<Timestamp, Error>;
+pub(crate) type Outcome = Result<Values, Error>;
+
+/// The timestamps of an answer. Only bounds have a `max`, and their `first` is the minimum.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Values {
+    pub first: Timestamp,
+    pub max: Timestamp,
+}
 
 #[derive(Debug, Default)]
 struct Slot {
@@ -40,12 +47,30 @@ impl Call {
     }
 
     /// Blocks until the call has ended.
-    pub fn wait(mut self) -> Result<Timestamp, Error> {
+    pub fn wait(self) -> Result<Timestamp, Error> {
+        Ok(self.wait_for_outcome()?.first)
+    }
+
+    pub(crate) fn wait_for_outcome(self) -> Outcome {
         let waker = Waker::from(Arc::new(Unpark(thread::current())));
         loop {
-            match Pin::new(&mut self).poll(&mut Context::from_waker(&waker)) {
+            match self.poll_outcome(&waker) {
                 Poll::Ready(outcome) => return outcome,
                 Poll::Pending => thread::park(),
+            }
+        }
+    }
+
+    fn poll_outcome(&self, waker: &Waker) -> Poll<Outcome> {
+        if process::id() != self.process {
+            return Poll::Ready(Err(ErrorKind::Forked.into())); // The parent gets the timestamp.
+        }
+        let mut slot = self.slot.lock().unwrap();
+        match slot.outcome.clone() {
+            Some(outcome) => Poll::Ready(outcome),
+            None => {
+                slot.waker = Some(waker.clone());
+                Poll::Pending
             }
         }
     }
@@ -55,17 +80,7 @@ impl Future for Call {
     type Output = Result<Timestamp, Error>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        if process::id() != self.process {
-            return Poll::Ready(Err(ErrorKind::Forked.into())); // The parent gets the timestamp.
-        }
-        let mut slot = self.slot.lock().unwrap();
-        match slot.outcome.clone() {
-            Some(outcome) => Poll::Ready(outcome),
-            None => {
-                slot.waker = Some(context.waker().clone());
-                Poll::Pending
-            }
-        }
+        self.poll_outcome(context.waker()).map_ok(|values| values.first)
     }
 }
 

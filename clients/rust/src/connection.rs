@@ -10,9 +10,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::call::Outcome;
-use crate::frame::{self, Answer};
+use crate::frame::{self, Answer, Request};
 use crate::shared::{is_passing, unlock_and_wake_callers, Locked, Pending, Shared, State, BUFFER_SIZE, REASON_MARGIN};
-use crate::{poll, Error, ErrorKind, Timestamp};
+use crate::{poll, Error, ErrorKind};
 
 /// The least time between two attempts to connect.
 const DIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -163,12 +163,13 @@ impl<'a> Connection<'a> {
         let call = match state.calls.get_mut(&answer.id) {
             _ if !(1..=state.last_written).contains(&answer.id) => return None,
             None => return Some(()), // It is late.
-            Some(call) if call.count != answer.count => return None,
+            Some(call) if call.request.count() != answer.count => return None,
             Some(call) => call,
         };
         match &answer.outcome {
-            Ok(Timestamp(first)) => {
-                first.checked_sub(1)?.checked_add(call.count.into())?; // The values must be from 1 to u64::MAX.
+            Ok(_) if call.request == Request::Bounds => {}
+            Ok(values) => {
+                values.first.0.checked_sub(1)?.checked_add(answer.count.into())?; // They must be from 1 to u64::MAX.
                 if self.cluster == 0 {
                     self.cluster = answer.cluster;
                 }

@@ -59,7 +59,7 @@ impl ErrorKind {
 }
 
 /// By their numbers in docs/agent-protocol.md, from 1.
-const REASONS: [&str; 12] = [
+const REASONS: [&str; 14] = [
     "the primary holds no lease",
     "the group is between primaries",
     "the tenant is being transferred",
@@ -72,6 +72,8 @@ const REASONS: [&str; 12] = [
     "the primary has not answered",
     "the tenant has taken its share of its group's values",
     "the tenant is over the limit that an operator has set",
+    "the request's milestone is not signed by this cluster",
+    "the cluster's upgrade has not been finalized",
 ];
 
 /// The failure of a call.

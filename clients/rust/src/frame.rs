@@ -1,12 +1,34 @@
 //! The frames of docs/agent-protocol.md.
 
-use crate::call::Outcome;
+use crate::call::{Outcome, Values};
 use crate::{Error, ErrorKind, Timestamp};
 
 pub(crate) const SIZE: usize = 32;
 const MAGIC: &[u8; 8] = b"\x89TSO\r\n\r\n";
 const VERSION: u16 = 1;
 const RESERVE: u8 = 1;
+const BOUNDS: u8 = 2;
+
+/// What a call asks for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Request {
+    Reserve { tenant: u64, count: u32 },
+    Bounds,
+}
+
+impl Request {
+    /// Returns the kind, the tenant and the count of the call's frame.
+    fn fields(self) -> (u8, u64, u32) {
+        match self {
+            Self::Reserve { tenant, count } => (RESERVE, tenant, count),
+            Self::Bounds => (BOUNDS, 0, 0),
+        }
+    }
+
+    pub fn count(self) -> u32 {
+        self.fields().2
+    }
+}
 
 pub(crate) fn hello(cluster: u64) -> [u8; SIZE] {
     let mut frame = [0; SIZE];
@@ -20,9 +42,10 @@ pub(crate) fn is_welcome(frame: &[u8]) -> bool {
     frame.starts_with(MAGIC) && u16::from_le_bytes(field(frame, 8)) == VERSION
 }
 
-pub(crate) fn call(id: u64, tenant: u64, count: u32, timeout_ms: u32) -> [u8; SIZE] {
+pub(crate) fn call(id: u64, request: Request, timeout_ms: u32) -> [u8; SIZE] {
+    let (kind, tenant, count) = request.fields();
     let mut frame = [0; SIZE];
-    frame[0] = RESERVE;
+    frame[0] = kind;
     frame[4..8].copy_from_slice(&count.to_le_bytes());
     frame[8..16].copy_from_slice(&id.to_le_bytes());
     frame[16..24].copy_from_slice(&tenant.to_le_bytes());
@@ -37,11 +60,12 @@ pub(crate) struct Answer {
     pub outcome: Outcome,
 }
 
-/// Returns `None` for a frame of a kind that this library never asks for.
+/// Returns `None` for a frame whose kind does not go with its count.
 pub(crate) fn answer(frame: &[u8]) -> Option<Answer> {
     let failure = |kind| Err(Error { kind, retryable: frame[2] & 1 != 0, reason: frame[3], os_error: None });
+    let timestamp = |at| Timestamp(u64::from_le_bytes(field(frame, at)));
     let outcome = match frame[1] {
-        1 => Ok(Timestamp(u64::from_le_bytes(field(frame, 16)))),
+        1 => Ok(Values { first: timestamp(16), max: timestamp(24) }),
         2 => failure(ErrorKind::TimedOut),
         3 => failure(ErrorKind::Throttled),
         4 => failure(ErrorKind::Unavailable),
@@ -53,9 +77,10 @@ pub(crate) fn answer(frame: &[u8]) -> Option<Answer> {
         0 | 10 => failure(ErrorKind::Protocol),
         _ => failure(ErrorKind::Other),
     };
-    (frame[0] == RESERVE).then(|| Answer {
+    let count = u32::from_le_bytes(field(frame, 4));
+    (frame[0] == if count == 0 { BOUNDS } else { RESERVE }).then(|| Answer {
         id: u64::from_le_bytes(field(frame, 8)),
-        count: u32::from_le_bytes(field(frame, 4)),
+        count,
         cluster: u64::from_le_bytes(field(frame, 24)),
         outcome,
     })

@@ -19,7 +19,9 @@ use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
 pub use call::Call;
+use call::Outcome;
 pub use error::{Error, ErrorKind};
+use frame::Request;
 use shared::Shared;
 
 /// The most timestamps that one call can take.
@@ -44,6 +46,15 @@ impl fmt::Display for Timestamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }
+}
+
+/// Two timestamps that hold for all of a cluster's tenants.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Bounds {
+    /// Below every timestamp that a call gets if it begins after these bounds were returned.
+    pub min: Timestamp,
+    /// At or above every timestamp that any tenant had received when these bounds were asked for.
+    pub max: Timestamp,
 }
 
 /// A connection to the agent, which is made again whenever it ends.
@@ -79,7 +90,16 @@ impl Client {
 
     /// Takes `count` consecutive timestamps, and returns the first. It blocks.
     pub fn reserve(&self, tenant: u64, count: u32, timeout: Duration) -> Result<Timestamp, Error> {
-        let outcome = self.shared.begin(tenant, count, timeout, true)?.wait();
+        Ok(self.call(Request::Reserve { tenant, count }, timeout)?.first)
+    }
+
+    /// Gets the bounds of all tenants' timestamps. It blocks.
+    pub fn bounds(&self, timeout: Duration) -> Result<Bounds, Error> {
+        self.call(Request::Bounds, timeout).map(|values| Bounds { min: values.first, max: values.max })
+    }
+
+    fn call(&self, request: Request, timeout: Duration) -> Outcome {
+        let outcome = self.shared.begin(request, timeout, true)?.wait_for_outcome();
         self.shared.resume();
         outcome
     }
@@ -91,7 +111,7 @@ impl Client {
 
     /// Begins a call for `count` consecutive timestamps. It begins now, and not when it is first polled.
     pub fn reserve_async(&self, tenant: u64, count: u32, timeout: Duration) -> Call {
-        self.shared.begin(tenant, count, timeout, false).unwrap_or_else(Call::failed)
+        self.shared.begin(Request::Reserve { tenant, count }, timeout, false).unwrap_or_else(Call::failed)
     }
 }
 

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use std::{array, mem, process};
 
 use crate::call::{Ending, Outcome};
-use crate::{frame, poll, Call, ErrorKind, MAX_COUNT, MAX_TIMEOUT};
+use crate::frame::{self, Request};
+use crate::{poll, Call, ErrorKind, MAX_COUNT, MAX_TIMEOUT};
 
 const MAX_CALLS: usize = 65_536;
 pub(crate) const BUFFER_SIZE: usize = 512 * frame::SIZE;
@@ -24,8 +25,7 @@ pub(crate) const REASON_MARGIN: Duration = Duration::from_millis(10);
 const WAKES_PER_CALLER: usize = 2;
 
 pub(crate) struct Pending {
-    tenant: u64,
-    pub count: u32,
+    pub request: Request,
     pub deadline: Instant,
     /// Why the agent has given up, if it has.
     pub reason: u8,
@@ -74,7 +74,7 @@ impl State {
             if call.deadline > now {
                 let left = call.deadline - now;
                 let timeout_ms = poll::ceiling_ms(left - REASON_MARGIN.min(left / 16));
-                self.output.extend_from_slice(&frame::call(id, call.tenant, call.count, timeout_ms));
+                self.output.extend_from_slice(&frame::call(id, call.request, timeout_ms));
             }
         }
         self.last_written = self.last_id;
@@ -112,11 +112,11 @@ impl Shared {
         self.state.lock().unwrap()
     }
 
-    pub fn begin(&self, tenant: u64, count: u32, timeout: Duration, blocking: bool) -> Result<Call, ErrorKind> {
+    pub fn begin(&self, request: Request, timeout: Duration, blocking: bool) -> Result<Call, ErrorKind> {
         let (call, ending) = Call::new();
         if call.process != self.process {
             return Err(ErrorKind::Forked); // A child would write IDs that its parent also uses, on the same connection.
-        } else if !(1..=MAX_COUNT).contains(&count) {
+        } else if request != Request::Bounds && !(1..=MAX_COUNT).contains(&request.count()) {
             return Err(ErrorKind::Invalid);
         } else if timeout.is_zero() {
             return Err(ErrorKind::TimedOut);
@@ -128,7 +128,7 @@ impl Shared {
         }
         state.last_id += 1;
         let id = state.last_id;
-        state.calls.insert(id, Pending { tenant, count, deadline, reason: 0, blocking, ending });
+        state.calls.insert(id, Pending { request, deadline, reason: 0, blocking, ending });
         let is_earliest = !matches!(state.earliest, Some(earliest) if earliest <= deadline);
         if is_earliest {
             state.earliest = Some(deadline);

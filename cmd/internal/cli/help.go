@@ -15,7 +15,7 @@ var chapters = []struct {
 	commands []string
 }{
 	{"Run a cluster:", []string{"dev", "store", "serve", "agent", "init", "cert"}},
-	{"Look at one:", []string{"status", "top", "events", "get", "decode"}},
+	{"Look at one:", []string{"status", "top", "events", "get", "bounds", "decode"}},
 	{"Change one:", []string{"tenant", "group", "server", "member", "rebalance", "balancer", "upgrade", "backup", "restore"}},
 	{"Put it to the test:", []string{"bench", "check"}},
 }

@@ -32,6 +32,12 @@ const (
 	unreachableAfter = 3 * time.Second
 )
 
+// services are the calls of one member.
+type services struct {
+	tsov1.AdminClient
+	tsov1.OracleClient
+}
+
 // answer is the result of one call to one member.
 type answer[T any] struct {
 	from  string
@@ -43,13 +49,13 @@ type answer[T any] struct {
 
 // hedgedCall makes a call at every member at once, and at any leader that a member names. It returns the first
 // success or permanent error, and retries every other failure until ctx ends.
-func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) (T, error) {
+func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context, services) (T, error)) (T, error) {
 	a := firstAnswer(ctx, c, call)
 	return a.value, a.err
 }
 
 // firstAnswer is hedgedCall, and also says who has answered.
-func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) answer[T] {
+func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context, services) (T, error)) answer[T] {
 	c, disconnect := c.Connected()
 	defer disconnect()
 	var asking sync.WaitGroup
@@ -123,9 +129,9 @@ func askEach[T any](ctx context.Context, c Client, members []string, call func(c
 }
 
 // keepAsking repeats a call at one member until ctx ends, and sends each result to answers.
-func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
+func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func(context.Context, services) (T, error), answers chan<- answer[T]) {
 	for began := time.Now(); ; {
-		value, err := call(ctx, tsov1.NewAdminClient(conn))
+		value, err := call(ctx, services{tsov1.NewAdminClient(conn), tsov1.NewOracleClient(conn)})
 		if s := status.Convert(err); err == nil || isPermanent(s) {
 			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && needsSecondMember(value)), err)
 		}

@@ -40,7 +40,7 @@ func (c Client) Overrule(ctx context.Context, witnesses []string) (missed []stri
 		return others, nil
 	}
 	byID := Client{Members: c.Members, Credentials: c.Credentials, Cluster: cluster}.Remembering()
-	_, errs := callEach(ctx, byID, others, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.OverruleResponse, error) {
+	_, errs := callEach(ctx, byID, others, func(ctx context.Context, member services) (*tsov1.OverruleResponse, error) {
 		// A process of no cluster accepts any ID. But the operator has not listed it, and it may be another store's empty member.
 		var trailer metadata.MD
 		if _, err := member.Position(ctx, &tsov1.PositionRequest{}, grpc.Trailer(&trailer)); err != nil {
@@ -61,7 +61,7 @@ func (c Client) Overrule(ctx context.Context, witnesses []string) (missed []stri
 
 // overruleListed tells the members at the client's addresses, and returns those that took it. It fails if none did.
 func (c Client) overruleListed(ctx context.Context, witnesses []string) (told []string, _ error) {
-	_, errs := callEach(ctx, c, c.Members, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.OverruleResponse, error) {
+	_, errs := callEach(ctx, c, c.Members, func(ctx context.Context, member services) (*tsov1.OverruleResponse, error) {
 		return member.Overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
 	})
 	for i, err := range errs {
@@ -81,7 +81,7 @@ func (c Client) othersKnownTo(ctx context.Context, members []string) (_ ids.Clus
 		cluster ids.ClusterID
 		status  report.Status
 	}
-	views, errs := callEach(ctx, c, members, func(ctx context.Context, member tsov1.AdminClient) (v view, _ error) {
+	views, errs := callEach(ctx, c, members, func(ctx context.Context, member services) (v view, _ error) {
 		var trailer metadata.MD
 		response, err := member.Status(ctx, outlineRequest(report.Focus{}), grpc.Trailer(&trailer), grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 		if err == nil {
@@ -115,7 +115,7 @@ func (c Client) othersKnownTo(ctx context.Context, members []string) (_ ids.Clus
 }
 
 // callEach is askEach for one call, which is repeated at each member until it gives a definite answer.
-func callEach[T any](ctx context.Context, c Client, members []string, call func(context.Context, tsov1.AdminClient) (T, error)) ([]T, []error) {
+func callEach[T any](ctx context.Context, c Client, members []string, call func(context.Context, services) (T, error)) ([]T, []error) {
 	return askEach(ctx, c, members, func(ctx context.Context, one Client) (T, error) { return hedgedCall(ctx, one, call) })
 }
 

@@ -97,7 +97,7 @@ func (c Client) furthest(ctx context.Context, req *tsov1.StatusRequest, best rep
 func (c Client) statusOnce(ctx context.Context, req *tsov1.StatusRequest, timeout time.Duration) (seen report.Status, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (jsonResponse, error) {
+	response, err := hedgedCall(ctx, c, func(ctx context.Context, member services) (jsonResponse, error) {
 		response, err := callStatus(req)(ctx, member, false)
 		if err != nil {
 			cancel()
@@ -118,7 +118,7 @@ func markUnconfirmed(seen *report.Status, unconfirmed bool) {
 }
 
 func callStatus(req *tsov1.StatusRequest) readCall {
-	return func(ctx context.Context, member tsov1.AdminClient, leaderOnly bool) (jsonResponse, error) {
+	return func(ctx context.Context, member services, leaderOnly bool) (jsonResponse, error) {
 		return member.Status(ctx, &tsov1.StatusRequest{LeaderOnly: leaderOnly, Part: req.Part}, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	}
 }
@@ -223,7 +223,7 @@ func (c Client) Measure(ctx context.Context, of report.Subject, rows int) (repor
 }
 
 func (c Client) activity(ctx context.Context, of report.Subject, req *tsov1.ActivityRequest) (report.Activity, error) {
-	seen, from, err := preferLeader[report.Activity](ctx, c, leaderTimeout, func(ctx context.Context, member tsov1.AdminClient, leaderOnly bool) (jsonResponse, error) {
+	seen, from, err := preferLeader[report.Activity](ctx, c, leaderTimeout, func(ctx context.Context, member services, leaderOnly bool) (jsonResponse, error) {
 		req := proto.CloneOf(req)
 		req.LeaderOnly, req.Tenant, req.Group, req.Server = leaderOnly, uint64(of.Tenant), uint64(of.Group), string(of.Server)
 		return member.Activity(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
@@ -234,7 +234,7 @@ func (c Client) activity(ctx context.Context, of report.Subject, req *tsov1.Acti
 
 type jsonResponse interface{ GetJson() string }
 
-type readCall func(_ context.Context, _ tsov1.AdminClient, leaderOnly bool) (jsonResponse, error)
+type readCall func(_ context.Context, _ services, leaderOnly bool) (jsonResponse, error)
 
 // answerer is the member that has answered a call.
 type answerer struct {
@@ -249,7 +249,7 @@ func preferLeader[T any](ctx context.Context, c Client, timeout time.Duration, c
 	c, disconnect := c.Connected()
 	defer disconnect()
 	ask := func(ctx context.Context, leaderOnly bool) answer[jsonResponse] {
-		return firstAnswer(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (jsonResponse, error) {
+		return firstAnswer(ctx, c, func(ctx context.Context, member services) (jsonResponse, error) {
 			return call(ctx, member, leaderOnly)
 		})
 	}

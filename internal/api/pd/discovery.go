@@ -6,9 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/proto/pd/keyspacepb"
 	"github.com/ledgerline/tso/proto/pd/meta_storagepb"
@@ -94,11 +92,14 @@ func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRe
 	}, nil
 }
 
-// GetMinTS always fails, because tenants share no timeline. The method cannot be left out: on an error that contains
-// "Unimplemented", the client assumes a PD with one timeline, and returns its own tenant's next timestamp as the
-// minimum.
-func (d *discovery) GetMinTS(context.Context, *pdpb.GetMinTSRequest) (*pdpb.GetMinTSResponse, error) {
-	return nil, status.Error(codes.FailedPrecondition, "there is no minimum timestamp, because each tenant has its own timeline; ask each tenant for a timestamp instead")
+// GetMinTS gives the lower of the bounds of all tenants' timestamps. None of its errors may contain "Unimplemented", at which
+// the client assumes a PD with one timeline, and returns its own tenant's next timestamp as the minimum.
+func (d *discovery) GetMinTS(ctx context.Context, p *pdpb.GetMinTSRequest) (*pdpb.GetMinTSResponse, error) {
+	reply, err := d.Ask(ctx, wire.BoundsRequest(ids.ClusterID(p.GetHeader().GetClusterId())))
+	if err != nil {
+		return nil, err
+	}
+	return &pdpb.GetMinTSResponse{Header: &pdpb.ResponseHeader{ClusterId: uint64(reply.Cluster)}, Timestamp: split(reply.First)}, nil
 }
 
 // LoadKeyspace serves clients that know their keyspace by name. A tenant's name is its ID in decimal.

@@ -86,7 +86,10 @@ func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.T
 	return first, true
 }
 
-// Last returns the highest value that has been taken, or the floor if that is higher.
+// SkipTo gives up the values below the next that Issue would return. An earlier realTime then does not bring them back.
+func (a *Allocator) SkipTo(realTime stamp.Timestamp) { a.last = a.next(realTime) - 1 }
+
+// Last returns the highest value that has been taken or skipped, or the floor if that is higher.
 func (a *Allocator) Last() stamp.Timestamp { return a.last }
 
 // Lag returns how far the ceiling would keep the next value behind real time.

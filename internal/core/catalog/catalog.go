@@ -33,6 +33,8 @@ type Catalog struct {
 	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
 	effort    int                                  // See Effort.
 	change    change                               // What the entry being applied has done so far.
+
+	highestOffset stamp.Timestamp // Of those that are in use.
 }
 
 // Ledger is the part of the catalog that servers have no need of.

@@ -33,8 +33,8 @@ func (c *Catalog) closingCeiling(g *Group, report *Closing) stamp.Timestamp {
 	if report == nil || c.Version < version.ClosingCeilings {
 		return g.Ceiling
 	}
-	// The floor stands for earlier issuers, of which the primary may not have heard.
-	return min(g.Ceiling, max(report.Taken[g.ID], g.Floor+floorMargin, c.Time+timeMargin))
+	// The floor stands for earlier issuers, of which the primary may not have heard. Passed matters if clocks were set back.
+	return min(g.Ceiling, max(report.Taken[g.ID], g.Floor+floorMargin, c.Time+timeMargin, g.Passed))
 }
 
 // closingCeilingOf returns the closing ceiling of a fenced transfer's tenants.

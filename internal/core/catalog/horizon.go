@@ -86,6 +86,7 @@ func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 	} else {
 		c.raiseCeiling(g, g.Floor+MinReserve)
 	}
+	c.passFloor(g)
 	c.changedGroup(g)
 }
 

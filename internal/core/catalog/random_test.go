@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/codec"
@@ -296,6 +297,9 @@ func (w *checker) followerAgrees(d *Delta) {
 		if current := whole.Groups[id]; current != nil && g.Floor < g.Ceiling && g.Ceiling < current.Ceiling {
 			current.Ceiling = g.Ceiling // Routine raises are not sent.
 		}
+	}
+	for _, g := range slices.Concat(slices.Collect(maps.Values(w.follower.Groups)), slices.Collect(maps.Values(whole.Groups))) {
+		g.Passed = 0 // Nor is this.
 	}
 	sameOwners := maps.Equal(maps.Collect(w.follower.Owners.All()), maps.Collect(whole.Owners.All()))
 	w.demand(sameOwners && bytes.Equal(codec.Encode(w.follower), codec.Encode(whole)), "following deltas gave a view other than the whole")

@@ -105,6 +105,7 @@ func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
 		}
 	}
 	for tenant, record := range c.Offsets {
+		c.highestOffset = max(c.highestOffset, record.InUse)
 		if record.Announced != 0 {
 			c.announced[tenant] = true
 		}

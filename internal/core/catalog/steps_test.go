@@ -37,6 +37,11 @@ func BenchmarkSteps(b *testing.B) {
 			s.confirm(primary)
 		}
 	})
+	b.Run("bounds", func(b *testing.B) {
+		for b.Loop() {
+			s.Bounds()
+		}
+	})
 	b.Run("snapshot", func(b *testing.B) {
 		for b.Loop() {
 			s.Freeze()

@@ -36,7 +36,7 @@ func (s stateMachine) CatalogReplaced(c *catalog.Catalog) {
 		m.forgetContacts(func(*detector.Server) bool { return true })
 	}
 	m.logMissedOffsets(c)
-	m.catalog, m.feed = c, feed.Feed{}
+	m.catalog, m.feed, m.bounds = c, feed.Feed{}, bounds{}
 	for _, server := range c.ServersWhere(nil) {
 		m.expectRenewals(server)
 	}

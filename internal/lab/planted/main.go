@@ -65,7 +65,7 @@ func main() {
 }
 
 func allBugs() []bug {
-	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, clientBugs)
+	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, boundsBugs, clientBugs)
 }
 
 func plantAll() error {

@@ -41,6 +41,7 @@ func (r *SeededRun) startWorkload() {
 		r.watch(r.NewClient())
 	}
 	r.startCalls()
+	r.startBoundsCalls()
 	r.startOperations()
 }
 

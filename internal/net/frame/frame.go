@@ -84,13 +84,13 @@ func ParseWelcome(f *Frame) (Welcome, bool) {
 // Kind says what a call asks for.
 type Kind uint8
 
-// The kinds of call. No agent serves Bounds yet.
+// The kinds of call.
 const (
 	Reserve Kind = iota + 1
 	Bounds
 )
 
-// Call asks for values.
+// Call asks for values, or for bounds.
 type Call struct {
 	Kind          Kind
 	Count         uint32
@@ -113,9 +113,11 @@ func (c Call) Append(b []byte) []byte {
 func ParseCall(f *Frame) (Call, Status) {
 	c := Call{Kind(f[0]), order.Uint32(f[4:]), order.Uint64(f[8:]), ids.TenantID(order.Uint64(f[16:])), order.Uint32(f[24:])}
 	switch {
-	case c.Kind != Reserve:
+	case c.Kind != Reserve && c.Kind != Bounds:
 		return c, Unsupported
-	case f[1]|f[2]|f[3] != 0 || order.Uint32(f[28:]) != 0 || c.Count < 1 || c.Count > stamp.MaxCount:
+	case f[1]|f[2]|f[3] != 0 || order.Uint32(f[28:]) != 0:
+		return c, Invalid
+	case c.Kind == Reserve && (c.Count < 1 || c.Count > stamp.MaxCount), c.Kind == Bounds && (c.Count != 0 || c.Tenant != wire.AllTenants):
 		return c, Invalid
 	}
 	return c, OK
@@ -166,13 +168,16 @@ func (s Status) Retryable() bool { return s == TimedOut || s == Throttled || s =
 
 // Answer ends a call.
 type Answer struct {
-	Kind    Kind
-	Status  Status
-	Reason  wire.Reason
-	Count   uint32
-	ID      uint64
-	First   stamp.Timestamp
+	Kind   Kind
+	Status Status
+	Reason wire.Reason
+	Count  uint32
+	ID     uint64
+	First  stamp.Timestamp // In Bounds, the minimum.
+
+	// An answer has room for one of these: Max in Bounds, and otherwise Cluster.
 	Cluster ids.ClusterID
+	Max     stamp.Timestamp
 }
 
 // Append appends the frame to b.
@@ -185,13 +190,20 @@ func (a Answer) Append(b []byte) []byte {
 	order.PutUint64(f[8:], a.ID)
 	order.PutUint64(f[16:], uint64(a.First))
 	order.PutUint64(f[24:], uint64(a.Cluster))
+	if a.Kind == Bounds {
+		order.PutUint64(f[24:], uint64(a.Max))
+	}
 	return append(b, f[:]...)
 }
 
 // ParseAnswer reads an answer. Any frame is one.
 func ParseAnswer(f *Frame) Answer {
-	return Answer{
-		Kind(f[0]), Status(f[1]), wire.Reason(f[3]), order.Uint32(f[4:]), order.Uint64(f[8:]),
-		stamp.Timestamp(order.Uint64(f[16:])), ids.ClusterID(order.Uint64(f[24:])),
+	a := Answer{Kind: Kind(f[0]), Status: Status(f[1]), Reason: wire.Reason(f[3]), Count: order.Uint32(f[4:]), ID: order.Uint64(f[8:])}
+	a.First = stamp.Timestamp(order.Uint64(f[16:]))
+	if last := order.Uint64(f[24:]); a.Kind == Bounds {
+		a.Max = stamp.Timestamp(last)
+	} else {
+		a.Cluster = ids.ClusterID(last)
 	}
+	return a
 }

@@ -41,8 +41,12 @@ func describe(name string, f *Frame) (string, []byte) {
 		return fmt.Sprintf("call kind=%d count=%d id=%d tenant=%d timeout=%d", c.Kind, c.Count, c.ID, uint64(c.Tenant), c.TimeoutMillis), c.Append(nil)
 	}
 	a := ParseAnswer(f)
-	return fmt.Sprintf("answer kind=%d status=%d retryable=%d reason=%d count=%d id=%d first=%d cluster=%d",
-		a.Kind, uint8(a.Status), f[2], uint8(a.Reason), a.Count, a.ID, uint64(a.First), uint64(a.Cluster)), a.Append(nil)
+	last := fmt.Sprint("cluster=", uint64(a.Cluster))
+	if a.Kind == Bounds {
+		last = fmt.Sprint("max=", uint64(a.Max))
+	}
+	return fmt.Sprintf("answer kind=%d status=%d retryable=%d reason=%d count=%d id=%d first=%d %s",
+		a.Kind, uint8(a.Status), f[2], uint8(a.Reason), a.Count, a.ID, uint64(a.First), last), a.Append(nil)
 }
 
 func TestFramesAreThoseOfTheReference(t *testing.T) {
@@ -63,7 +67,7 @@ func TestStatusesAndReasonsAreThoseOfTheReference(t *testing.T) {
 	for s := TimedOut; int(s) < len(statusNames); s++ {
 		rows = append(rows, fmt.Sprintf("| %d | `%s` | %s |", uint8(s), s, map[bool]string{true: "yes", false: "no"}[s.Retryable()]))
 	}
-	for r := wire.NoLease; r <= wire.OverLimit; r++ {
+	for r := wire.NoLease; r <= wire.OldVersion; r++ {
 		rows = append(rows, fmt.Sprintf("| %d | %s |", uint8(r), r))
 	}
 	for _, row := range rows {
@@ -95,7 +99,7 @@ func FuzzParseCall(f *testing.F) {
 		if !bytes.Equal(call.Append(nil), in[:]) {
 			t.Errorf("%x is accepted as %+v, which loses some of its bytes", in, call)
 		}
-		if call.Count < 1 || call.Count > stamp.MaxCount || call.Timeout() <= 0 || call.Timeout() > MaxTimeout {
+		if (call.Count == 0) != (call.Kind == Bounds) || call.Count > stamp.MaxCount || call.Timeout() <= 0 || call.Timeout() > MaxTimeout {
 			t.Errorf("%+v is accepted, with a timeout of %v", call, call.Timeout())
 		}
 	})

@@ -38,7 +38,10 @@ func (c *call) End() async.Flusher {
 	case s.cluster != 0 && answer.Cluster != 0 && answer.Cluster != s.cluster:
 		answer.Status, answer.Reason = frame.WrongCluster, 0
 	case err == nil:
-		answer.First = c.call.First
+		answer.First, answer.Max = c.call.First, c.call.Max
+	}
+	if c.call.Tenant == wire.AllTenants {
+		answer.Kind, answer.Count = frame.Bounds, 0
 	}
 	s.server.observe(time.Since(c.began), err)
 	return s.finish(c, answer)

@@ -204,7 +204,8 @@ func TestWrongCallIsRefusedAndTheConnectionGoesOn(t *testing.T) {
 		{Kind: frame.Reserve, ID: 1, Tenant: 1}:                            frame.Invalid,
 		{Kind: frame.Reserve, ID: 2, Tenant: 1, Count: stamp.MaxCount + 1}: frame.Invalid,
 		{Kind: frame.Reserve, ID: 3, Count: 1}:                             frame.UnknownTenant,
-		{Kind: frame.Bounds, ID: 4}:                                        frame.Unsupported,
+		{Kind: frame.Bounds, ID: 4, Tenant: 1}:                             frame.Invalid,
+		{Kind: frame.Bounds, ID: 6, Count: 1}:                              frame.Invalid,
 		{Kind: 200, ID: 5, Tenant: 1, Count: 1}:                            frame.Unsupported,
 	} {
 		if got := f.ask(conn, call); got != (frame.Answer{Kind: call.Kind, Status: want, Count: call.Count, ID: call.ID}) {

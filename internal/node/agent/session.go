@@ -106,7 +106,7 @@ func (s *session) resume() {
 func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) []*async.Call {
 	s.inFlight++
 	asked, status := frame.ParseCall(f)
-	if status == frame.OK && asked.Tenant == 0 {
+	if status == frame.OK && asked.Kind == frame.Reserve && asked.Tenant == 0 {
 		status = frame.UnknownTenant
 	}
 	if status != frame.OK {
@@ -115,7 +115,7 @@ func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) 
 		return begun
 	}
 	c := &call{session: s, id: asked.ID, began: time.Now(), deadline: now.Add(asked.Timeout()), index: len(s.waiting)}
-	c.call.Tenant, c.call.Count, c.call.Patience, c.call.Owner = asked.Tenant, asked.Count, asked.Timeout(), c
+	c.call.Tenant, c.call.Count, c.call.Patience, c.call.Owner = asked.Tenant, max(asked.Count, 1), asked.Timeout(), c
 	c.call.Impatient = len(s.waiting) >= patience.Crowd
 	s.waiting = append(s.waiting, c)
 	s.sweepBy(now, c.deadline)

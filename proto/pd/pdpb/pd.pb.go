@@ -475,6 +475,7 @@ func (x *GetClusterInfoResponse) GetTsoUrls() []string {
 
 type GetMinTSRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *RequestHeader         `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,8 +510,17 @@ func (*GetMinTSRequest) Descriptor() ([]byte, []int) {
 	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *GetMinTSRequest) GetHeader() *RequestHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
 type GetMinTSResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *ResponseHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Timestamp     *Timestamp             `protobuf:"bytes,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +553,20 @@ func (x *GetMinTSResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetMinTSResponse.ProtoReflect.Descriptor instead.
 func (*GetMinTSResponse) Descriptor() ([]byte, []int) {
 	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetMinTSResponse) GetHeader() *ResponseHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *GetMinTSResponse) GetTimestamp() *Timestamp {
+	if x != nil {
+		return x.Timestamp
+	}
+	return nil
 }
 
 // Timestamp is physical << 18 + logical. In a reply it is the last of the range, and
@@ -740,9 +764,12 @@ const file_pd_pdpb_pd_proto_rawDesc = "" +
 	"\x16GetClusterInfoResponse\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.pdpb.ResponseHeaderR\x06header\x126\n" +
 	"\rservice_modes\x18\x02 \x03(\x0e2\x11.pdpb.ServiceModeR\fserviceModes\x12\x19\n" +
-	"\btso_urls\x18\x03 \x03(\tR\atsoUrls\"\x11\n" +
-	"\x0fGetMinTSRequest\"\x12\n" +
-	"\x10GetMinTSResponse\"A\n" +
+	"\btso_urls\x18\x03 \x03(\tR\atsoUrls\">\n" +
+	"\x0fGetMinTSRequest\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2\x13.pdpb.RequestHeaderR\x06header\"o\n" +
+	"\x10GetMinTSResponse\x12,\n" +
+	"\x06header\x18\x01 \x01(\v2\x14.pdpb.ResponseHeaderR\x06header\x12-\n" +
+	"\ttimestamp\x18\x02 \x01(\v2\x0f.pdpb.TimestampR\ttimestamp\"A\n" +
 	"\tTimestamp\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\"O\n" +
@@ -802,22 +829,25 @@ var file_pd_pdpb_pd_proto_depIdxs = []int32{
 	4,  // 3: pdpb.GetMembersResponse.leader:type_name -> pdpb.Member
 	2,  // 4: pdpb.GetClusterInfoResponse.header:type_name -> pdpb.ResponseHeader
 	0,  // 5: pdpb.GetClusterInfoResponse.service_modes:type_name -> pdpb.ServiceMode
-	1,  // 6: pdpb.TsoRequest.header:type_name -> pdpb.RequestHeader
-	2,  // 7: pdpb.TsoResponse.header:type_name -> pdpb.ResponseHeader
-	11, // 8: pdpb.TsoResponse.timestamp:type_name -> pdpb.Timestamp
-	5,  // 9: pdpb.PD.GetMembers:input_type -> pdpb.GetMembersRequest
-	7,  // 10: pdpb.PD.GetClusterInfo:input_type -> pdpb.GetClusterInfoRequest
-	12, // 11: pdpb.PD.Tso:input_type -> pdpb.TsoRequest
-	9,  // 12: pdpb.PD.GetMinTS:input_type -> pdpb.GetMinTSRequest
-	6,  // 13: pdpb.PD.GetMembers:output_type -> pdpb.GetMembersResponse
-	8,  // 14: pdpb.PD.GetClusterInfo:output_type -> pdpb.GetClusterInfoResponse
-	13, // 15: pdpb.PD.Tso:output_type -> pdpb.TsoResponse
-	10, // 16: pdpb.PD.GetMinTS:output_type -> pdpb.GetMinTSResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 6: pdpb.GetMinTSRequest.header:type_name -> pdpb.RequestHeader
+	2,  // 7: pdpb.GetMinTSResponse.header:type_name -> pdpb.ResponseHeader
+	11, // 8: pdpb.GetMinTSResponse.timestamp:type_name -> pdpb.Timestamp
+	1,  // 9: pdpb.TsoRequest.header:type_name -> pdpb.RequestHeader
+	2,  // 10: pdpb.TsoResponse.header:type_name -> pdpb.ResponseHeader
+	11, // 11: pdpb.TsoResponse.timestamp:type_name -> pdpb.Timestamp
+	5,  // 12: pdpb.PD.GetMembers:input_type -> pdpb.GetMembersRequest
+	7,  // 13: pdpb.PD.GetClusterInfo:input_type -> pdpb.GetClusterInfoRequest
+	12, // 14: pdpb.PD.Tso:input_type -> pdpb.TsoRequest
+	9,  // 15: pdpb.PD.GetMinTS:input_type -> pdpb.GetMinTSRequest
+	6,  // 16: pdpb.PD.GetMembers:output_type -> pdpb.GetMembersResponse
+	8,  // 17: pdpb.PD.GetClusterInfo:output_type -> pdpb.GetClusterInfoResponse
+	13, // 18: pdpb.PD.Tso:output_type -> pdpb.TsoResponse
+	10, // 19: pdpb.PD.GetMinTS:output_type -> pdpb.GetMinTSResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_pd_pdpb_pd_proto_init() }

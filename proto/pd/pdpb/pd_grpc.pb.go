@@ -38,7 +38,7 @@ type PDClient interface {
 	GetClusterInfo(ctx context.Context, in *GetClusterInfoRequest, opts ...grpc.CallOption) (*GetClusterInfoResponse, error)
 	// Tso is PD's single timeline. It names no tenant, so this oracle does not offer it.
 	Tso(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TsoRequest, TsoResponse], error)
-	// GetMinTS asks for the lowest timestamp of any keyspace. This oracle always refuses it.
+	// GetMinTS asks for a timestamp below all that any keyspace will get from now on.
 	GetMinTS(ctx context.Context, in *GetMinTSRequest, opts ...grpc.CallOption) (*GetMinTSResponse, error)
 }
 
@@ -103,7 +103,7 @@ type PDServer interface {
 	GetClusterInfo(context.Context, *GetClusterInfoRequest) (*GetClusterInfoResponse, error)
 	// Tso is PD's single timeline. It names no tenant, so this oracle does not offer it.
 	Tso(grpc.BidiStreamingServer[TsoRequest, TsoResponse]) error
-	// GetMinTS asks for the lowest timestamp of any keyspace. This oracle always refuses it.
+	// GetMinTS asks for a timestamp below all that any keyspace will get from now on.
 	GetMinTS(context.Context, *GetMinTSRequest) (*GetMinTSResponse, error)
 	mustEmbedUnimplementedPDServer()
 }

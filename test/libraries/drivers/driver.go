@@ -39,6 +39,8 @@ const (
 	Interrupted Mode = "interrupted" // A blocking call, by a Java thread that has been interrupted.
 	Inherited   Mode = "inherited"   // A blocking call by a child process, which then closes its parent's client.
 	Reopened    Mode = "reopened"    // A blocking call by a child process, with a client of its own.
+	Min         Mode = "min"         // A call for bounds, whose tenant and count are ignored. Every driver has this and the next.
+	Max         Mode = "max"
 )
 
 // Build builds a driver. The kinds are c, c-address, c-thread, rust and java, and root is the repository's.

@@ -113,6 +113,8 @@ final class Driver {
         Callable<Timestamp> block = () -> client.reserve(tenant, count, timeout);
         switch (words[1]) {
             case "blocking" -> threads.execute(() -> reply(tag, block));
+            case "min" -> threads.execute(() -> reply(tag, () -> client.bounds(timeout).min()));
+            case "max" -> threads.execute(() -> reply(tag, () -> client.bounds(timeout).max()));
             case "interrupted" -> {
                 Thread.currentThread().interrupt();
                 reply(tag, block);

@@ -120,6 +120,11 @@ int main(int, char **argv) {
         auto block = [=, &client] { return client->reserve(tenant, count, timeout); };
         if (mode == "blocking") {
             in_thread(tag, block);
+        } else if (mode == "min" || mode == "max") {
+            in_thread(tag, [=, &client] {
+                tso::Bounds bounds = client->bounds(timeout);
+                return mode == "min" ? bounds.min : bounds.max;
+            });
         } else if (mode == "future") {
             in_thread(tag, [future = client->reserve_async(tenant, count, timeout).share()] { return future.get(); });
         } else if (mode == "inherited" || mode == "reopened") {

@@ -126,6 +126,8 @@ fn main() {
                 let own = own.clone();
                 thread::spawn(move || reply(&tag, own.reserve(tenant, count, timeout)));
             }
+            "min" => reply(&tag, own.bounds(timeout).map(|bounds| bounds.min)),
+            "max" => reply(&tag, own.bounds(timeout).map(|bounds| bounds.max)),
             "inherited" => in_child(|| reply(&tag, client.take().unwrap().reserve(tenant, count, timeout))),
             "reopened" => in_child(|| reply(&tag, Client::new(&args[1]).unwrap().reserve(tenant, count, timeout))),
             _ => {

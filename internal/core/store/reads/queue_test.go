@@ -83,6 +83,7 @@ func TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern(t *testing.T) {
 		current bool
 	}{
 		"tenants, behind a raise":    {WholeCatalog, routine, true},
+		"ceilings, behind a raise":   {Ceilings, routine, false},
 		"tenants, behind a creation": {WholeCatalog, create, false},
 		"keys, behind a creation":    {RevokedKeys, create, true},
 		"the era, behind a restart":  {OnlyEra, restart, false},

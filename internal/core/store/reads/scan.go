@@ -19,6 +19,7 @@ type Concern int
 // The concerns.
 const (
 	WholeCatalog Concern = iota // All but the ceilings, and the events that change nothing.
+	Ceilings                    // And so every entry.
 	RevokedKeys
 	OnlyEra // Whether the store has restarted. Every read depends on that.
 )
@@ -26,7 +27,7 @@ const (
 // affectedBy reports whether a read must wait for a command.
 func (c Concern) affectedBy(cmd *catalog.Command) bool {
 	switch {
-	case cmd.Restart != nil:
+	case cmd.Restart != nil || c == Ceilings:
 		return true
 	case c == RevokedKeys:
 		return cmd.RestoresRevokedKeys()

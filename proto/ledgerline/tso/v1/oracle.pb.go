@@ -99,6 +99,8 @@ const (
 	// The request has arrived and must wait. This is the only verdict that is not final: another response
 	// with the same id follows. It is sent at most once, and only if the request set acknowledge.
 	Verdict_VERDICT_PARKED Verdict = 8
+	// The answer to a request for bounds.
+	Verdict_VERDICT_BOUNDED Verdict = 9
 )
 
 // Enum value maps for Verdict.
@@ -113,6 +115,7 @@ var (
 		6: "VERDICT_WRONG_CLUSTER",
 		7: "VERDICT_FORBIDDEN",
 		8: "VERDICT_PARKED",
+		9: "VERDICT_BOUNDED",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED":    0,
@@ -124,6 +127,7 @@ var (
 		"VERDICT_WRONG_CLUSTER":  6,
 		"VERDICT_FORBIDDEN":      7,
 		"VERDICT_PARKED":         8,
+		"VERDICT_BOUNDED":        9,
 	}
 )
 
@@ -184,6 +188,8 @@ const (
 	Reason_REASON_OVER_LIMIT Reason = 12
 	// Only from a store member: the request's milestone is not signed by this cluster. Go back to the one before it.
 	Reason_REASON_FALSE_MILESTONE Reason = 13
+	// Bounds need cluster version 3.
+	Reason_REASON_OLD_VERSION Reason = 14
 )
 
 // Enum value maps for Reason.
@@ -203,6 +209,7 @@ var (
 		11: "REASON_OVER_SHARE",
 		12: "REASON_OVER_LIMIT",
 		13: "REASON_FALSE_MILESTONE",
+		14: "REASON_OLD_VERSION",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -219,6 +226,7 @@ var (
 		"REASON_OVER_SHARE":      11,
 		"REASON_OVER_LIMIT":      12,
 		"REASON_FALSE_MILESTONE": 13,
+		"REASON_OLD_VERSION":     14,
 	}
 )
 
@@ -249,6 +257,114 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{2}
 }
 
+type BoundsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReserveRequest.
+	Cluster       uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BoundsRequest) Reset() {
+	*x = BoundsRequest{}
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoundsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoundsRequest) ProtoMessage() {}
+
+func (x *BoundsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoundsRequest.ProtoReflect.Descriptor instead.
+func (*BoundsRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *BoundsRequest) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+type BoundsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A request that is sent after this response has arrived gets only larger values, whatever its tenant.
+	Min uint64 `protobuf:"varint,1,opt,name=min,proto3" json:"min,omitempty"`
+	// No tenant had received a larger value when the request for these bounds was sent.
+	Max uint64 `protobuf:"varint,2,opt,name=max,proto3" json:"max,omitempty"`
+	// The ID of the cluster that they are of.
+	Cluster       uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BoundsResponse) Reset() {
+	*x = BoundsResponse{}
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoundsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoundsResponse) ProtoMessage() {}
+
+func (x *BoundsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoundsResponse.ProtoReflect.Descriptor instead.
+func (*BoundsResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BoundsResponse) GetMin() uint64 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *BoundsResponse) GetMax() uint64 {
+	if x != nil {
+		return x.Max
+	}
+	return 0
+}
+
+func (x *BoundsResponse) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 type ReserveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1.
@@ -264,7 +380,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[0]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +392,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[0]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +405,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{0}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReserveRequest) GetTenant() uint64 {
@@ -326,7 +442,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +454,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +467,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{1}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReserveResponse) GetFirst() uint64 {
@@ -409,6 +525,8 @@ type ReserveStreamRequest struct {
 	// name of the client's zone, modulo 65,535; or zero for no zone.
 	ClientTag uint32 `protobuf:"varint,13,opt,name=client_tag,json=clientTag,proto3" json:"client_tag,omitempty"`
 	ZoneTag   uint32 `protobuf:"varint,14,opt,name=zone_tag,json=zoneTag,proto3" json:"zone_tag,omitempty"`
+	// Asks for no values, but for what Bounds returns. The tenant must then be 0, and the count 1.
+	Bounds bool `protobuf:"varint,27,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// Asks a store member which processes are revoked. Only id counts beside it, and the response has only id and revocations.
 	RevocationCheck bool `protobuf:"varint,30,opt,name=revocation_check,json=revocationCheck,proto3" json:"revocation_check,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -417,7 +535,7 @@ type ReserveStreamRequest struct {
 
 func (x *ReserveStreamRequest) Reset() {
 	*x = ReserveStreamRequest{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +547,7 @@ func (x *ReserveStreamRequest) String() string {
 func (*ReserveStreamRequest) ProtoMessage() {}
 
 func (x *ReserveStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +560,7 @@ func (x *ReserveStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReserveStreamRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{2}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReserveStreamRequest) GetTenant() uint64 {
@@ -536,6 +654,13 @@ func (x *ReserveStreamRequest) GetZoneTag() uint32 {
 	return 0
 }
 
+func (x *ReserveStreamRequest) GetBounds() bool {
+	if x != nil {
+		return x.Bounds
+	}
+	return false
+}
+
 func (x *ReserveStreamRequest) GetRevocationCheck() bool {
 	if x != nil {
 		return x.RevocationCheck
@@ -558,7 +683,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +695,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +708,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{3}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Revocations) GetCurrent() bool {
@@ -611,8 +736,10 @@ type ReserveStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Verdict Verdict                `protobuf:"varint,2,opt,name=verdict,proto3,enum=ledgerline.tso.v1.Verdict" json:"verdict,omitempty"`
-	// With VERDICT_ISSUED: the first of as many consecutive values as were asked for.
+	// With VERDICT_ISSUED: the first of as many consecutive values as were asked for. With VERDICT_BOUNDED: the minimum.
 	First uint64 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
+	// With VERDICT_BOUNDED.
+	Max uint64 `protobuf:"fixed64,27,opt,name=max,proto3" json:"max,omitempty"`
 	// With VERDICT_REFUSED and VERDICT_PARKED.
 	Reason Reason `protobuf:"varint,4,opt,name=reason,proto3,enum=ledgerline.tso.v1.Reason" json:"reason,omitempty"`
 	// With VERDICT_REDIRECTED, and with values if the request's route was out of date.
@@ -641,7 +768,7 @@ type ReserveStreamResponse struct {
 
 func (x *ReserveStreamResponse) Reset() {
 	*x = ReserveStreamResponse{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +780,7 @@ func (x *ReserveStreamResponse) String() string {
 func (*ReserveStreamResponse) ProtoMessage() {}
 
 func (x *ReserveStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +793,7 @@ func (x *ReserveStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReserveStreamResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReserveStreamResponse) GetId() uint64 {
@@ -686,6 +813,13 @@ func (x *ReserveStreamResponse) GetVerdict() Verdict {
 func (x *ReserveStreamResponse) GetFirst() uint64 {
 	if x != nil {
 		return x.First
+	}
+	return 0
+}
+
+func (x *ReserveStreamResponse) GetMax() uint64 {
+	if x != nil {
+		return x.Max
 	}
 	return 0
 }
@@ -772,7 +906,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +918,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +931,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Milestone) GetChange() uint64 {
@@ -829,7 +963,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +975,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +988,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -889,7 +1023,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1035,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1048,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -935,7 +1069,13 @@ var File_ledgerline_tso_v1_oracle_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledgerline/tso/v1/oracle.proto\x12\x11ledgerline.tso.v1\"e\n" +
+	"\x1eledgerline/tso/v1/oracle.proto\x12\x11ledgerline.tso.v1\")\n" +
+	"\rBoundsRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\"N\n" +
+	"\x0eBoundsResponse\x12\x10\n" +
+	"\x03min\x18\x01 \x01(\x04R\x03min\x12\x10\n" +
+	"\x03max\x18\x02 \x01(\x04R\x03max\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"e\n" +
 	"\x0eReserveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
@@ -943,7 +1083,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\xa8\x04\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xc0\x04\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -958,17 +1098,19 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\timpatient\x18\x13 \x01(\bR\timpatient\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
-	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12)\n" +
+	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12\x16\n" +
+	"\x06bounds\x18\x1b \x01(\bR\x06bounds\x12)\n" +
 	"\x10revocation_check\x18\x1e \x01(\bR\x0frevocationCheckJ\x04\b\a\x10\vJ\x04\b\x10\x10\x11J\x04\b\x0f\x10\x10R\x06leasedR\apatientR\x05quietR\tthrottledR\n" +
 	"end_to_endR\bqueueing\"U\n" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"\xcd\x04\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"\xdf\x04\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x06R\x05first\x121\n" +
+	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x10\n" +
+	"\x03max\x18\x1b \x01(\x06R\x03max\x121\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x19.ledgerline.tso.v1.ReasonR\x06reason\x12.\n" +
 	"\x05route\x18\x05 \x01(\v2\x18.ledgerline.tso.v1.RouteR\x05route\x12\x18\n" +
 	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x1c\n" +
@@ -996,7 +1138,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fMODE_STANDBY\x10\x01\x12\x0f\n" +
 	"\vMODE_DIRECT\x10\x02\x12\x0f\n" +
-	"\vMODE_LOCATE\x10\x03*\xdc\x01\n" +
+	"\vMODE_LOCATE\x10\x03*\xf1\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_ISSUED\x10\x01\x12\x16\n" +
@@ -1006,7 +1148,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x11VERDICT_MALFORMED\x10\x05\x12\x19\n" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
-	"\x0eVERDICT_PARKED\x10\b*\xc8\x02\n" +
+	"\x0eVERDICT_PARKED\x10\b\x12\x13\n" +
+	"\x0fVERDICT_BOUNDED\x10\t*\xe0\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -1022,10 +1165,12 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x12\x15\n" +
 	"\x11REASON_OVER_SHARE\x10\v\x12\x15\n" +
 	"\x11REASON_OVER_LIMIT\x10\f\x12\x1a\n" +
-	"\x16REASON_FALSE_MILESTONE\x10\r2\xc2\x01\n" +
+	"\x16REASON_FALSE_MILESTONE\x10\r\x12\x16\n" +
+	"\x12REASON_OLD_VERSION\x10\x0e2\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
-	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01B9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
+	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +
+	"\x06Bounds\x12 .ledgerline.tso.v1.BoundsRequest\x1a!.ledgerline.tso.v1.BoundsResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
 
 var (
 	file_ledgerline_tso_v1_oracle_proto_rawDescOnce sync.Once
@@ -1040,36 +1185,40 @@ func file_ledgerline_tso_v1_oracle_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(Mode)(0),                     // 0: ledgerline.tso.v1.Mode
 	(Verdict)(0),                  // 1: ledgerline.tso.v1.Verdict
 	(Reason)(0),                   // 2: ledgerline.tso.v1.Reason
-	(*ReserveRequest)(nil),        // 3: ledgerline.tso.v1.ReserveRequest
-	(*ReserveResponse)(nil),       // 4: ledgerline.tso.v1.ReserveResponse
-	(*ReserveStreamRequest)(nil),  // 5: ledgerline.tso.v1.ReserveStreamRequest
-	(*Revocations)(nil),           // 6: ledgerline.tso.v1.Revocations
-	(*ReserveStreamResponse)(nil), // 7: ledgerline.tso.v1.ReserveStreamResponse
-	(*Milestone)(nil),             // 8: ledgerline.tso.v1.Milestone
-	(*Route)(nil),                 // 9: ledgerline.tso.v1.Route
-	(*Position)(nil),              // 10: ledgerline.tso.v1.Position
+	(*BoundsRequest)(nil),         // 3: ledgerline.tso.v1.BoundsRequest
+	(*BoundsResponse)(nil),        // 4: ledgerline.tso.v1.BoundsResponse
+	(*ReserveRequest)(nil),        // 5: ledgerline.tso.v1.ReserveRequest
+	(*ReserveResponse)(nil),       // 6: ledgerline.tso.v1.ReserveResponse
+	(*ReserveStreamRequest)(nil),  // 7: ledgerline.tso.v1.ReserveStreamRequest
+	(*Revocations)(nil),           // 8: ledgerline.tso.v1.Revocations
+	(*ReserveStreamResponse)(nil), // 9: ledgerline.tso.v1.ReserveStreamResponse
+	(*Milestone)(nil),             // 10: ledgerline.tso.v1.Milestone
+	(*Route)(nil),                 // 11: ledgerline.tso.v1.Route
+	(*Position)(nil),              // 12: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_oracle_proto_depIdxs = []int32{
-	10, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
-	8,  // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
+	12, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
+	10, // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
 	0,  // 2: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
 	1,  // 3: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
 	2,  // 4: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
-	9,  // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
-	8,  // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
-	6,  // 7: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	10, // 8: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
-	3,  // 9: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
-	5,  // 10: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
-	4,  // 11: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
-	7,  // 12: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
+	11, // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
+	10, // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
+	8,  // 7: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	12, // 8: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
+	5,  // 9: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
+	7,  // 10: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
+	3,  // 11: ledgerline.tso.v1.Oracle.Bounds:input_type -> ledgerline.tso.v1.BoundsRequest
+	6,  // 12: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
+	9,  // 13: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
+	4,  // 14: ledgerline.tso.v1.Oracle.Bounds:output_type -> ledgerline.tso.v1.BoundsResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1086,7 +1235,7 @@ func file_ledgerline_tso_v1_oracle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_oracle_proto_rawDesc), len(file_ledgerline_tso_v1_oracle_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Oracle_Reserve_FullMethodName       = "/ledgerline.tso.v1.Oracle/Reserve"
 	Oracle_ReserveStream_FullMethodName = "/ledgerline.tso.v1.Oracle/ReserveStream"
+	Oracle_Bounds_FullMethodName        = "/ledgerline.tso.v1.Oracle/Bounds"
 )
 
 // OracleClient is the client API for Oracle service.
@@ -50,6 +51,12 @@ type OracleClient interface {
 	// response within a few seconds, in any order. A refusal does not end the stream.
 	// The process stops reading while 1,024 requests have no final response.
 	ReserveStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReserveStreamRequest, ReserveStreamResponse], error)
+	// Bounds returns two timestamps that hold for all tenants. It fails with:
+	//
+	//	UNAVAILABLE          The store cannot answer now. Retry shortly.
+	//	PERMISSION_DENIED    The client's certificate is limited to some tenants.
+	//	FAILED_PRECONDITION  The cluster's version is below 3.
+	Bounds(ctx context.Context, in *BoundsRequest, opts ...grpc.CallOption) (*BoundsResponse, error)
 }
 
 type oracleClient struct {
@@ -83,6 +90,16 @@ func (c *oracleClient) ReserveStream(ctx context.Context, opts ...grpc.CallOptio
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Oracle_ReserveStreamClient = grpc.BidiStreamingClient[ReserveStreamRequest, ReserveStreamResponse]
 
+func (c *oracleClient) Bounds(ctx context.Context, in *BoundsRequest, opts ...grpc.CallOption) (*BoundsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BoundsResponse)
+	err := c.cc.Invoke(ctx, Oracle_Bounds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OracleServer is the server API for Oracle service.
 // All implementations must embed UnimplementedOracleServer
 // for forward compatibility.
@@ -110,6 +127,12 @@ type OracleServer interface {
 	// response within a few seconds, in any order. A refusal does not end the stream.
 	// The process stops reading while 1,024 requests have no final response.
 	ReserveStream(grpc.BidiStreamingServer[ReserveStreamRequest, ReserveStreamResponse]) error
+	// Bounds returns two timestamps that hold for all tenants. It fails with:
+	//
+	//	UNAVAILABLE          The store cannot answer now. Retry shortly.
+	//	PERMISSION_DENIED    The client's certificate is limited to some tenants.
+	//	FAILED_PRECONDITION  The cluster's version is below 3.
+	Bounds(context.Context, *BoundsRequest) (*BoundsResponse, error)
 	mustEmbedUnimplementedOracleServer()
 }
 
@@ -125,6 +148,9 @@ func (UnimplementedOracleServer) Reserve(context.Context, *ReserveRequest) (*Res
 }
 func (UnimplementedOracleServer) ReserveStream(grpc.BidiStreamingServer[ReserveStreamRequest, ReserveStreamResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReserveStream not implemented")
+}
+func (UnimplementedOracleServer) Bounds(context.Context, *BoundsRequest) (*BoundsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bounds not implemented")
 }
 func (UnimplementedOracleServer) mustEmbedUnimplementedOracleServer() {}
 func (UnimplementedOracleServer) testEmbeddedByValue()                {}
@@ -172,6 +198,24 @@ func _Oracle_ReserveStream_Handler(srv interface{}, stream grpc.ServerStream) er
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Oracle_ReserveStreamServer = grpc.BidiStreamingServer[ReserveStreamRequest, ReserveStreamResponse]
 
+func _Oracle_Bounds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BoundsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OracleServer).Bounds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Oracle_Bounds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OracleServer).Bounds(ctx, req.(*BoundsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Oracle_ServiceDesc is the grpc.ServiceDesc for Oracle service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -182,6 +226,10 @@ var Oracle_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Reserve",
 			Handler:    _Oracle_Reserve_Handler,
+		},
+		{
+			MethodName: "Bounds",
+			Handler:    _Oracle_Bounds_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

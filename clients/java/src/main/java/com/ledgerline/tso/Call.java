@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 /** A call that is under way. */
 final class Call {
     final long tenant;
+    /** Zero in a call for bounds. */
     final int count;
     /** By {@link Connection#now}. */
     final long deadlineNanos;
@@ -19,6 +20,8 @@ final class Call {
     /** Its caller waits for it no longer. */
     boolean resumed;
     long first;
+    /** Of bounds, whose minimum is {@code first}. */
+    long max;
     TsoException failure;
 
     Call(long tenant, int count, long deadlineNanos, boolean exposed) {

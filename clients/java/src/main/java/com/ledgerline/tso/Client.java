@@ -80,7 +80,23 @@ public final class Client implements AutoCloseable {
      * @throws InterruptedException if the thread is interrupted, which disturbs no other call
      */
     public Timestamp reserve(long tenant, int count, Duration timeout) throws TsoException, InterruptedException {
-        Call call = begin(tenant, count, timeout, false);
+        return await(begin(tenant, checked(count), timeout, false));
+    }
+
+    /**
+     * {@return two timestamps that hold for all tenants} It blocks.
+     *
+     * @param timeout how long to wait; zero or less has passed already
+     * @throws TsoException if the call fails
+     * @throws InterruptedException if the thread is interrupted, which disturbs no other call
+     */
+    public Bounds bounds(Duration timeout) throws TsoException, InterruptedException {
+        Call call = begin(0, 0, timeout, false);
+        Timestamp min = await(call);
+        return new Bounds(min, new Timestamp(call.max));
+    }
+
+    private Timestamp await(Call call) throws TsoException, InterruptedException {
         try {
             return call.future.get();
         } catch (ExecutionException e) {
@@ -110,7 +126,7 @@ public final class Client implements AutoCloseable {
      */
     public CompletableFuture<Timestamp> reserveAsync(long tenant, int count, Duration timeout) {
         try {
-            return begin(tenant, count, timeout, true).future;
+            return begin(tenant, checked(count), timeout, true).future;
         } catch (TsoException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -122,10 +138,14 @@ public final class Client implements AutoCloseable {
         connection.close();
     }
 
-    private Call begin(long tenant, int count, Duration timeout, boolean exposed) throws TsoException {
+    private static int checked(int count) throws TsoException {
         if (count < 1 || count > MAX_COUNT) {
             throw new TsoException(Kind.INVALID);
         }
+        return count;
+    }
+
+    private Call begin(long tenant, int count, Duration timeout, boolean exposed) throws TsoException {
         if (timeout.isNegative() || timeout.isZero()) {
             throw new TsoException(Kind.TIMED_OUT);
         }

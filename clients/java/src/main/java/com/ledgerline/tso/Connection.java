@@ -337,7 +337,7 @@ final class Connection {
 
     /** Returns false if the answer cannot have come from a working agent. */
     private boolean takeAnswer(Frame.Answer answer) {
-        if (!answer.reserves() || answer.id() < 1 || answer.id() > lastWritten) {
+        if (!answer.wellFormed() || answer.id() < 1 || answer.id() > lastWritten) {
             return false;
         }
         Call call = calls.get(answer.id());
@@ -347,7 +347,10 @@ final class Connection {
         if (answer.count() != call.count) {
             return false;
         }
-        if (answer.failure() == null) {
+        if (answer.failure() == null && call.count == 0) {
+            call.first = answer.first();
+            call.max = answer.max();
+        } else if (answer.failure() == null) {
             if (answer.first() == 0 || Long.compareUnsigned(answer.first() + call.count - 1, answer.first()) < 0) {
                 return false;
             }

@@ -11,10 +11,16 @@ final class Frame {
     private static final long MAGIC = 0x0a0d0a0d4f535489L;
     private static final int VERSION = 1;
     private static final int RESERVE = 1;
+    private static final int BOUNDS = 2;
 
     /** An answer. Its failure is null if it holds timestamps. */
-    record Answer(boolean reserves, Kind failure, boolean retryable, int reason, int count, long id, long first,
-            long cluster) {}
+    record Answer(boolean wellFormed, Kind failure, boolean retryable, int reason, int count, long id, long first,
+            long cluster) {
+        /** Bounds have their maximum in place of the cluster. */
+        long max() {
+            return cluster;
+        }
+    }
 
     private Frame() {}
 
@@ -32,14 +38,19 @@ final class Frame {
     }
 
     static void putCall(ByteBuffer out, long id, long tenant, int count, int timeoutMillis) {
-        out.putInt(RESERVE).putInt(count).putLong(id).putLong(tenant).putInt(timeoutMillis).putInt(0);
+        out.putInt(kind(count)).putInt(count).putLong(id).putLong(tenant).putInt(timeoutMillis).putInt(0);
     }
 
     static Answer takeAnswer(ByteBuffer in) {
         int at = skip(in);
-        return new Answer(in.get(at) == RESERVE, failure(in.get(at + 1)), (in.get(at + 2) & 1) != 0,
-                Byte.toUnsignedInt(in.get(at + 3)), in.getInt(at + 4), in.getLong(at + 8), in.getLong(at + 16),
+        int count = in.getInt(at + 4);
+        return new Answer(in.get(at) == kind(count), failure(in.get(at + 1)), (in.get(at + 2) & 1) != 0,
+                Byte.toUnsignedInt(in.get(at + 3)), count, in.getLong(at + 8), in.getLong(at + 16),
                 in.getLong(at + 24));
+    }
+
+    private static int kind(int count) {
+        return count == 0 ? BOUNDS : RESERVE;
     }
 
     private static int skip(ByteBuffer in) {

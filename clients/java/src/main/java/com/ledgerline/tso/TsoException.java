@@ -59,7 +59,9 @@ public final class TsoException extends Exception {
             "the store has not confirmed the primary's lease",
             "the primary has not answered",
             "the tenant has taken its share of its group's values",
-            "the tenant is over the limit that an operator has set");
+            "the tenant is over the limit that an operator has set",
+            "the request's milestone is not signed by this cluster",
+            "the cluster's upgrade has not been finalized");
 
     /** What went wrong. */
     private final Kind kind;

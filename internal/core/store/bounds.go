@@ -1,0 +1,37 @@
+package store
+
+import (
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/reads"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// bounds are the catalog's Bounds at one position. They take a pass over the groups, which all requests at that position share.
+type bounds struct {
+	at        ids.Position
+	low, high stamp.Timestamp
+}
+
+// askBounds handles a request for the bounds of all tenants' timestamps. Any serving member answers, leader or not.
+func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
+	if !m.Serving() || len(m.catalog.Groups) == 0 {
+		m.refuse(request, asker, wire.NoStore)
+		return
+	}
+	m.onceCurrent(reads.Ceilings, request, asker, m.answerBounds)
+}
+
+func (m *Member) answerBounds(request wire.Request, asker msg.Asker) {
+	if m.catalog.Version < version.Bounds {
+		m.refuse(request, asker, wire.OldVersion)
+		return
+	}
+	if b := &m.bounds; b.at != m.catalog.Applied {
+		b.at = m.catalog.Applied
+		b.low, b.high = m.catalog.Bounds()
+	}
+	m.answer(request, asker, wire.Reply{Verdict: wire.Bounded, First: m.bounds.low, Max: m.bounds.high})
+}
