@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
-	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/node/disk"
 )
@@ -55,7 +52,8 @@ is the way out when most of the store's disks are lost.`,
 		if err != nil {
 			return result{}, err
 		}
-		return result{fmt.Sprintf("saved %s, to %s", contents(b), args[0]), contentsJSON(b)}, backup.Save(args[0], file)
+		contents := backup.ContentsOf(b)
+		return result{fmt.Sprintf("saved %s, to %s", contents, args[0]), contentsJSON(contents)}, backup.Save(args[0], file)
 	}))
 }
 
@@ -71,15 +69,6 @@ func backupOfDirectory(dir string) ([]byte, error) {
 	return backup.Encode(b), nil
 }
 
-func taken(b *catalog.Backup) string { return b.Time.Time().UTC().Format(time.RFC3339) }
-
-func contents(b *catalog.Backup) string {
-	return fmt.Sprintf("%s in %s, as of %s (cluster %016x, revision %d)",
-		report.Count(b.Tenants(), "tenant"), report.Count(len(b.Groups), "group"), taken(b), b.Cluster, b.Revision)
-}
-
-func contentsJSON(b *catalog.Backup) map[string]any {
-	return map[string]any{
-		"cluster": fmt.Sprintf("%016x", b.Cluster), "revision": b.Revision, "taken": taken(b), "groups": len(b.Groups), "tenants": b.Tenants(),
-	}
+func contentsJSON(c backup.Contents) map[string]any {
+	return map[string]any{"cluster": c.Cluster.Hex(), "revision": c.Revision, "taken": c.Taken, "groups": c.Groups, "tenants": c.Tenants}
 }

@@ -48,3 +48,16 @@ member to restart from those, if the others are gone for good and none of those 
 	})
 	root.AddCommand(family("member", "List, add, remove and replace members of the store", memberList(), memberAdd(), memberRemove(), memberReplace(), overrule, memberForgetReplaced()))
 }
+
+func memberForgetReplaced() *cobra.Command {
+	return change(&cobra.Command{
+		Use:   "forget-replaced",
+		Short: "Stop calling the members of the clusters that this one was restored from",
+		Long: `A restored cluster's members keep calling the old members' addresses, so that the old store
+halts if it ever starts again. This command ends those calls, and nothing can undo it.
+Run it only once the old members' disks have been destroyed.`,
+		Example: `  tso member forget-replaced`,
+	}, func(req *draft, _ []string) (string, error) {
+		return "the members call no earlier cluster now", req.ForgetReplaced(req.ctx)
+	})
+}

@@ -1,17 +1,18 @@
-package cli
+package restore
 
 import (
 	"context"
 	"fmt"
 	"strings"
-
-	"github.com/spf13/cobra"
+	"time"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/store"
 )
+
+// lookInterval is store.SupersedeInterval. To import that would link Raft into every program that uses package admin.
+const lookInterval = 250 * time.Millisecond
 
 // checkStopped returns an error if a member of a backup's cluster answers.
 func checkStopped(ctx context.Context, client admin.Client, b *catalog.Backup) error {
@@ -33,7 +34,7 @@ func whileStopped(ctx context.Context, client admin.Client, b *catalog.Backup, r
 		}
 	}
 	go func() {
-		for dial.Sleep(watching, store.SupersedeInterval) {
+		for dial.Sleep(watching, lookInterval) {
 			go look() // The last look may be stuck on a machine that was off.
 		}
 	}()
@@ -42,17 +43,4 @@ func whileStopped(ctx context.Context, client admin.Client, b *catalog.Backup, r
 		return context.Cause(watching)
 	}
 	return err
-}
-
-func memberForgetReplaced() *cobra.Command {
-	return change(&cobra.Command{
-		Use:   "forget-replaced",
-		Short: "Stop calling the members of the clusters that this one was restored from",
-		Long: `A restored cluster's members keep calling the old members' addresses, so that the old store
-halts if it ever starts again. This command ends those calls, and nothing can undo it.
-Run it only once the old members' disks have been destroyed.`,
-		Example: `  tso member forget-replaced`,
-	}, func(req *draft, _ []string) (string, error) {
-		return "the members call no earlier cluster now", req.ForgetReplaced(req.ctx)
-	})
 }

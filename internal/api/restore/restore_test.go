@@ -1,10 +1,11 @@
-package cli
+package restore
 
 import (
 	"strings"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/store"
 )
 
 func TestAdviceAllowsForWhatALaterRestoreAdds(t *testing.T) {
@@ -22,5 +23,11 @@ func TestAdviceAllowsForWhatALaterRestoreAdds(t *testing.T) {
 		if advice := adviceAfterAdvance(c.after, c.leastOffset); strings.Contains(advice, "keep this file") != c.warns {
 			t.Errorf("with a least offset of %d, the advice is: %s", c.leastOffset, advice)
 		}
+	}
+}
+
+func TestRestoreLooksForTheOldClusterAsOftenAsItsMembersWill(t *testing.T) {
+	if lookInterval != store.SupersedeInterval {
+		t.Errorf("it looks every %v; want %v", lookInterval, store.SupersedeInterval)
 	}
 }

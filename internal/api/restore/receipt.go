@@ -1,4 +1,4 @@
-package cli
+package restore
 
 import (
 	"errors"
@@ -25,8 +25,8 @@ type receipt struct {
 	At       stamp.Timestamp `cbor:"3,keyasint"`
 	Revision ids.Revision    `cbor:"4,keyasint"` // With Taken, it identifies the backup.
 	Taken    stamp.Timestamp `cbor:"5,keyasint"`
-	Given    advances        `cbor:"6,keyasint"` // What a restore of the same backup must cover.
-	After    advances        `cbor:"7,keyasint"` // What a restore of another must.
+	Given    Advances        `cbor:"6,keyasint"` // What a restore of the same backup must cover.
+	After    Advances        `cbor:"7,keyasint"` // What a restore of another must.
 }
 
 func receiptPath(file string, b *catalog.Backup) string {

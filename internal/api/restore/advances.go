@@ -1,4 +1,4 @@
-package cli
+package restore
 
 import (
 	"fmt"
@@ -12,15 +12,15 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// advances is a value of --advanced-to: the furthest that any tenant was advanced, and the furthest that some were.
-type advances struct {
+// Advances is a value of --advanced-to: the furthest that any tenant was advanced, and the furthest that some were.
+type Advances struct {
 	Any     stamp.Timestamp                  `cbor:"1,keyasint,omitempty"`
 	Tenants map[ids.TenantID]stamp.Timestamp `cbor:"2,keyasint,omitempty"`
 }
 
 // parseAdvances reads lists of "none", TIMESTAMP and TENANT=TIMESTAMP, with commas or line breaks between.
-func parseAdvances(lists []string) (advances, error) {
-	a := advances{Tenants: map[ids.TenantID]stamp.Timestamp{}}
+func parseAdvances(lists []string) (Advances, error) {
+	a := Advances{Tenants: map[ids.TenantID]stamp.Timestamp{}}
 	words := strings.FieldsFunc(strings.TrimSpace(strings.Join(lists, ",")), func(r rune) bool { return r == ',' || r == '\n' })
 	if len(words) == 0 {
 		words = []string{""} // An empty list must not pass for "none".
@@ -33,7 +33,7 @@ func parseAdvances(lists []string) (advances, error) {
 	return a, nil
 }
 
-func (a *advances) add(word string) error {
+func (a *Advances) add(word string) error {
 	if word == "none" {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (a *advances) add(word string) error {
 }
 
 // String returns the value as the flag takes it.
-func (a advances) String() string {
+func (a Advances) String() string {
 	var words []string
 	if a.Any != 0 {
 		words = append(words, fmt.Sprintf("%d", a.Any))
@@ -74,7 +74,7 @@ func (a advances) String() string {
 }
 
 // covers reports whether a takes every tenant as far as another does.
-func (a advances) covers(other advances) bool {
+func (a Advances) covers(other Advances) bool {
 	for tenant, to := range other.Tenants {
 		if max(a.Any, a.Tenants[tenant]) < to {
 			return false
@@ -84,7 +84,7 @@ func (a advances) covers(other advances) bool {
 }
 
 // since leaves out the targets that real time had passed by some date. They need no offset.
-func (a advances) since(date stamp.Timestamp) advances {
+func (a Advances) since(date stamp.Timestamp) Advances {
 	a.Tenants = maps.Clone(a.Tenants)
 	maps.DeleteFunc(a.Tenants, func(_ ids.TenantID, to stamp.Timestamp) bool { return to < date })
 	if a.Any < date {
@@ -94,9 +94,9 @@ func (a advances) since(date stamp.Timestamp) advances {
 }
 
 // after returns what a restore of another backup must be given, once b has been restored with a.
-func (a advances) after(b *catalog.Backup, now stamp.Timestamp) advances {
+func (a Advances) after(b *catalog.Backup, now stamp.Timestamp) Advances {
 	if b.Advances(a.Any) {
-		return advances{Any: b.AdvancedToAfter(a.Any, now)}
+		return Advances{Any: b.AdvancedToAfter(a.Any, now)}
 	}
 	named := a.since(b.Time)
 	for tenant, to := range named.Tenants {
