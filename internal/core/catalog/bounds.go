@@ -31,14 +31,14 @@ func (c *Catalog) Bounds() (low, high stamp.Timestamp) {
 // notePassed takes in the word of g's primary that it will issue nothing up to a value. That primary's key may have been stolen,
 // so its word counts only as far as the store's time.
 func (c *Catalog) notePassed(g *Group, passed stamp.Timestamp) {
-	if c.Version >= version.Bounds {
+	if c.Version >= version.Third {
 		g.Passed = max(g.Passed, min(passed, g.Ceiling, c.Time))
 	}
 }
 
 // passFloor counts g's floor as passed, unless g has a primary that may know only a lower one.
 func (c *Catalog) passFloor(g *Group) {
-	if c.Version >= version.Bounds && (g.Primary == "" || g.Promoted == c.Applied.Revision) {
+	if c.Version >= version.Third && (g.Primary == "" || g.Promoted == c.Applied.Revision) {
 		g.Passed = max(g.Passed, g.Floor)
 	}
 }

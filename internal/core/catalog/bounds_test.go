@@ -74,7 +74,7 @@ func TestMaximumCoversAdvancedAndDeletedTenants(t *testing.T) {
 }
 
 func TestNoGroupPassesAnythingBeforeTheUpgrade(t *testing.T) {
-	s := smallAt(t, version.Bounds-1)
+	s := smallAt(t, version.Third-1)
 	s.allPass(dawn)
 	if passed := s.Groups[1].Passed; passed != 0 {
 		t.Errorf("an older build could not read that a group has passed %d", passed)

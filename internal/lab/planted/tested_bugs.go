@@ -271,7 +271,7 @@ var testedBugs = []bug{
 		"if reply.Reason == wire.NoStore {", "if reply.Reason == wire.NoStore { return status.Error(codes.NotFound, \"\") }; if false {").
 		caughtBy("internal/api", "TestARefusalIsRetryableWhateverItsReason"),
 	plant("TiKV's client gets 16 bits of the counter", "api/pd/timestamps.go",
-		"Logical: int64(last.Counter())", "Logical: int64(uint16(last))").caughtBy("internal/api/pd", "TestEveryBitOfATimestampReachesTheClient"),
+		"Logical: int64(ts.Counter())", "Logical: int64(uint16(ts))").caughtBy("internal/api/pd", "TestEveryBitOfATimestampReachesTheClient"),
 	plant("a stream's reply loses its cluster", "net/convert/convert.go",
 		"Cluster: ids.ClusterID(p.Cluster), Verdict: verdict,", "Verdict: verdict,").caughtBy("internal/net/convert", "TestEveryFieldSurvivesTheRoundTrip"),
 	plant("a failed append moves the end of the log", "node/disk/disk.go",
