@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso"
@@ -23,6 +25,7 @@ type Status struct {
 	// Unconfirmed says that no leader answered, so that this is only what one member last knew.
 	Unconfirmed bool
 	Problems    []string // What is wrong, and what to do about it.
+	Witnesses   []string // The processes that hold the store up, because they remember what its disks lack. See Overrule.
 
 	Cluster         uint64 // The ID that WithCluster takes.
 	ClusterVersion  int
@@ -103,7 +106,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		Servers: report.List(seen.Servers, func(s report.Server) Server {
 			return Server{string(s.Address), s.Zone, s.State(), s.Name, s.Primaries, s.Rate}
 		}),
-		Groups: totals.Groups, Tenants: totals.Tenants, Transfers: totals.Transfers, BalancerPaused: seen.BalancerPaused,
+		Witnesses: convert.Strings[string](slices.Sorted(maps.Keys(seen.Store.Witnesses))),
+		Groups:    totals.Groups, Tenants: totals.Tenants, Transfers: totals.Transfers, BalancerPaused: seen.BalancerPaused,
 	}, nil
 }
 

@@ -26,8 +26,8 @@ tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 	cmd.Flags().Uint64Var(&tenants, "tenants", 0, "tenants to make")
 	overrule := cmd.Flags().Bool("overrule", false, overruleUsage)
 	root.AddCommand(change(cmd, func(req *draft, _ []string) (string, error) {
-		if *overrule && !req.dryRun {
-			if err := req.store.OverruleAll(req.ctx); err != nil {
+		if *overrule {
+			if err := req.OverruleAll(req.ctx); err != nil {
 				return "", err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	public "github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -34,7 +35,7 @@ member to restart from those, if the others are gone for good and none of those 
 		if err != nil {
 			return result{}, err
 		}
-		missed, err := store.Overrule(ctx, args)
+		missed, err := public.Over(store).Overrule(ctx, args...)
 		text := "overruled " + strings.Join(args, ", ")
 		if errors.Is(err, admin.ErrOthersUnknown) {
 			text += fmt.Sprintf(", but %v\nif there are others, repeat the command with exactly the present members in --store", err)
