@@ -47,6 +47,21 @@ func boundsByGRPC(r *rig.Rig, p *cluster.Process) boundsCall {
 	}
 }
 
+// inTurn asks each of some processes in turn, since any of them may be down. The result is for one goroutine.
+func inTurn(by func(*cluster.Process) boundsCall, processes []*cluster.Process) boundsCall {
+	var calls []boundsCall
+	for _, p := range processes {
+		calls = append(calls, by(p))
+	}
+	turn := 0
+	return func(ctx context.Context) (tso.Bounds, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		turn++
+		return calls[turn%len(calls)](ctx)
+	}
+}
+
 // boundsWatch asks for bounds in several ways, again and again.
 type boundsWatch struct {
 	r        *rig.Rig
@@ -98,16 +113,17 @@ func TestBoundsHoldByEveryProtocolThroughFaults(t *testing.T) {
 	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{})
 	agent := r.RunAgent()
+	byGRPC := func(p *cluster.Process) boundsCall { return boundsByGRPC(r, p) }
 	w := watchBounds(r, map[string]boundsCall{
 		"the Go client":    r.Dial().Bounds,
 		"a stream":         r.Dial(tso.WithStreamsOnly()).Bounds,
 		"package admin":    newClient(r).Bounds,
-		"a member's HTTP":  boundsByHTTP(r.Members()[0]),
-		"a server's HTTP":  boundsByHTTP(r.Servers()[0]),
+		"a member's HTTP":  inTurn(boundsByHTTP, r.Members()),
+		"a server's HTTP":  inTurn(boundsByHTTP, r.Servers()),
 		"the agent's HTTP": boundsByHTTP(agent),
-		"a member's gRPC":  boundsByGRPC(r, r.Members()[1]),
-		"a server's gRPC":  boundsByGRPC(r, r.Servers()[1]),
-		"the agent's gRPC": boundsByGRPC(r, agent),
+		"a member's gRPC":  inTurn(byGRPC, r.Members()),
+		"a server's gRPC":  inTurn(byGRPC, r.Servers()),
+		"the agent's gRPC": byGRPC(agent),
 	})
 	defer w.stop()
 	w.awaitEach("init")

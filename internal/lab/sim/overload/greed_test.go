@@ -47,9 +47,11 @@ func TestGreedyTenantsLeaveTheirNeighbourNearRealTime(t *testing.T) {
 
 func TestGroupThatIsAheadServesTheNeighbourAndReturnsToRealTimeDespiteGreed(t *testing.T) {
 	for name, putAhead := range map[string]func(s scene.Scenario){
-		"a failover": func(s scene.Scenario) {
+		"a failover to the running ceiling": func(s scene.Scenario) {
 			primary := s.GreedyPrimary()
 			primary.Kill()
+			s.Run(5 * sim.Milli) // Its last renewals arrive.
+			scene.Each(s.Members, func(m *sim.Machine) { m.Member().Grants.DistrustRenewals() })
 			s.FailOver(scene.Greedy, primary)
 		},
 		"handovers up to the horizon": func(s scene.Scenario) {

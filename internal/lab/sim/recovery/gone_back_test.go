@@ -304,6 +304,7 @@ func TestTwoRestoredMembersSendNothingBack(t *testing.T) {
 	restore := snapshotAll(s, restored)
 	side := []*sim.Machine{old, client, unaware}
 	reconnect := s.CutOff(side...)
+	scene.Each(sim.Where(s.Servers, func(m *sim.Machine) bool { return m != old }), func(m *sim.Machine) { m.BiasTime(time.Hour) }) // Or the clock would hide it.
 	s.FailOver(2, old)
 	before := s.Get(s.Clients[0], 2)
 	s.Run(100 * sim.Milli)
