@@ -39,8 +39,11 @@ const (
 	// SharedStrictness makes members tell each other of --strict, which then binds all that hear of it.
 	SharedStrictness = Third
 
-	// ClosingCeilings makes a planned change carry a bound on what its source took, and not the running ceiling.
+	// ClosingCeilings makes a planned change or a failover carry a bound on what its source took, and not the running ceiling.
 	ClosingCeilings = Third
+
+	// Bounds makes primaries say how far their groups have passed, so that the store can bound all later timestamps.
+	Bounds = Third
 
 	// Lanes lets servers ask members on how many cores they answer renewals, and renew so much more often.
 	Lanes = Third

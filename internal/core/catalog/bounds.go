@@ -14,12 +14,9 @@ import (
 // Bounds returns a value below all that calls will get if they begin from now on, and one that no tenant's values have exceeded.
 // The second is true only of a catalog that has applied every committed entry. There must be a group.
 func (c *Catalog) Bounds() (low, high stamp.Timestamp) {
-	low, high = math.MaxUint64, c.Watermark
+	low, high = math.MaxUint64, max(c.Watermark, c.HighestPast)
 	for _, g := range c.inOrder {
 		low, high = min(low, g.Passed), max(high, g.Ceiling)
-	}
-	for _, past := range c.DeletedAhead {
-		high = max(high, past)
 	}
 	offset := max(c.LeastOffset, c.highestOffset)
 	for tenant := range c.announced { // A suspended tenant may have been served with it, by an entry that a restart lost.
@@ -31,14 +28,14 @@ func (c *Catalog) Bounds() (low, high stamp.Timestamp) {
 // notePassed takes in the word of g's primary that it will issue nothing up to a value. That primary's key may have been stolen,
 // so its word counts only as far as the store's time.
 func (c *Catalog) notePassed(g *Group, passed stamp.Timestamp) {
-	if c.Version >= version.Third {
+	if c.Version >= version.Bounds {
 		g.Passed = max(g.Passed, min(passed, g.Ceiling, c.Time))
 	}
 }
 
 // passFloor counts g's floor as passed, unless g has a primary that may know only a lower one.
 func (c *Catalog) passFloor(g *Group) {
-	if c.Version >= version.Third && (g.Primary == "" || g.Promoted == c.Applied.Revision) {
+	if c.Version >= version.Bounds && (g.Primary == "" || g.Promoted == c.Applied.Revision) {
 		g.Passed = max(g.Passed, g.Floor)
 	}
 }

@@ -69,11 +69,11 @@ type Ledger struct {
 	// Uncompared is never changed in place. See noteUncompared.
 	Uncompared []uint64 `cbor:"83,keyasint,omitempty" since:"3"`
 
-	// Watermark is at or above every group value that a deleted tenant was given, unless that tenant is in DeletedAhead.
+	// Watermark is at or above every group value that a deleted tenant was given, unless that tenant is in Deletions.
 	// Every new tenant starts above the watermark. See watermark.go.
-	Watermark    stamp.Timestamp                  `cbor:"11,keyasint"`
-	DeletedAhead map[ids.TenantID]stamp.Timestamp `cbor:"27,keyasint,omitempty" since:"3"`
-	Horizon      Horizon                          `cbor:"4,keyasint"`
+	Watermark   stamp.Timestamp `cbor:"11,keyasint"`
+	HighestPast stamp.Timestamp `cbor:"27,keyasint,omitempty" since:"3"` // Of all the Deletions so far.
+	Horizon     Horizon         `cbor:"4,keyasint"`
 
 	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool         `cbor:"13,keyasint"`

@@ -6,7 +6,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // allowedShift is how far a planned change may move the time of a group that follows the clock.
@@ -125,36 +124,20 @@ func TestTenantDeletedAheadPassesItsLeadOnlyToItself(t *testing.T) {
 	s.servedAbove(5, 3, taken)
 }
 
-func TestWatermarkTakesOverARecordOnceTheClockHasCaughtUp(t *testing.T) {
+func TestWatermarkTakesOverARecordThatIsDropped(t *testing.T) {
 	const taken = dawn + 2*stamp.Second
 	s := small(t)
 	s.doWith(remove(5), "s1", took(1, taken))
-	s.wait(2 * stamp.Second)
-	s.doWith(remove(9), "s1", took(1, taken+stamp.Second))
-	if s.DeletedAhead[5] != 0 {
-		t.Error("the record is still there")
+	s.keepPast(span[ids.TenantID](100, maxDeletions), dawn)
+	if _, found := s.lastDeletionOf(5); found || len(s.Deletions) > maxDeletions {
+		t.Errorf("the record is still there, among %d", len(s.Deletions))
 	}
 	s.do(create(3, 5))
 	s.servedAbove(5, 3, taken)
 }
 
-func TestWatermarkCoversTheTenantsThatFindNoRoomForARecord(t *testing.T) {
-	const taken = dawn + 2*stamp.Second
-	s, many := small(t), span[ids.TenantID](100, maxDeletedAhead+1)
-	s.do(create(1, many...))
-	s.doWith(remove(many...), "s1", took(1, taken))
-	if len(s.DeletedAhead) > maxDeletedAhead {
-		t.Errorf("there are %d records", len(s.DeletedAhead))
-	}
-	s.do(create(3, 100))
-	s.servedAbove(100, 3, taken)
-}
-
 func TestManyTenantsDeletedAheadPassTheirLeadToNoOtherGroup(t *testing.T) {
-	if knownbug.Expect(t, `group 3 is \d+ ms ahead`) {
-		return
-	}
-	s, many := small(t), span[ids.TenantID](100, maxDeletedAhead+1)
+	s, many := small(t), span[ids.TenantID](100, 1025)
 	s.do(create(1, many...))
 	s.doWith(remove(many...), "s1", took(1, dawn+2*stamp.Second))
 	s.do(create(3, 99))

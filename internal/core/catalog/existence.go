@@ -18,6 +18,7 @@ type Deletion struct {
 	_      struct{} `cbor:",toarray"`
 	Tenant ids.TenantID
 	At     stamp.Timestamp
+	Past   stamp.Timestamp // Its closing ceiling: see watermark.go.
 }
 
 // Absence is what a catalog can say of some tenants that it does not have.
@@ -44,20 +45,6 @@ func (c *Catalog) AbsenceOf(tenants []ids.TenantID) (a Absence) {
 		a.Bound = c.BoundOfDeleted(tenants)
 	}
 	return a
-}
-
-// recordDeletions remembers that some tenants have just been deleted, and drops the oldest records if there is no room.
-func (c *Catalog) recordDeletions(tenants []ids.TenantID) {
-	if c.Version < version.CommandOutcomes {
-		return
-	}
-	for _, tenant := range tenants {
-		c.Deletions = append(c.Deletions, Deletion{Tenant: tenant, At: c.Time})
-		c.deletions.add(tenant)
-	}
-	excess := max(0, len(c.Deletions)-maxDeletions)
-	c.Deletions = c.Deletions[excess:]
-	c.deletions.drop(excess)
 }
 
 // Unchanged returns, in order, the tenants that a Create finds made or a Delete finds gone, unless an earlier attempt at

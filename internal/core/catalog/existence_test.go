@@ -115,7 +115,7 @@ func TestABoundIsGivenOnlyForTenantsThatTheClusterHasDeleted(t *testing.T) {
 func TestTheOldestDeletionsAreForgotten(t *testing.T) {
 	s := small(t)
 	s.kept = nil
-	s.recordDeletions(span[ids.TenantID](100, maxDeletions+1))
+	s.keepPast(span[ids.TenantID](100, maxDeletions+1), dawn)
 	if a := s.AbsenceOf([]ids.TenantID{100, 101}); len(s.Deletions) != maxDeletions || !slices.Equal(a.Unknown, []ids.TenantID{100}) {
 		t.Errorf("the catalog has %d records, and says %+v", len(s.Deletions), a)
 	}
@@ -126,14 +126,14 @@ func TestATenantThatWasDeletedTwiceIsKnownByItsLatestRecord(t *testing.T) {
 	s.kept = nil
 	for _, tenants := range [][]ids.TenantID{{100, 101}, {102}, {100}, span[ids.TenantID](1000, maxDeletions-2)} {
 		s.wait(hour)
-		s.recordDeletions(tenants)
+		s.keepPast(tenants, dawn)
 	}
 	clone, loaded := s.Clone(), assert.Must(Load(s.Snapshot()))
 	for name, c := range map[string]*Catalog{"catalog": s.Catalog, "clone": clone, "snapshot": loaded} {
 		if a := c.AbsenceOf([]ids.TenantID{100, 101, 102, 1000}); a.Since != dawn+2*hour || !slices.Equal(a.Unknown, []ids.TenantID{101}) {
 			t.Errorf("the %s says %+v", name, a)
 		}
-		c.recordDeletions([]ids.TenantID{101})
+		c.keepPast([]ids.TenantID{101}, dawn)
 		if a := c.AbsenceOf([]ids.TenantID{100, 101, 102}); a.Since != dawn+3*hour || !slices.Equal(a.Unknown, []ids.TenantID{102}) {
 			t.Errorf("after one more deletion, the %s says %+v", name, a)
 		}

@@ -139,7 +139,7 @@ func Largest(t testing.TB) *Catalog {
 	for _, g := range s.Groups {
 		g.Epoch, g.SplitFrom = math.MaxUint64, math.MaxUint64 // No test can run for long enough to make these so long.
 	}
-	s.recordDeletions(span(newTenant, maxDeletions))
+	s.keepPast(span(newTenant, maxDeletions), dawn)
 	for i := range s.Accepted {
 		s.Accepted[i].Unchanged = s.Accepted[i].Tenants
 	}

@@ -24,8 +24,8 @@ func (s *fixture) refuses(op Operation, mention string) {
 // Each deleted tenant of a group that was ahead once left a record, until the snapshot could not be loaded.
 func TestTenantsThatComeAndGoLeaveNothingBehind(t *testing.T) {
 	s := small(t)
-	s.kept = nil                                               // The next line is in no log.
-	s.recordDeletions(span[ids.TenantID](1<<41, maxDeletions)) // So that each further record must displace one.
+	s.kept = nil                                              // The next line is in no log.
+	s.keepPast(span[ids.TenantID](1<<41, maxDeletions), dawn) // So that each further record must displace one.
 	var sizes []int
 	for round := range ids.TenantID(20) {
 		tenants := span(1<<40+round*1000, 1000)

@@ -46,7 +46,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 // frozen returns a copy that shares nothing that Apply changes in place. The lists that it leaves alone are replaced whole.
 func (l Ledger) frozen() *Ledger {
 	l.Deletions, l.Merges, l.Trail.Digests = slices.Clip(l.Deletions), slices.Clip(l.Merges), slices.Clip(l.Trail.Digests) // Only appended to.
-	l.Boots, l.Creations, l.DeletedAhead = maps.Clone(l.Boots), maps.Clone(l.Creations), maps.Clone(l.DeletedAhead)
+	l.Boots, l.Creations = maps.Clone(l.Boots), maps.Clone(l.Creations)
 	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
 	for i, t := range l.Transfers {
 		l.Transfers[i] = new(*t)

@@ -59,7 +59,7 @@ func BenchmarkSteps(b *testing.B) {
 func BenchmarkDeletions(b *testing.B) {
 	s, next := small(b), ids.TenantID(1000)
 	record := func(n int) {
-		s.recordDeletions(span(next, n))
+		s.keepPast(span(next, n), dawn)
 		next += ids.TenantID(n)
 	}
 	record(maxDeletions)

@@ -6,39 +6,36 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 )
 
-// A tenant that is created may have been deleted before, and must continue above its past. One watermark stands for the pasts of
-// nearly all deleted tenants. But every creation lifts a group to it, so it would spread one group's lead to all the others.
-// A tenant that is deleted ahead of the clock therefore has a record of its own, until the clock has caught up.
+// A tenant that is created may have been deleted before, and must continue above its past. One watermark could stand for the
+// pasts of all deleted tenants. But every creation lifts a group to it, so it would spread one group's lead to all the others.
+// Each tenant's past therefore stays in the record of its deletion, and passes to the watermark only when that is dropped.
 
-// maxDeletedAhead bounds those records. It has room for 100 deletions a second through the longest lead, though every group has it.
-const maxDeletedAhead = 1024
-
-// keepPast remembers the closing ceiling of tenants that are being deleted.
+// keepPast records the deletion of some tenants, with their closing ceiling. It drops the oldest records if there is no room.
 func (c *Catalog) keepPast(tenants []ids.TenantID, closing stamp.Timestamp) {
-	present := c.Time + timeMargin
-	for tenant, past := range c.DeletedAhead {
-		if past <= present {
-			c.Watermark = max(c.Watermark, past)
-			delete(c.DeletedAhead, tenant)
-		}
-	}
-	if closing <= present || len(c.DeletedAhead)+len(tenants) > maxDeletedAhead || c.Version < version.ClosingCeilings {
+	if c.Version < version.CommandOutcomes {
 		c.Watermark = max(c.Watermark, closing)
 		return
 	}
-	if c.DeletedAhead == nil {
-		c.DeletedAhead = map[ids.TenantID]stamp.Timestamp{}
-	}
+	c.HighestPast = max(c.HighestPast, closing)
 	for _, tenant := range tenants {
-		c.DeletedAhead[tenant] = closing
+		c.Deletions = append(c.Deletions, Deletion{Tenant: tenant, At: c.Time, Past: closing})
+		c.deletions.add(tenant)
 	}
+	excess := max(0, len(c.Deletions)-maxDeletions)
+	for _, dropped := range c.Deletions[:excess] {
+		c.Watermark = max(c.Watermark, dropped.Past)
+	}
+	c.Deletions = c.Deletions[excess:]
+	c.deletions.drop(excess)
 }
 
 // pastOf returns a group value that none of some tenants had passed when it was last deleted.
 func (c *Catalog) pastOf(tenants ...ids.TenantID) stamp.Timestamp {
 	past := c.Watermark
 	for _, tenant := range tenants {
-		past = max(past, c.DeletedAhead[tenant])
+		if at, found := c.lastDeletionOf(tenant); found {
+			past = max(past, c.Deletions[at].Past)
+		}
 	}
 	return past
 }

@@ -38,5 +38,5 @@ var closingBugs = []bug{
 	plant("the bound of a deletion leaves out a closing ceiling that is ahead", "core/catalog/offsets.go",
 		"c.pastOf(tenant)", "c.Watermark").caughtBy("internal/core/catalog", deletedAhead),
 	plant("a deleted tenant's closing ceiling is dropped without lifting the watermark", "core/catalog/watermark.go",
-		"c.Watermark = max(c.Watermark, past)", "").caughtBy("internal/core/catalog", "TestWatermarkTakesOverARecordOnceTheClockHasCaughtUp"),
+		"c.Watermark = max(c.Watermark, dropped.Past)", "_ = dropped").caughtBy("internal/core/catalog", "TestWatermarkTakesOverARecordThatIsDropped"),
 }

@@ -58,7 +58,7 @@ var boundsBugs = []bug{
 	plant("the bounds leave out offsets", "core/catalog/bounds.go",
 		"max(c.LeastOffset, c.highestOffset)", "c.LeastOffset"),
 	plant("the bounds leave out a tenant that was deleted ahead of the clock", "core/catalog/bounds.go",
-		"high = max(high, past)", "_ = past").caughtBy("internal/core/catalog", "TestMaximumCoversAdvancedAndDeletedTenants"),
+		", c.HighestPast)", ")").caughtBy("internal/core/catalog", "TestMaximumCoversAdvancedAndDeletedTenants"),
 	plant("a member gives the bounds without a read", "core/store/bounds.go",
 		"m.onceCurrent(reads.Ceilings, request, asker, m.answerBounds)", "_ = reads.Ceilings; m.answerBounds(request, asker)").
 		caughtBy(simulator+"commands", "TestStaleMemberGivesNoMaximumThatATenantHasExceeded"),
