@@ -63,6 +63,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 - [Transfers without a coordinator](decisions/transfers.md) †
 - [Planned changes carry a closing ceiling](decisions/closing-ceilings.md)
+- [A failover carries a closing ceiling too](decisions/failover-ceilings.md)
+- [The bounds of all tenants' timestamps](decisions/bounds.md)
 - [What transfers cost](decisions/transfer-figures.md) †
 - [The balancer](decisions/placement.md) †
 - [Fewer rules in the balancer](decisions/smaller.md) †
@@ -296,6 +298,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Real time
 
+- [A creation took the lead of tenants that had just been deleted](bugs/mass-deletion-lead.md)
 - [The first servers to answer decided the time of a restart](bugs/first-clocks-decide.md)
 - [Two clocks that were fast in turn dragged timestamps ahead](bugs/fast-clocks-in-turn.md)
 - [Two fast clocks of six dragged a restart ahead](bugs/two-fast-clocks-of-six.md)

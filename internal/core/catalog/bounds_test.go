@@ -49,11 +49,14 @@ func TestNewIssuerStartsAboveTheMinimumThoughTheClocksWereSetBack(t *testing.T) 
 	}
 	for name, change := range changes {
 		s := small(t)
-		s.allPass(dawn)
+		s.allPass(0) // It raises the ceilings.
+		s.now += stamp.Second
+		s.allPass(s.now)
+		low := s.minimum()
 		s.now -= stamp.Second / 2
 		change(s, &Closing{})
-		if floor := s.GroupOf(5).Floor; floor < dawn {
-			t.Errorf("after a %s, the tenant may get %d below the minimum", name, dawn-floor)
+		if floor := s.GroupOf(5).Floor; floor < low || low <= s.now {
+			t.Errorf("after a %s at %d, the floor is %d, and the minimum was %d", name, s.now, floor, low)
 		}
 	}
 }
@@ -74,7 +77,7 @@ func TestMaximumCoversAdvancedAndDeletedTenants(t *testing.T) {
 }
 
 func TestNoGroupPassesAnythingBeforeTheUpgrade(t *testing.T) {
-	s := smallAt(t, version.Third-1)
+	s := smallAt(t, version.Bounds-1)
 	s.allPass(dawn)
 	if passed := s.Groups[1].Passed; passed != 0 {
 		t.Errorf("an older build could not read that a group has passed %d", passed)

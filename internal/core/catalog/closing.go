@@ -9,6 +9,7 @@ import (
 // A group's ceiling runs up to Lead ahead of its values, so tenants that continue above it jump by seconds. A primary that
 // stops in good order can spare them that, by saying what it has taken. The entry that gives them a new issuer then saves and
 // carries a closing ceiling, which is just above all that they can have received. spec/closing.pml models this.
+// If a primary fails, the store's members speak for it: see taken.go.
 
 // Closing is a primary's report of how far its groups have counted. It goes with Fenced, for the groups that are sealed up to
 // there, and with Leave, for all.

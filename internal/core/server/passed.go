@@ -11,7 +11,7 @@ import (
 // A skip may be told only once a later round is exclusive, because another clone of this server's memory has not made it.
 func (s *Server) skipToRealTime() (passed stamp.Timestamp) {
 	c := &s.current
-	if s.view.Version < version.Third || c.exclusive < c.skippedBefore {
+	if s.view.Version < version.Bounds || c.exclusive < c.skippedBefore {
 		return 0
 	}
 	passed, c.skippedBefore = stamp.Max, c.holder.Next()

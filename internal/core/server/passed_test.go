@@ -12,7 +12,7 @@ import (
 // Until that round, another clone of the server's memory may issue the values that this one has skipped.
 func TestSkipIsToldOnlyAfterAnExclusiveRound(t *testing.T) {
 	s := beginAtRest(t)
-	s.view.Version = version.Third
+	s.view.Version = version.Bounds
 	p := s.current.primaries[1]
 	later := p.Last() + stamp.Millisecond
 	p.Lift(0, later+stamp.Second)

@@ -25,7 +25,7 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 }
 
 func (m *Member) answerBounds(request wire.Request, asker msg.Asker) {
-	if m.catalog.Version < version.Third {
+	if m.catalog.Version < version.Bounds {
 		m.refuse(request, asker, wire.OldVersion)
 		return
 	}

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -110,6 +111,8 @@ func failAfterSilence(s scene.Scenario, before stamp.Timestamp, meanwhile func()
 	old := s.Primary(1)
 	scene.Each(s.Servers, (*sim.Machine).Pause)
 	meanwhile()
+	scene.Each(slices.Concat(s.Members, s.Servers), func(m *sim.Machine) { m.SetWall(-time.Hour) }) // Or the clock would hide a low ceiling.
+	s.Run(2 * time.Second)
 	s.Expect(s.Primary(1) == old, "the server was dismissed too soon, so this test proves nothing")
 	for _, m := range sim.Where(s.Servers, func(m *sim.Machine) bool { return m != old }) {
 		m.Kill()

@@ -1,0 +1,40 @@
+# The bounds of all tenants' timestamps
+
+Date: 2027-01-08
+
+- **Problem.** Garbage collection needs a timestamp below every later one, and a backup one above every earlier one.
+  TiKV's client asks for the first as `GetMinTS`, and was refused.
+- **Choice.** Each routine raise says how far the server's groups have skipped. The minimum is the least of those, and the
+  maximum is the highest ceiling plus the highest offset. Any member answers after a read.
+- **Deciding figure.** With 10 million tenants in 20,000 groups, working them out takes 0.11 ms, at most once for each log
+  entry (`go test ./internal/core/catalog -run xx -bench Steps/bounds`, on shared cores). In the simulator the minimum was
+  up to 2.0 s behind. The maximum was up to 3.0 s ahead, or 6.0 s after a restart of the store.
+
+---
+
+## The minimum
+
+| option | why not |
+|---|---|
+| the store's time, less a margin | Values follow a server's reading of the time, which can lag or go back. |
+| the lowest floor | An idle group's floor stands still. And a primary may not have heard that its floor has risen. |
+| ask every primary | One silent server would stop the call, and each call would cost the fleet. |
+| a minimum in every grant | It needs a check on each request's path, and a majority that has applied it. |
+| **primaries skip, and say so** | It is up to 2 s old, since a skip is told by the next raise. It adds no log entry. |
+
+Two rules were not obvious, and [the model](../../spec/bounds.pml) needs both. A skip may be told only after an exclusive
+round, since a clone has not made it. And a closing ceiling must cover it, or clocks that were set back would take a
+successor below it.
+
+## The maximum
+
+The horizon would give it with no pass over the groups, but is 2 s further ahead, and a ceiling can exceed it slightly.
+
+The existing read passes over raises that are saved and not applied, since no earlier question depended on a ceiling. This
+one must wait for them. So there are no bounds while the store cannot commit.
+
+## How it travels
+
+A separate gRPC call in the Go client would have needed its own retries, choice of cluster, milestones and revocation
+checks. Instead a call for bounds is a call for tenant 0, which never has a route, and so reaches the store as an unknown
+tenant's does. Servers and agents forward it as they do any other.
