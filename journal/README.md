@@ -34,6 +34,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Who decides that a server is dead](decisions/leases.md) †
 - [From a lease of 3 s to one of 250 ms](decisions/failover.md) †
 - [A lease that adapts](decisions/adaptive-lease.md) †
+- [Failing over on evidence: closed connections, lost zones and slow links](decisions/quick-failover.md)
 - [What a lease costs](decisions/lease-cost.md) †
 - [A path of their own for renewals](decisions/grants.md) †
 - [Half-broken members, and successors that fail](decisions/half-broken.md) †

@@ -20,6 +20,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Cost.** When over three primaries die at once, as with a zone, most of their groups wait 0.9 s, where it was about
   0.1 s. So does every failover for the next 10 to 20 s, and for as long as two servers stay in trouble. A busy server
   on a bad link can then keep its groups for 10 s, and not 2. The log's commands have a new field.
+- **Superseded in part.** A lost zone is now [told from an overload](../decisions/quick-failover.md).
 - **Tests.** `TestServersThatStallLoseOnlyAFewOfTheirPlaces`, `TestPatientMemberLeavesABusyServerAloneForATime` and
   `TestHealthiestServerDoesNotInheritEveryGroup` show the bug. The other scenarios in `allowance_test.go` bound the
   cost: with the allowance spent, eight of twelve servers and then two successors die, and service takes 3.3 s, or 6.1 s
