@@ -72,6 +72,7 @@ func TestServerRestoredWithinTheReplyWindowRepeatsNothing(t *testing.T) {
 	getMany(s, first)
 	old.Perform(process.Leave)
 	s.Until("it is dismissed", func() bool { return s.Catalog().Servers[old.Address].State == catalog.Dismissed })
+	s.Until("the original has heard so", process.Left) // Otherwise the news could reach the restored copy.
 	s.After(time.Second, s.CutOff(old, second))
 	process.restore(true)
 	s.Get(second, 2)
