@@ -34,7 +34,11 @@ func (c *Catalog) checkConflicts(op Operation) *Error {
 
 // checkQueue returns a Busy error if the queue of transfers has no room for more.
 func (c *Catalog) checkQueue(more []*Transfer) *Error {
-	if len(more) > 0 && (len(c.Transfers)+len(more) > maxTransfers || tenantsOf(c.Transfers)+tenantsOf(more) > maxTransferTenants) {
+	all, tenants := slices.Concat(c.Transfers, more), 0
+	for _, t := range all {
+		tenants += len(t.Tenants)
+	}
+	if len(more) > 0 && (len(all) > maxTransfers || tenants > maxTransferTenants) {
 		return busy("%d transfers are queued already", len(c.Transfers))
 	}
 	return nil

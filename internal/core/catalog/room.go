@@ -68,9 +68,6 @@ func (c *Catalog) checkRoom(transfers []*Transfer) *Error {
 	if len(transfers) == 0 || !transfers[0].is(Split, Move, Merge) {
 		return nil
 	}
-	if c.surelyFit(transfers) {
-		return nil
-	}
 	switch t, expected := transfers[0], c.forecast(transfers...); {
 	case t.Kind == Split && expected.groups > MaxGroups:
 		return refuse("merge some first", "a cluster has %d groups at most", MaxGroups)
@@ -78,23 +75,6 @@ func (c *Catalog) checkRoom(transfers []*Transfer) *Error {
 		return groupFull(t.Target)
 	}
 	return nil
-}
-
-// surelyFit reports whether moves fit their target even if every queued tenant went there too. A forecast for each of the
-// balancer's hundreds of moves would take many milliseconds.
-func (c *Catalog) surelyFit(moves []*Transfer) bool {
-	target := moves[0].Target
-	most := c.tenants[target].Len() + tenantsOf(c.Transfers) + tenantsOf(moves)
-	mergesInto := func(t *Transfer) bool { return t.Target == target && t.Kind == Merge }
-	return moves[0].Kind == Move && most <= MaxGroupTenants && !slices.ContainsFunc(c.Transfers, mergesInto)
-}
-
-// tenantsOf counts the tenants that transfers name.
-func tenantsOf(transfers []*Transfer) (tenants int) {
-	for _, t := range transfers {
-		tenants += len(t.Tenants)
-	}
-	return tenants
 }
 
 func groupFull(id ids.GroupID) *Error {

@@ -3,10 +3,10 @@ package placement
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -115,21 +115,21 @@ func TestFollowingRespectsPinsSplitsAndAnOperatorsLatestChoice(t *testing.T) {
 	}
 }
 
-// BenchmarkFollowing times the busiest round, and the entry that starts its moves.
-func BenchmarkFollowing(b *testing.B) {
-	s := beginRegion(b, 60, 20_000, 400_000, 3_000_000)
-	s.deal(zoneNames...)
-	s.pass(minReports + 1)
-	var planning, applying time.Duration
-	for range b.N {
-		s.report()
-		began := time.Now()
-		plan := s.plan(routine)
-		planned := time.Now()
-		s.commit(catalog.Command{Submit: &catalog.Submit{Operations: plan}})
-		planning, applying = planning+planned.Sub(began), applying+time.Since(planned)
-		s.do()
+func TestAMoveThatHasYetToStartUndoesNoLaterCommand(t *testing.T) {
+	for _, command := range []catalog.Operation{
+		{Kind: catalog.Pin, Groups: []ids.GroupID{1}}, {Kind: catalog.Pin, Groups: []ids.GroupID{2}},
+		{Kind: catalog.Handover, Groups: []ids.GroupID{2}, Server: "s3"}, {Kind: catalog.Merge, Groups: []ids.GroupID{2}, Target: 3},
+		{Kind: catalog.Move, Tenants: []ids.TenantID{1}, Target: 3}, {Kind: catalog.Delete, Tenants: []ids.TenantID{1}},
+	} {
+		s := beginAt(t, version.Homes, 3, 3, 5, 10)
+		overtaken := catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{1}, Groups: []ids.GroupID{1}, Target: 2}
+		other := catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{4}, Groups: []ids.GroupID{4}, Target: 5}
+		var backlog Backlog
+		first := backlog.Begin(s.Catalog, append(slices.Repeat([]catalog.Operation{other}, batchMoves+1), overtaken))
+		s.now += stamp.Millisecond
+		s.do(command)
+		if next := backlog.TakeBatch(s.Catalog); len(first) != batchMoves || len(next) != 1 || next[0].Target != other.Target || !backlog.Empty() {
+			t.Errorf("after %d moves and a %s, the next batch is %+v; want only the move that it does not concern", len(first), command.Kind, next)
+		}
 	}
-	b.ReportMetric(planning.Seconds()*1000/float64(b.N), "ms/plan")
-	b.ReportMetric(applying.Seconds()*1000/float64(b.N), "ms/entry")
 }

@@ -13,7 +13,7 @@ import (
 
 const zoneRoundTrip = 4 * sim.Milli
 
-// region is a world of three zones, in which each tenant has one client. No client is told its zone.
+// region is a world of three zones, in which each tenant has one client.
 type region struct {
 	scene.Scenario
 	zones [3][]*sim.Machine
