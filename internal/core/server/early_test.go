@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -27,7 +26,7 @@ func (s *fixture) grantEach(renewals []msg.Addressed) {
 }
 
 func grantOf(r *msg.Renew) *msg.Grant {
-	return &msg.Grant{Incarnation: r.Incarnation, Round: r.Round, Nonce: r.Nonce, Link: r.Links.Last(), CanCommit: true}
+	return &msg.Grant{Incarnation: r.Incarnation, Round: r.Round, Nonce: r.Nonce, Link: r.Links.Last(), CanCommit: true, Lanes: lease.MaxLanes}
 }
 
 // askTogether makes some requests in one batch, and returns the renewals that they bring.
@@ -90,44 +89,38 @@ func TestRoundsOverlapAndEachConfirmsOnlyTheRequestsBeforeIt(t *testing.T) {
 func TestRoundsDoNotOverlapAfterALoss(t *testing.T) {
 	s := beginOnPath(t, 2*time.Millisecond)
 	s.store.pacer.NoteLost(s.at)
-	first := s.askTogether(busyRound)
+	first := s.askTogether(8)
 	s.at = s.at.Add(time.Millisecond)
 	if second := s.askTogether(1); len(first) != len(members) || len(second) > 0 {
 		t.Errorf("sent %d renewals, and then %d; want one round to all", len(first), len(second))
 	}
 }
 
-func TestBusyServerAsksABareMajorityAndSoonTheRestIfOneIsSilent(t *testing.T) {
-	for name, prompt := range map[string]func(*fixture) []msg.Addressed{
-		"more requests come": func(s *fixture) []msg.Addressed {
-			s.at = s.at.Add(2 * time.Millisecond)
-			return s.askTogether(busyRound)
-		},
-		"none comes": func(s *fixture) []msg.Addressed { s.pass(s.Deadline().Sub(s.at)); return s.takeRenewals() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := beginOnPath(t, time.Millisecond)
-			began, narrow := s.at, s.askTogether(busyRound)
-			if len(narrow) != len(members)-1 {
-				t.Fatalf("sent %d renewals; want a bare majority", len(narrow))
-			}
-			silent := func(m msg.Addressed) bool { return m.To == ids.Address("a") }
-			s.grantEach(slices.DeleteFunc(narrow, silent))
-			s.expectIssued(0)
-			s.grantEach(slices.DeleteFunc(prompt(s), silent))
-			if waited := s.at.Sub(began); len(s.takeAnswers()) < busyRound || waited > time.Millisecond+narrowPatience {
-				t.Errorf("after %v, the other members have not confirmed the requests", waited)
-			}
-		})
-	}
-}
-
-func TestPauseBehindAQueueEndsOnceARoundIsFull(t *testing.T) {
+// beginBehindAQueue returns a server whose rounds have met a long queue and a loss, at a port that takes some time for each packet.
+func beginBehindAQueue(t *testing.T, packetTime time.Duration) *fixture {
 	s := beginOnPath(t, time.Millisecond)
+	renewals := s.askTogether(1)
 	s.store.pacer.NoteLost(s.at)
 	for range 10 {
 		s.store.pacer.NoteGranted(s.at, 10*time.Millisecond)
 	}
+	for i := range renewals {
+		s.at = s.at.Add(packetTime)
+		s.grantEach(renewals[i : i+1])
+	}
+	s.expectIssued(1)
+	return s
+}
+
+func TestQueueAtAQuickPortBringsNoLongPause(t *testing.T) {
+	s := beginBehindAQueue(t, 10*time.Microsecond)
+	s.at = s.at.Add(200 * time.Microsecond)
+	s.grantEach(s.askTogether(1))
+	s.expectIssued(1)
+}
+
+func TestPauseBehindAQueueEndsOnceARoundIsFull(t *testing.T) {
+	s := beginBehindAQueue(t, time.Millisecond)
 	if renewals := s.askTogether(10); len(renewals) > 0 {
 		t.Fatal("a round for a few requests did not pause")
 	}
@@ -135,36 +128,16 @@ func TestPauseBehindAQueueEndsOnceARoundIsFull(t *testing.T) {
 	s.expectIssued(30)
 }
 
-func TestServerRenewsAsOftenAsAMajorityHasLanesFor(t *testing.T) {
-	roundsWith := func(v version.Cluster, lanes map[ids.Address]uint64) (rounds int) {
-		s := beginAtRest(t)
-		s.view.Version = v
-		for end := s.at.Add(10 * time.Millisecond); s.at < end; s.at = s.at.Add(2 * time.Microsecond) {
-			renewals := s.askTogether(1)
-			rounds += min(len(renewals), 1)
-			for _, m := range renewals {
-				grant := grantOf(m.Message.Renew)
-				if m.Message.Renew.AsksLanes {
-					grant.Lanes = lanes[m.To]
-				}
-				s.Step(s.at, m.To, &msg.Message{Grant: grant})
-			}
-		}
-		return rounds
+func TestServerKeepsToItsShareOfRenewalsHoweverManyLanesMembersHave(t *testing.T) {
+	s, rounds := beginAtRest(t), 0
+	s.view.Version = version.Lanes
+	for end := s.at.Add(10 * time.Millisecond); s.at < end; s.at = s.at.Add(2 * time.Microsecond) {
+		renewals := s.askTogether(1)
+		rounds += min(len(renewals), 1)
+		s.grantEach(renewals)
 	}
-	const share = lease.LaneRate / 100 / 2 // Of one lane, in 10 ms, among two servers.
-	for _, c := range []struct {
-		version version.Cluster
-		lanes   map[ids.Address]uint64
-		want    int
-	}{
-		{version.Lanes - 1, map[ids.Address]uint64{"a": 4, "b": 4, "c": 4, "d": 4}, share},
-		{version.Lanes, map[ids.Address]uint64{"a": 1, "b": 1, "c": 4, "d": 4}, share},
-		{version.Lanes, map[ids.Address]uint64{"a": 4, "b": 3, "c": 3, "d": 3}, 3 * share},
-		{version.Lanes, map[ids.Address]uint64{"a": 99, "b": 99, "c": 99, "d": 99}, lease.MaxLanes * share},
-	} {
-		if got := roundsWith(c.version, c.lanes); got < c.want*9/10 || got > c.want*11/10 {
-			t.Errorf("at version %d, with the lanes %v: %d rounds; want about %d", c.version, c.lanes, got, c.want)
-		}
+	const share = lease.LaneRate / 100 / 2 // In 10 ms, among two servers.
+	if rounds < share*9/10 || rounds > share*11/10 {
+		t.Errorf("%d rounds; want about %d", rounds, share)
 	}
 }

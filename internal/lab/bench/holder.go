@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -33,18 +32,20 @@ type holder struct {
 	address     string
 	incarnation ids.Incarnation
 
-	mu       sync.Mutex
-	lease    *lease.Holder
-	pacer    lease.Pacer
-	windows  []lease.Window // One for each member.
-	lanes    []uint64       // Likewise.
-	cluster  ids.ClusterID
-	seen     ids.Position
-	proposed clock.Instant // When the holder last tried to register.
-	began    clock.Instant // When the latest round began.
-	waiting  bool          // For the pacer.
-	buffer   []byte
-	counts   holderCounts
+	mu            sync.Mutex
+	lease         *lease.Holder
+	pacer         lease.Pacer
+	gathered      gatheredRounds
+	windows       []lease.Window // One for each member.
+	lanes         []uint64       // Likewise.
+	cluster       ids.ClusterID
+	seen          ids.Position
+	proposed      clock.Instant // When the holder last tried to register.
+	began         clock.Instant // When the latest round began.
+	answeredBegan clock.Instant // When the latest round began that noteRound has counted.
+	waiting       bool          // For the pacer.
+	buffer        []byte
+	counts        holderCounts
 }
 
 // holders is what all the holders share.
@@ -62,6 +63,8 @@ type holderCounts struct {
 	answers    int             // Datagrams from members, or from echoes.
 	lapses     int             // Routine rounds that found the lease run out.
 	longestGap time.Duration   // From the start of one granted round until the next was granted. The lease must be longer.
+	covered    time.Duration   // The time between the starts of the rounds that were answered.
+	waited     float64         // The integral over that time of how long a request would have waited, in square seconds.
 	roundTrips []time.Duration // Until a majority had granted, for each round that was granted before the next began.
 }
 
@@ -105,6 +108,7 @@ func (h *holder) tick() {
 	case !h.lease.Holds(now):
 		h.counts.lapses++
 	}
+	h.locateStore()
 	h.beginRound(now, false)
 }
 
@@ -118,10 +122,10 @@ func (h *holder) register(now clock.Instant) {
 func (h *holder) beginRound(now clock.Instant, early bool) {
 	renew := msg.Renew{
 		Incarnation: h.incarnation, Length: h.length, Nonce: lease.Nonce(rand.Uint64()), Completed: h.lease.Completed(), View: h.seen, Ready: true,
-		AsksLanes: true,
+		AsksLanes: true, Links: lease.Links{onlyLink},
 	}
 	renew.Round, h.began = h.lease.Begin(now, renew.Nonce, h.length), now
-	h.pacer.NoteBegun(now, h.count, quorum.Highest(slices.Clone(h.lanes)))
+	h.pacer.NoteBegun(now, h.count)
 	var buffer [256]byte
 	payload := (&msg.Message{Cluster: h.cluster, Renew: &renew}).AppendLease(buffer[:0])
 	for i, member := range h.members {
@@ -155,9 +159,14 @@ func (h *holder) receive(member int, datagram []byte) {
 	if err != nil || member < 0 {
 		return
 	}
+	if msg.IsReceipts(payload) {
+		h.takeReceipts(member, payload)
+		return
+	}
 	var grant msg.Grant
 	cluster, err := grant.Decode(payload)
 	if err != nil {
+		h.takeLocation(payload)
 		return
 	}
 	h.cluster, h.seen = cluster, ids.Later(h.seen, grant.Changed)
@@ -173,8 +182,22 @@ func (h *holder) receive(member int, datagram []byte) {
 	if grant.Round != h.lease.Next()-1 {
 		return
 	}
-	h.counts.roundTrips = append(h.counts.roundTrips, now.Sub(h.began))
+	if h.gathers() {
+		h.offerWhenDue(now)
+		return
+	}
+	h.noteRound(now, h.began)
 	h.renewEarly(now)
+}
+
+// noteRound counts a round that a majority has answered. A request that came just after the round before has waited for this one.
+func (h *holder) noteRound(now, began clock.Instant) {
+	h.counts.roundTrips = append(h.counts.roundTrips, now.Sub(began))
+	if gap := began.Sub(h.answeredBegan); h.answeredBegan != 0 {
+		h.counts.covered += gap
+		h.counts.waited += gap.Seconds() * (gap/2 + now.Sub(began)).Seconds()
+	}
+	h.answeredBegan = began
 }
 
 // renewEarly begins an early round when the pacer allows, if the last round has been granted by then.
@@ -183,15 +206,23 @@ func (h *holder) renewEarly(now clock.Instant) {
 	case !h.confirming.Load() || !h.lease.Confirmed(h.lease.Next()-1):
 	case wait <= 0:
 		h.beginRound(now, true)
-	case !h.waiting:
-		h.waiting = true
-		time.AfterFunc(wait, func() {
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			h.waiting = false
-			h.renewEarly(clock.Now())
-		})
+	default:
+		h.after(wait, h.renewEarly)
 	}
+}
+
+// after calls then under the lock after some time, unless the holder is already waiting.
+func (h *holder) after(wait time.Duration, then func(clock.Instant)) {
+	if h.waiting {
+		return
+	}
+	h.waiting = true
+	time.AfterFunc(wait, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.waiting = false
+		then(clock.Now())
+	})
 }
 
 func (h *holder) hasHadLease() bool {
@@ -206,6 +237,8 @@ func (h *holder) moveCountsTo(sum *holderCounts) {
 	defer h.mu.Unlock()
 	sum.answers += h.counts.answers
 	sum.longestGap = max(sum.longestGap, h.counts.longestGap)
+	sum.covered += h.counts.covered
+	sum.waited += h.counts.waited
 	sum.lapses += h.counts.lapses
 	sum.roundTrips = append(sum.roundTrips, h.counts.roundTrips...)
 	h.counts = holderCounts{}

@@ -150,6 +150,10 @@ func (l *leasing) measure(ctx context.Context, kind string) error {
 	if !l.shared.echoing.Load() {
 		l.addRounds(kind, counts)
 	}
+	if l.shared.confirming.Load() {
+		l.found.add(kind+"_rounds_per_second", int(float64(len(counts.roundTrips))/l.Duration.Seconds()))
+		l.found.addWait(kind+"_mean_wait", seconds(counts.waited/counts.covered.Seconds())) // Of a request at a random moment.
+	}
 	return nil
 }
 

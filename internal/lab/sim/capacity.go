@@ -39,7 +39,7 @@ func (m *Machine) Limit(c Capacity) {
 
 // skips reports whether a message meets no queue.
 func (t *throttle) skips(message *msg.Message) bool {
-	return t.Messages == 0 || t.LeasesApart && message != nil && (message.Renew != nil || message.Grant != nil)
+	return t.Messages == 0 || t.LeasesApart && message != nil && message.AboutLease()
 }
 
 // enqueue adds a message to the queue, and returns how long the message will wait there.
@@ -54,7 +54,7 @@ func (t *throttle) enqueue(now time.Duration, message *msg.Message, entries int)
 	switch {
 	case t.Arrivals:
 		t.idleAt += cost
-	case message == nil || message.Renew == nil && message.Grant == nil:
+	case message == nil || !message.AboutLease():
 		t.idleAt += cost + cost*time.Duration(max(entries-1, 0))/entriesPerMessage
 	}
 	return t.idleAt - now

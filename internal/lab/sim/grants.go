@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/grant"
 )
 
 // In a real store member, the grant path runs at the same time as the core, and the two meet only at the grant path's
@@ -29,9 +31,9 @@ func (l *grantLock) Lock() {
 
 func (l *grantLock) Unlock() {}
 
-// grantsNow reports whether a message is a renewal, and the machine's grant path is running.
+// grantsNow reports whether a message is for the machine's grant path, and that is running.
 func (m *Machine) grantsNow(message *msg.Message) bool {
-	return message != nil && message.Renew != nil && m.Member() != nil && (!m.Paused || m.stalled)
+	return message != nil && (message.Renew != nil || message.Gathered()) && m.Member() != nil && (!m.Paused || m.stalled)
 }
 
 // receiveRenewal queues the event that delivers a renewal, and runs it shortly unless the lock has done so.
@@ -57,15 +59,24 @@ func (p *Member) answerRenewals() {
 	}
 }
 
-// Step gives a renewal to the grant path, and any other message to the core.
+// Step gives a renewal or a gathered round to the grant path, and any other message to the core.
 func (p *Member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
-	if message.Renew == nil {
+	if message.Renew == nil && !message.Gathered() {
 		p.Member.Step(now, from, message)
 		return
 	}
+	var response grant.Response
 	p.answering = true
-	response := p.Grants.Answer(now, from, message.Cluster, message.Renew)
+	if message.Gathered() {
+		p.Grants.Gather(now, from, message, p.sendGathered)
+	} else {
+		response = p.Grants.Answer(now, from, message.Cluster, message.Renew)
+	}
+	p.Grants.Flush(now, p.sendGathered)
 	p.answering = false
+	if response.Send && message.Renew.AsksLanes {
+		response.Grant.Lanes = p.machine.World.Setup.Lanes
+	}
 	if response.Send {
 		p.grants.Send(from, &msg.Message{Cluster: response.Cluster, Grant: new(response.Grant)})
 		p.machine.Post(&p.grants)
@@ -73,6 +84,12 @@ func (p *Member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 	if response.Wake {
 		p.machine.doAfter(p.machine.World.About(20*time.Microsecond), p.TakeRenewals)
 	}
+}
+
+// sendGathered sends a copy of a message, since the grant path reuses it.
+func (p *Member) sendGathered(to ids.Address, message *msg.Message) {
+	p.grants.Send(to, assert.Must(msg.Decode(message.Encode())))
+	p.machine.Post(&p.grants)
 }
 
 // Stall stops a store member's core, as a long step does, while its grant path goes on. It pauses any other process.

@@ -30,7 +30,7 @@ type restorable struct {
 func startRestorable(m *sim.Machine) sim.Process {
 	seed := m.World.Rand.Uint64()
 	newCore := func(kernel *rand.PCG) *server.Server {
-		return assert.Must(server.New(server.Config{Self: m.Address, Store: m.StoreFlag, Rand: rand.New(kernel), Log: m.Logger()}))
+		return assert.Must(server.New(server.Config{Self: m.Address, GatherFrom: m.World.Setup.GatherFrom, Store: m.StoreFlag, Rand: rand.New(kernel), Log: m.Logger()}))
 	}
 	kernel := rand.NewPCG(seed, 0)
 	return &restorable{TimestampServer: &sim.TimestampServer{Machine: m, Server: newCore(rand.NewPCG(seed, 0))}, snapshot: newCore(kernel), kernel: kernel}

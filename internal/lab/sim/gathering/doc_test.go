@@ -1,0 +1,2 @@
+// Package gathering has the scenarios of early rounds that one member gathers.
+package gathering
