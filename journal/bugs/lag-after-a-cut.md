@@ -92,3 +92,10 @@ Both were sketches on commit bb304fd4, run in the simulator on 2027-01-08.
 So on slow enough disks one of three promises must give: the lag, the jump after a blackout, or the 10 s. Each attempt
 moves the sync time at which that happens, and pays with one of the other two. The lag harms least, since order is kept
 and it ends with its cause. It stays as a limit.
+
+## A leader that gave way at the limit
+
+`TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember` failed under its seed 22 after a change to renewals. Its
+syncs take up to 2.1 s. The leader fell silent 1.5 s into one, the others elected another, and nothing was committed for
+4.6 s. A leader now bears as much more as a majority's saves take, up to 0.5 s. That delays the replacement of a hung
+leader by the same time, and only where the other disks are slow. The test is unchanged.

@@ -25,6 +25,7 @@
 //	                                                                     servers and joining members look
 //	                                                                     elsewhere
 //	hung            the leader is stalled, and a save takes it 1.5 s     the leader sends no Raft messages
+//	                (up to 2 s if the voters' disks are slow too)
 //
 // A half-broken member does more harm than a dead one. As leader it gets enough Raft heartbeats through to keep
 // its place, and commits next to nothing. As the last vote of a majority it makes the store look able to accept

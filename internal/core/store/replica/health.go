@@ -53,8 +53,11 @@ func (r *Replica) barredFromLeading(p *peers.Peer) bool {
 func (r *Replica) stalled() bool { return !r.role.progress.Within(peers.StallLimit, r.now) }
 
 // hung reports whether this member is stalled by its own disk. A hung leader sends no Raft messages,
-// so that it is replaced even when the other members are not healthy enough to bar it from leading.
-func (r *Replica) hung() bool { return r.stalled() && r.log.SyncTime(r.now) >= peers.StallLimit }
+// so that it is replaced even when the other members are not healthy enough to bar it from leading. It bears a little
+// more if the voters' disks are slow too, since an election would then take longer than its save.
+func (r *Replica) hung() bool {
+	return r.stalled() && r.log.SyncTime(r.now) >= peers.StallLimit+min(r.peers.VotersSyncTime(), peers.StallLimit/3)
+}
 
 // CanCommit reports whether this member can get entries committed. A leader needs to reach a majority that
 // takes part in Raft, and has not gone on to a later era. A follower needs a path to the leader, and also the leader's own report that it can
