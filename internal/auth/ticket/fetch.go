@@ -13,9 +13,11 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -58,13 +60,18 @@ func (c *Cache) fetchIfNeeded(ctx context.Context, s *survey, failed func(ids.Ad
 	defer c.endDoubt()
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
-	if confirmed := s.confirms(old); !confirmed {
-		if !s.heardAny() && !c.hasWaitedOutGap(old) {
-			return nil
-		}
+	confirmed := s.confirms(old)
+	if s.heardAny() {
+		c.endSilence()
+	}
+	if !confirmed {
 		if !s.heardAny() {
-			c.abandon.Store(&abandon)
-			defer c.abandon.Store(nil)
+			if !c.hasWaitedOutGap(old) {
+				return nil
+			}
+			quiet := &silence{members: s.addressesFrom(nil), abandon: abandon}
+			c.silence.Store(quiet)
+			defer func() { quiet.ended.Store(int64(clock.Now())) }()
 		}
 		t := c.fetch(ctx, s, 0, failed)
 		if t != nil || ctx.Err() == nil {
@@ -74,6 +81,29 @@ func (c *Cache) fetchIfNeeded(ctx context.Context, s *survey, failed func(ids.Ad
 	old.confirmed.Store(int64(time.Since(old.got)))
 	c.failing.Store(false)
 	return nil
+}
+
+// silence is a fetch that began because no member answered a datagram, not even a ping.
+type silence struct {
+	members []ids.Address
+	abandon context.CancelFunc
+	ended   atomic.Int64 // When the fetch failed, or zero.
+}
+
+// Silent returns the members if none has answered anything since a fetch began, which is under way or has lately failed.
+func (c *Cache) Silent(within time.Duration) []ids.Address {
+	quiet := c.silence.Load()
+	if quiet == nil || quiet.ended.Load() != 0 && !clock.Instant(quiet.ended.Load()).Within(within, clock.Now()) {
+		return nil
+	}
+	return quiet.members
+}
+
+func (c *Cache) endSilence() {
+	if quiet := c.silence.Load(); quiet != nil {
+		c.silence.CompareAndSwap(quiet, nil)
+		quiet.abandon()
+	}
 }
 
 // fetch returns a ticket, or nil. It turns to the first member that answers a ping within some time, or to the server that
@@ -122,17 +152,18 @@ func (c *Cache) canOffer(pass *Held) bool {
 	return len(pass.chains) > 0 && !c.credentials.NeedsHandshakes()
 }
 
-// Exchange is like Fetch, but first tries to do without a handshake, by offering the latest ticket.
-func (c *Cache) Exchange(ctx context.Context, members []ids.Address, failed func(member string, why error)) *Held {
-	if c.HasTicket() && c.canOffer(c.Latest()) {
-		s := c.newSurvey(ctx, members)
-		defer s.close()
-		members = s.addressesFrom(s.quickest(dial.HedgeDelay, ""))
-		if tickets := s.exchange(c.Latest(), 1, exchangePatience); tickets != nil {
-			return tickets[0]
-		}
+// Exchange is like Fetch, but offers the latest ticket and does no handshake. It reports no failures.
+func (c *Cache) Exchange(ctx context.Context, members []ids.Address) *Held {
+	if !c.HasTicket() || !c.canOffer(c.Latest()) {
+		return nil
 	}
-	return c.Fetch(ctx, members, failed)
+	s := c.newSurvey(ctx, members)
+	defer s.close()
+	s.quickest(dial.HedgeDelay, "")
+	if tickets := s.exchange(c.Latest(), 1, exchangePatience); tickets != nil {
+		return tickets[0]
+	}
+	return nil
 }
 
 // Fetch returns a ticket from the first of some members that completes a handshake, or nil. The Cache does not keep it.

@@ -220,7 +220,7 @@ func (s *survey) exchangers() []*surveyed {
 
 // exchange returns tickets for a pass from so many of the members that have answered a ping, or from fewer.
 func (s *survey) exchange(pass *Held, wanted int, patience time.Duration) (tickets []*Held) {
-	if !s.cache.canOffer(pass) {
+	if !s.cache.canOffer(pass) || !s.heardAny() {
 		return nil
 	}
 	s.read(0, func() bool { return len(s.exchangers()) >= wanted })

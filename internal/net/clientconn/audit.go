@@ -155,9 +155,12 @@ func (c *Conn) auditUntilSettled() {
 		}
 		patience := auditAfter
 		if c.tickets != nil && c.tickets.Latest() != nil && now.Sub(began) >= auditAfter {
-			c.isVouched(c.tickets.Latest(), now)
+			if c.silentMembers() == nil {
+				c.isVouched(c.tickets.Latest(), now)
+			}
 			patience += auditAfter
 		}
+		spared := c.spareMembers(now)
 		urgent := disputed || clock.Instant(a.urgent.Load()).Within(askAgainAfter, now)
 		if (urgent || now.Sub(began) >= patience && !c.vouching.inLine.Load()) && !dialled.Within(streamCheckWait, now) {
 			speakers, others := c.auditors(now, turn, disputed)
@@ -167,7 +170,7 @@ func (c *Conn) auditUntilSettled() {
 			if asked.TryReset(streamCheckWait, now) {
 				others = append(others, speakers...)
 			}
-			for _, member := range others {
+			for _, member := range without(others, spared) {
 				c.streams.SendCheck(member, now)
 			}
 		}

@@ -6,14 +6,15 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// When the store is down, every client finds it silent at once, and when it returns it has lost the tickets' secret. But the
-// servers still accept the old tickets, and vouchers still work, so nearly all those clients can be served with no handshake.
-// Their dials would only take the CPU that the backlog needs.
+// When the store is down, every client finds it silent at once. When it returns, their tickets and vouchers still work, so they
+// can be served with no handshake. Their dials would only take the CPU that the backlog needs.
 //
-// So while servers answer under its ticket, a client spares the store. It tries for a new ticket once in doubtInterval, for
-// it may need a route that no server has. It opens a stream to a member only if a new ticket has not helped.
+// So while servers answer under its ticket, a client spares the store. It doubts the ticket once in doubtInterval, since the
+// members may have lost its secret with their disks. While the fetch that follows reaches no member, nothing else dials one.
+// It opens a stream for a request to a member only if the doubt has not helped.
 
 const (
 	// doubtInterval is the longest time between those tries. It leaves half of the promised 10 s.
@@ -26,6 +27,13 @@ const (
 type outage struct {
 	accepted  atomic.Int64 // When a server last answered under a ticket, if only to refuse.
 	nextDoubt atomic.Int64
+	spared    atomic.Pointer[sparing]
+}
+
+// sparing says when some members were last found silent.
+type sparing struct {
+	members []ids.Address
+	at      clock.Instant
 }
 
 // sparesStore reports whether servers answer under the ticket. If they have restarted too, a new one is needed at once.
@@ -54,4 +62,24 @@ func (c *Conn) awaitsTicket() bool {
 		return false
 	}
 	return c.tickets.Fetching() || c.tickets.Failing() || c.tickets.Latest().Age() < doubtAfter
+}
+
+// silentMembers returns the members that need not be dialled, because a doubt has just reached none by UDP or by TCP.
+func (c *Conn) silentMembers() []ids.Address {
+	if c.tickets == nil {
+		return nil
+	}
+	return c.tickets.Silent(doubtInterval + turnWaits*c.tickets.TurnWait())
+}
+
+// spareMembers is like silentMembers, but goes on for doubtAfter more. Members that have just come back get that long to
+// answer datagrams.
+func (c *Conn) spareMembers(now clock.Instant) []ids.Address {
+	if silent := c.silentMembers(); silent != nil {
+		c.outage.spared.Store(&sparing{silent, now})
+	}
+	if last := c.outage.spared.Load(); last != nil && last.at.Within(doubtAfter, now) {
+		return last.members
+	}
+	return nil
 }
