@@ -13,11 +13,9 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -42,68 +40,18 @@ func (c *Cache) Keep(ctx context.Context, store func() []ids.Address, filled fun
 		turn = (turn + 1) % len(members)
 		s := c.newSurvey(ctx, slices.Concat(members[turn:], members[:turn]))
 		defer s.close()
-		t := c.fetchIfNeeded(ctx, s, failed)
+		t := c.Latest()
+		if t == nil || t.renewalDue() || t.Retired() {
+			t = c.fetch(ctx, s, dial.HedgeDelay, failed)
+		} else {
+			t = c.settleDoubt(ctx, s, t, failed)
+		}
 		if t != nil {
 			c.put(t)
 			filled()
 		}
 		return !c.Failing()
 	})
-}
-
-// fetchIfNeeded returns a new ticket, or nil if there is none to be had or the present one will do.
-func (c *Cache) fetchIfNeeded(ctx context.Context, s *survey, failed func(ids.Address, error)) *Held {
-	old := c.Latest()
-	if old == nil || old.renewalDue() || old.Retired() {
-		return c.fetch(ctx, s, dial.HedgeDelay, failed)
-	}
-	defer c.endDoubt()
-	ctx, abandon := context.WithCancel(ctx)
-	defer abandon()
-	confirmed := s.confirms(old)
-	if s.heardAny() {
-		c.endSilence()
-	}
-	if !confirmed {
-		if !s.heardAny() {
-			if !c.hasWaitedOutGap(old) {
-				return nil
-			}
-			quiet := &silence{members: s.addressesFrom(nil), abandon: abandon}
-			c.silence.Store(quiet)
-			defer func() { quiet.ended.Store(int64(clock.Now())) }()
-		}
-		t := c.fetch(ctx, s, 0, failed)
-		if t != nil || ctx.Err() == nil {
-			return t
-		}
-	}
-	old.confirmed.Store(int64(time.Since(old.got)))
-	c.failing.Store(false)
-	return nil
-}
-
-// silence is a fetch that began because no member answered a datagram, not even a ping.
-type silence struct {
-	members []ids.Address
-	abandon context.CancelFunc
-	ended   atomic.Int64 // When the fetch failed, or zero.
-}
-
-// Silent returns the members if none has answered anything since a fetch began, which is under way or has lately failed.
-func (c *Cache) Silent(within time.Duration) []ids.Address {
-	quiet := c.silence.Load()
-	if quiet == nil || quiet.ended.Load() != 0 && !clock.Instant(quiet.ended.Load()).Within(within, clock.Now()) {
-		return nil
-	}
-	return quiet.members
-}
-
-func (c *Cache) endSilence() {
-	if quiet := c.silence.Load(); quiet != nil {
-		c.silence.CompareAndSwap(quiet, nil)
-		quiet.abandon()
-	}
 }
 
 // fetch returns a ticket, or nil. It turns to the first member that answers a ping within some time, or to the server that

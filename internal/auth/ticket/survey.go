@@ -19,8 +19,8 @@ const (
 	// A ping is repeated after firstPingWait, and then ever less often. If none is answered in dial.HedgeDelay, the client
 	// shakes hands all the same: UDP may be blocked, or the members' build may know no pings.
 	firstPingWait = dial.HedgeDelay / 3
-	// startPatience is how long a member that has just started may take to become current, and so to know its secrets again.
-	startPatience = 2 * time.Second
+	// startPatience is how long members that have just started may take to restart the store, and so to know their secrets again.
+	startPatience = 3 * time.Second
 	// exchangePatience is how long a client goes on offering a pass before it turns to a handshake.
 	exchangePatience = time.Second
 	// leastRead is the shortest wait for a datagram.
@@ -184,12 +184,13 @@ func (s *survey) heardAny() bool { return s.count(func(m *surveyed) bool { retur
 func (s *survey) confirms(t *Held) bool {
 	s.doubted = t
 	defer func() { s.doubted = nil }()
-	confirmed := func() bool { return s.count(func(m *surveyed) bool { return m.accepts }) >= 2 }
-	if !s.ping(dial.HedgeDelay, confirmed) && s.heardAny() && len(s.current) == 0 {
-		s.ping(startPatience, func() bool { return len(s.current) > 0 })
-		s.ping(dial.HedgeDelay, confirmed)
-	}
-	return confirmed()
+	return s.ping(dial.HedgeDelay, func() bool { return s.count(func(m *surveyed) bool { return m.accepts }) >= 2 })
+}
+
+// confirmsOnceStarted is like confirms, but first gives the members time to become current.
+func (s *survey) confirmsOnceStarted(t *Held) bool {
+	s.quickest(startPatience, "")
+	return s.confirms(t)
 }
 
 // quickest returns the first member but one that says that it is current, or nil if none has within a limit.
