@@ -90,6 +90,12 @@ func (h handler) StartOver(store []ids.Address) {
 	h.log.Warn("a revoked key may have answered as the timestamp oracle's store, so the client has forgotten its routes")
 }
 
+func (h handler) NoteAnswering(members []ids.Address) {
+	now := h.beginEvent()
+	h.core.NoteAnswering(now, members)
+	h.endEvent(now)
+}
+
 func (h handler) Unreachable(address ids.Address, why error) {
 	h.Failed(address, why)
 	now := h.beginEvent()

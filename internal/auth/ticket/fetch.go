@@ -47,6 +47,9 @@ func (c *Cache) Keep(ctx context.Context, store func() []ids.Address, filled fun
 			t = c.settleDoubt(ctx, s, t, failed)
 		}
 		if t != nil {
+			for _, m := range s.current {
+				t.Answering = append(t.Answering, m.address)
+			}
 			c.put(t)
 			filled()
 		}

@@ -334,6 +334,9 @@ func (c *Conn) noteNewTicket() {
 	c.NoteWord(Source{Ticket: t}, "")
 	c.checks.record(t.Checked, t.Revoked)
 	c.sendDelayed()
+	if len(t.Answering) > 0 {
+		c.handler.NoteAnswering(t.Answering)
+	}
 }
 
 // checker gives a Conn what its streams receive. It is a type of its own to keep these methods out of Conn's.

@@ -25,6 +25,7 @@ func (s streamedReplies) ReceiveStreamed(_ ids.Address, _ *trust.Identity, reply
 	s <- reply
 }
 func (streamedReplies) Unreachable(ids.Address, error) {}
+func (streamedReplies) NoteAnswering([]ids.Address)    {}
 func (streamedReplies) StartOver([]ids.Address)        {}
 func (streamedReplies) Failed(ids.Address, error)      {}
 
