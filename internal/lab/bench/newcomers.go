@@ -66,7 +66,7 @@ type fleet struct {
 func RunClients(ctx context.Context, config ClientsConfig) (_ Figures, err error) {
 	if err := errors.Join(
 		require(config.Duration > 0, "duration", config.Duration, "more than 0"),
-		require(config.Processes > 0 && config.Processes <= config.Clients, "processes", config.Processes, "from 1 to the number of clients"),
+		require(config.Processes > 0 && config.Processes <= min(config.Clients, 128), "processes", config.Processes, "from 1 to 128, and no more than the clients"),
 		require(config.Groups > 0 && config.Groups <= config.Tenants, "groups", config.Groups, "from 1 to the number of tenants"),
 		require(config.Owned > 0, "tenants-each", config.Owned, "at least 1"),
 		require(victimSets[config.Victims] != nil, "stop", config.Victims, "member, zone, store or all"),
@@ -102,7 +102,7 @@ func (f *fleet) populate(ctx context.Context) (err error) {
 		plan.Certificates, err = f.cluster.Certify(trust.Identity{Role: trust.Client, Name: "node"})
 	}
 	for i := 0; i < f.Processes && err == nil; i++ {
-		plan.Clients = (f.Clients + i) / f.Processes
+		plan.Clients, plan.Source = (f.Clients+i)/f.Processes, cluster.ClientIP(i).AsSlice()
 		err = f.start(ctx, plan)
 	}
 	for i := 0; i < f.Processes && err == nil; i++ {

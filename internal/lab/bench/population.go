@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
@@ -26,6 +28,7 @@ const (
 // populationPlan is one process's part of a ClientsConfig.
 type populationPlan struct {
 	Store                   []string
+	Source                  net.IP // One IP has too few ports for a whole fleet.
 	Certificates            string // Empty without TLS.
 	Clients, Tenants, Owned int
 	Rate, Births            float64
@@ -50,7 +53,7 @@ type inhabitant struct {
 }
 
 // HoldPopulation is one of the processes of RunClients. It reads its plan, makes its clients, writes a line, reads when to
-// begin, and at the end writes a line with the CPU time that it has used since, and its history.
+// begin, and at the end writes a line with the CPU time that it has used in the planned time, and its history.
 func HoldPopulation(ctx context.Context, in io.Reader, out io.Writer) error {
 	p, orders := new(population), json.NewDecoder(in)
 	if err := orders.Decode(&p.populationPlan); err != nil {
@@ -69,8 +72,9 @@ func HoldPopulation(ctx context.Context, in io.Reader, out io.Writer) error {
 	defer cancel()
 	p.busy.Go(func() { p.repeat(begin, p.Rate, func(_ int, due time.Duration) { p.askResident(ctx, due) }) })
 	p.busy.Go(func() { p.repeat(begin, p.Births, func(i int, due time.Duration) { _ = p.replace(ctx, i, due) }) }) // The history has the errors.
-	p.busy.Wait()
+	time.Sleep(begin + p.Duration - Now())
 	after, _ := cluster.OwnUsage()
+	p.busy.Wait()
 	fmt.Fprintln(out, int64(after-before))
 	return history.Write(out, p.calls)
 }
@@ -113,7 +117,7 @@ func (p *population) replace(ctx context.Context, i int, due time.Duration) erro
 	if p.Certificates != "" {
 		options = append(options, tso.WithCertificates(p.Certificates))
 	}
-	client, err := tso.Dial(ctx, p.Store, options...)
+	client, err := tso.Dial(dial.WithSource(ctx, &net.TCPAddr{IP: p.Source}), p.Store, options...)
 	if err != nil {
 		p.record(history.Call{Client: newcomer, Due: due, Sent: due, Received: Now(), Outcome: history.Failed})
 		return err
