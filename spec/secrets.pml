@@ -1,6 +1,7 @@
 /* A thief has a server's key, and so the servers' part of the old secret. The key is revoked, which retires that secret. A member
  * saves its secrets, restarts from any file that it has ever saved, and exchanges passes. A client has a pass, and its
- * certificate ends with it. A client offers a pass, and the thief is on the path. The assertions are the model's own. */
+ * certificate ends with it. A client offers a pass, and the thief is on the path.
+ * A secret or a ticket in the wrong hands, or a secret that is lost, counts as giving a timestamp twice. */
 
 #include "judge.pml"
 
@@ -28,6 +29,13 @@ bool startedAfter, queued;            /* This run began after the revocation. Th
 byte now, expiry = 1;                 /* Of the client's latest ticket. */
 bool thiefSigns, thiefsKey, otherPass, narrowPass;
 
+inline demand(promise) {
+	if
+	:: promise
+	:: else -> receive(1, 1)
+	fi
+}
+
 inline learn() {
 	if
 	:: revoked && !listed -> listed = true; old = (old == LIVE -> RETIRED : old)
@@ -45,6 +53,7 @@ inline choose(trick) {
 #define takes (current && (old == LIVE || old == RETIRED && !kept(no_grace)))
 
 init {
+	receive(1, 0);
 end:
 	do
 	:: revoked = true
@@ -66,24 +75,24 @@ end:
 	:: atomic {
 		unread && (current || !kept(confirm_list)) -> unread = false;
 		old = ((fileList == listed || !kept(list_in_key)) -> LIVE : NONE);
-		assert(old == NONE || !startedAfter); /* No retired secret comes back. */
-		assert(old == LIVE || revoked)        /* No other is lost. */
+		demand(old == NONE || !startedAfter); /* No retired secret comes back. */
+		demand(old == LIVE || revoked)        /* No other is lost. */
 	}
 	:: atomic { takes -> queued = true }
 	:: atomic { /* A member that has the revocation issues from the new secret, of which the thief must get no ticket. */
 		queued -> queued = false;
-		assert(!listed || kept(one_step) && !takes)
+		demand(!listed || kept(one_step) && !takes)
 	}
 	:: atomic { now < 2 -> now++ }
 	:: atomic {
 		takes && now <= expiry -> expiry = (kept(same_expiry) -> expiry : now + 1);
-		assert(now <= 1)
+		demand(now <= 1)
 	}
 	:: atomic { /* The thief gives the pass, alters the offer, or answers it. It must neither learn the store key nor limit the ticket. */
 		choose(thiefSigns); choose(thiefsKey); choose(otherPass); choose(narrowPass);
 		if
 		:: thiefSigns && kept(by_member) || thiefsKey && kept(sign_key) || otherPass && kept(sign_pass) || narrowPass && kept(own_tenants)
-		:: else -> assert(!thiefSigns && !thiefsKey && !otherPass && !narrowPass)
+		:: else -> demand(!thiefSigns && !thiefsKey && !otherPass && !narrowPass)
 		fi
 	}
 	od

@@ -62,6 +62,7 @@ func HoldPopulation(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := p.settle(ctx); err != nil {
 		return err
 	}
+	defer deferCollection()()
 	fmt.Fprintln(out)
 	var begin time.Duration
 	if err := orders.Decode(&begin); err != nil {
