@@ -45,3 +45,20 @@ func TestEachSenderKeepsToOneLaneAndEveryLaneIsUsed(t *testing.T) {
 		t.Errorf("the sockets %v got packets; want 1, 2 and 3", used)
 	}
 }
+
+func TestOnlyAsManyLanesAreUsedAsTheLoadNeeds(t *testing.T) {
+	s := assert.Must(Open())
+	defer s.Close()
+	lanes := newSteering([]byte("LLLL"), 1).pools[0]
+	for _, step := range []struct {
+		rate    time.Duration
+		backlog bool
+		want    int
+	}{{targetRate / 2, false, 1}, {targetRate / 2, true, 2}, {targetRate / 2, true, 4}, {targetRate / 2, false, 1}} {
+		lanes.since = time.Now().Add(-samplePackets * time.Second / step.rate)
+		lanes.noteRead(s, samplePackets, step.backlog)
+		if lanes.active != step.want {
+			t.Fatalf("%d lanes are used after %+v", lanes.active, step)
+		}
+	}
+}
