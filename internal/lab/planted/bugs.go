@@ -115,7 +115,7 @@ var bugs = []bug{
 	plant("Raft goes on counting the members that it began with", "core/store/replica/voters.go",
 		"if old.Members != nil {", "if false {").
 		caughtBy(simulator+"members", "TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced"),
-	plant("a server goes on counting the members that it began with", "core/server/renew.go",
+	plant("a server goes on counting the members that it began with", "core/server/members.go",
 		"if slices.Equal(s.store.counted, membership.Members) {", "if s.store.counted != nil { s.store.setMembers(s.store.counted);"),
 
 	// Forming, learning of members, and restarting.

@@ -18,7 +18,7 @@ var storeBugs = []bug{
 	plant("an even store counts its eras once they are ahead of the clock", "core/store/replica/eras.go",
 		"lead > uint64(2*catalog.ClockSkew/eraGrain) {", "false {").
 		caughtBy(simulator+"restarts", "TestTwoRestartsFromTwoOldDisksTakeDifferentErasThoughClocksWereAhead"),
-	plant("a server stays in a lost era", "core/server/renew.go",
+	plant("a server stays in a lost era", "core/server/grants.go",
 		"&& s.eraIsLost() {", "&& false {").
 		caughtBy(simulator+"restarts", "TestServerThatRanInALostEraServesInTheNext"),
 	plant("a store believes a lost era with a higher number", "core/store/replica/membership.go",

@@ -89,10 +89,10 @@ var testedBugs = []bug{
 	plant("a member grants a round from an earlier membership", "core/store/grant/path.go",
 		" || staleMembers {", " || staleMembers && false {").
 		caughtBy(simulator+"members", "TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo"),
-	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
+	plant("a newcomer's grant counts toward a lease", "core/server/grants.go",
 		"slices.Index(s.store.counted, m.address)", "slices.Index(s.store.members, m)").
 		and("core/server/ask.go", " || s.current.exclusive < p.taken.round", "").
-		and("core/server/renew.go", "return s.store.quorum().ReachedBy(s.membersHeard())", "return s.membersHeard() >= 1").
+		and("core/server/members.go", "return s.store.quorum().ReachedBy(s.membersHeard())", "return s.membersHeard() >= 1").
 		caughtBy(simulator+"members", "TestNewcomersGrantMakesNoLease"),
 	plant("a change of members does not wait for the leases from before the last", "core/store/reconfig/reconfig.go",
 		"lease.GrantLength(l.LongestLease)", "0*lease.Max").

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// reading is the store's time as a grant gave it, and when the grant arrived.
+type reading struct {
+	time stamp.Timestamp
+	at   clock.Instant
+}
+
+// extrapolate returns the store's time now, or zero if there is no reading.
+func (r reading) extrapolate(now clock.Instant) stamp.Timestamp {
+	if r.time == 0 {
+		return 0
+	}
+	return r.time + stamp.Span(now.Sub(r.at))
+}
+
+// realTime estimates the store's time now. The result is zero until a grant has carried the time.
+func (s *Server) realTime() stamp.Timestamp { return s.store.time.extrapolate(s.now) }
+
+// loneLead is how far one member's time may be ahead of every other's, and still be taken.
+const loneLead = stamp.Second / 2
+
+// takeTime takes the store's time from the members that have granted a round. Each errs early, and one whose clock has
+// just been frozen errs by as much as it lost, so the latest is the best. But one whose clock races errs late, so two
+// others outvote a time that is far ahead of theirs. Every quorum has three members.
+func (s *Server) takeTime(round lease.Round) {
+	var latest, second stamp.Timestamp
+	known := 0
+	for _, m := range s.store.voters() {
+		if its := m.time.extrapolate(s.now); m.window.Granted(round) && its != 0 {
+			latest, second, known = max(latest, its), max(second, min(latest, its)), known+1
+		}
+	}
+	// A slower path ages a grant by as much as it delays it, and two slow paths must not outvote a quick one.
+	if known > 2 && latest-second > loneLead+stamp.Span(s.current.holder.Spread()) {
+		latest = second
+	}
+	if latest != 0 {
+		s.store.time = reading{latest, s.now}
+	}
+}
+
+func (s *Server) answerClockQueries(wall stamp.Timestamp) {
+	for _, m := range s.store.members {
+		if m.clockQuery != nil {
+			s.send(m.address, &msg.Message{ClockAnswer: &msg.ClockAnswer{Incarnation: s.current.incarnation, Query: *m.clockQuery, Wall: wall}})
+			m.clockQuery = nil
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// firstViewTimeout is how long the upstream has to send the first view. The upstream must connect first.
+const firstViewTimeout = time.Second
+
+// checkUpstream changes to another upstream if the current one is silent, has no leader, or fails to deliver deltas or
+// proposals.
+func (s *Server) checkUpstream() {
+	l := &s.store
+	if l.upstream == nil {
+		return
+	}
+	if !s.storeCanCommit() {
+		s.current.unansweredSince = 0 // With no leader in reach, an unanswered proposal is no sign that this server is unready.
+	}
+	// Changing upstream in the middle of a large delta would make each member in turn send the same delta. The
+	// upstream's own grants may be queued behind the delta, so any member's estimate of the transit time counts.
+	var transit time.Duration
+	for _, m := range l.members {
+		transit = max(transit, m.transit)
+	}
+	if l.behindSince != 0 && s.Outbox.Receiving() { // The link is thinner than that estimate allows for.
+		l.upstreamSince = s.now
+		return
+	}
+	if l.behindSince != 0 && max(l.behindSince, l.upstreamSince).Within(transit, s.now) {
+		return
+	}
+	patience := s.interval() + transit
+	if s.view.Cluster == 0 {
+		patience = max(patience, firstViewTimeout)
+	}
+	overdue := func(since clock.Instant, limit time.Duration) bool {
+		return since != 0 && !max(since, l.upstreamSince).Within(limit, s.now)
+	}
+	if !s.heardRecently(l.upstream) || !l.upstream.canCommit || overdue(l.behindSince, patience) || overdue(s.current.unansweredSince, raiseInterval) {
+		s.nextUpstream()
+	}
+}
+
+func (s *Server) nextUpstream() {
+	s.chooseUpstreamAfter(slices.Index(s.store.members, s.store.upstream))
+}
+
+// chooseRandomUpstream spreads the fleet over the members. A server's first upstream is the member that answered
+// first, which tends to be the same member for every server.
+func (s *Server) chooseRandomUpstream() {
+	s.chooseUpstreamAfter(s.config.Rand.IntN(len(s.store.members)))
+}
+
+// chooseUpstreamAfter takes the first member after index at that has answered recently, preferring one with a leader.
+func (s *Server) chooseUpstreamAfter(at int) {
+	l := &s.store
+	for _, needCommit := range []bool{true, false} {
+		for i := range l.members {
+			if m := l.members[(at+1+i)%len(l.members)]; s.heardRecently(m) && (m.canCommit || !needCommit) {
+				l.upstream, l.upstreamSince = m, s.now
+				return
+			}
+		}
+	}
+}
+
+// propose sends a proposal to the store through the upstream. The proposal may be lost, so callers repeat it.
+func (s *Server) propose(p catalog.Proposal) {
+	if upstream := s.store.upstream; upstream != nil {
+		s.proposeTo(upstream, p)
+	}
+}
+
+func (s *Server) proposeTo(m *member, p catalog.Proposal) {
+	p.Server, p.Incarnation = s.config.Self, s.current.incarnation
+	s.send(m.address, &msg.Message{Proposal: &p})
+}
