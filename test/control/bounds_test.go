@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/bench"
@@ -155,11 +154,10 @@ func TestBoundsAreNearRealTimeAndTakeACertificateForAllTenants(t *testing.T) {
 	const near = 7500 * time.Millisecond
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Secure: true}, Idle: true})
 	ctx := rig.Deadline(t, rig.Patience)
-	viewer := newClient(r, admin.WithCertificates(assert.Must(r.Certify(trust.Identity{Role: trust.Viewer, Name: "collector"}))))
 	for name, ask := range map[string]boundsCall{
 		"the command":   func(context.Context) (tso.Bounds, error) { return rig.Printed[tso.Bounds](r, "bounds"), nil },
 		"the Go client": r.Library.Bounds,
-		"a viewer":      viewer.Bounds,
+		"package admin": newClient(r).Bounds,
 	} {
 		before, asked := assert.Must(r.Library.Next(ctx, 1)), time.Now()
 		bounds, err := ask(ctx)

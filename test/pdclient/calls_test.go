@@ -132,7 +132,7 @@ func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 			if keyspace, err := client.LoadKeyspace(ctx, "billing"); err == nil {
 				t.Errorf("LoadKeyspace found %v", keyspace)
 			}
-			r.failsAllBut(t, client, "GetAllMembers", "Get", "LoadResourceGroups")
+			r.failsAllBut(t, client, "GetMinTS", "GetAllMembers", "Get", "LoadResourceGroups")
 		})
 	}
 }

@@ -288,7 +288,7 @@ var testedBugs = []bug{
 		caughtBy("internal/node", "TestEveryRunOfAProcessHasANewIdentity"),
 	plant("a backup of an old disk is dated now", "../cmd/internal/cli/backup.go",
 		"return backup.Encode(b), nil", "b.Time = stamp.At(time.Now()); return backup.Encode(b), nil").
-		and("../cmd/internal/cli/backup.go", "import (", `import ("`+module+`/internal/base/stamp"`).
+		and("../cmd/internal/cli/backup.go", "import (", `import ("time"; "`+module+`/internal/base/stamp"`).
 		caughtBy("test/recovery", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
 	plant("a backup that was cut short replaces the last", "base/durable/durable.go",
 		"_, err = next.Write(data)", "next.Write(data)").caughtBy("internal/api/backup", "TestAFullDiskFailsTheBackupAndLeavesTheOldOne"),
