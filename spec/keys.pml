@@ -7,6 +7,7 @@ mtype = {
 	applied,    /* A majority has applied the revocation when the command succeeds. */
 	any_grant,  /* One grant of a round is enough to show that the view lacks it. */
 	from_whole, /* The grace counts from the last round that showed no lack, and not from the first that showed one. */
+	no_receipt, /* A member that knows of the revocation gives no receipt to a server that lacks it. */
 	stops       /* After the grace, a server that lacks the list issues nothing. */
 };
 
@@ -52,6 +53,13 @@ end:
 			:: (!lacks || now <= wholeAt + 1 || !kept(stops)) && revoked && now > revokedAt + 1 -> receive(1, 1)
 			:: else
 			fi
+		fi
+	}
+	:: atomic { /* Or a gathered round does, which brings no news. */
+		!listed -> choose(granted);
+		if
+		:: count(granted) >= 3 && (!(granted & knows) || !kept(no_receipt)) && !lacks && revoked && now > revokedAt + 1 -> receive(1, 1)
+		:: else
 		fi
 	}
 	od

@@ -37,6 +37,7 @@ var riskLabels = map[report.Risk]string{
 }
 
 func (n *memberNode) measureMember(to *scrape) {
+	to.counter("tso_store_gathered_rounds_total", "Servers' rounds that this member has gathered.", n.member.Grants.GatheredRounds())
 	n.do(func(clock.Instant) {
 		to.gauge("tso_store_leader", "1 on the store's leader.", oneIf(n.member.Leading()))
 		to.gauge("tso_store_ready", "1 while this member is proven and has a leader.", oneIf(n.member.Ready() == nil))

@@ -65,7 +65,7 @@ func main() {
 }
 
 func allBugs() []bug {
-	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, boundsBugs, clientBugs)
+	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, gatherBugs, boundsBugs, clientBugs)
 }
 
 func plantAll() error {

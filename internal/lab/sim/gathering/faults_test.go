@@ -74,3 +74,18 @@ func TestFrozenPrimaryAndItsGathererSendNothingBack(t *testing.T) {
 	s.After(time.Second, heal)
 	s.Get(client, 2)
 }
+
+// No clock helps, and the values are more than the margin that every successor adds to its floor.
+func TestSuccessorStartsAboveWhatOnlyAGatheredRoundConfirmed(t *testing.T) {
+	s := scene.NewOrderScenario(t, scene.WithGathering)
+	old, client := s.Primary(2), s.NewClient()
+	s.GathererOf(client, 2)
+	s.Disturb([]*sim.Machine{old}, s.Members, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return !gathered(m) }})
+	for range 20 {
+		call := client.Call(2, 4096, sim.RecoveryLimit)
+		s.Until("the call ends", func() bool { return call.Ended })
+	}
+	s.Expect(s.Primary(2) == old, "the primary was replaced first, so this test proves nothing")
+	old.Kill()
+	s.Get(client, 2)
+}
