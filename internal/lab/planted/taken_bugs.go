@@ -38,6 +38,8 @@ var takenBugs = []bug{
 		" && p.Heartbeat.Membership.Applied == since", "").caughtBy("internal/core/store", "TestLeaderTakesTheHighestThatThePresentMembersKnowOf"),
 	plant("one member's word for what was taken replaces the others'", "core/store/taken.go",
 		"taken.Merge(its)", "taken = its"),
+	plant("a gathered round does not say what was taken", "core/server/gather.go",
+		", Taken: s.current.closing.taken", ""),
 	plant("a failover waits for no member that knows what was taken", "core/store/taken.go",
 		"awaits = true", "").caughtBy(simulator+"commands", failoverShifts),
 	plant("a revoked key's word for what was taken still counts", "node/member.go",
