@@ -128,7 +128,13 @@ func (c *Cache) shakeHands(ctx context.Context, processes []ids.Address, role tr
 	for _, process := range processes {
 		addresses = append(addresses, string(process))
 	}
-	dialer := dial.Dialer{Locate: c.Locate, Connect: c.Connect, Failed: failed, TLS: func(at string) *tls.Config { return c.credentials.Dialing(at, role) }}
+	dialer := dial.Dialer{Locate: c.Locate, Connect: c.Connect, Failed: failed, TLS: func(at string) *tls.Config {
+		config := c.credentials.Dialing(at, role)
+		if role == trust.Server && config.CurvePreferences == nil { // The exchange rests on this curve, so a dearer one would protect nothing.
+			config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+		}
+		return config
+	}}
 	dialer.LocalAddr = c.Source
 	conn, process, err := dialer.Dial(ctx, addresses...)
 	if err != nil {

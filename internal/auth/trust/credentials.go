@@ -57,11 +57,12 @@ type Credentials struct {
 
 // contents is an immutable snapshot of the credentials.
 type contents struct {
-	config                    *tls.Config
-	expires, authorityExpires time.Time
-	self                      Identity // As the certificate claims. Zero if the program supplies it.
-	digest                    [sha256.Size]byte
-	tenantsChanged            bool // An earlier certificate was for other tenants.
+	config           *tls.Config
+	expires          func() time.Time // It verifies the chain, which a new client need not wait for.
+	authorityExpires time.Time
+	self             Identity // As the certificate claims. Zero if the program supplies it.
+	digest           [sha256.Size]byte
+	tenantsChanged   bool // An earlier certificate was for other tenants.
 }
 
 // FromConfig returns credentials with a configuration's certificate and RootCAs. They are never reloaded.

@@ -24,7 +24,7 @@ func (c *Credentials) Expiries() Expiries {
 		return Expiries{}
 	}
 	files := c.reload()
-	return Expiries{Own: files.expires, Authority: files.authorityExpires, Caller: c.callers.first(time.Now())}
+	return Expiries{Own: files.expires(), Authority: files.authorityExpires, Caller: c.callers.first(time.Now())}
 }
 
 // firstExpiry returns when the first of some certificates expires, which ends a chain of them.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -67,7 +68,7 @@ func read(dir string) (*contents, error) {
 	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
 	return &contents{
 		config:  &tls.Config{RootCAs: pool, Certificates: []tls.Certificate{own}, GetClientCertificate: show, Rand: entropy.Reader},
-		expires: ownExpiry(certificatesIn(certificate), pool), authorityExpires: firstExpiry(roots),
+		expires: sync.OnceValue(func() time.Time { return ownExpiry(certificatesIn(certificate), pool) }), authorityExpires: firstExpiry(roots),
 		self: self, digest: sha256.Sum256(slices.Concat(certificate, key, authorities)),
 	}, nil
 }

@@ -42,7 +42,7 @@ func (c *Credentials) readAgain(done func()) {
 		c.warned = time.Time{}
 	case time.Since(c.warned) >= warnInterval:
 		c.warned = time.Now()
-		c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err, "expires", old.expires)
+		c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err, "expires", old.expires())
 	}
 }
 
