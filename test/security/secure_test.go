@@ -201,7 +201,6 @@ func TestAFailoverNeedsNoHandshakeOfAClient(t *testing.T) {
 	}
 }
 
-// No secret is on a disk, so nobody can read the tickets that clients hold.
 func TestClientsComeBackAfterEveryProcessHasRestarted(t *testing.T) {
 	r := rig.Start(t, rig.Shape{Ahead: true, Config: rig.Secure})
 	r.PushGroupAhead(1)

@@ -77,8 +77,8 @@ func hangUpOnClients(listener net.Listener, count *atomic.Int64) {
 	}
 }
 
-// After a restart, only the member that made a ticket's secret can read that ticket. Each member stays away in turn, so
-// once it is that one. About half of the clients have both their vouchers from the other three.
+// Each member stays away in turn, so once it is the one that made the tickets' secret. About half of the clients have both
+// their vouchers from the other three.
 func TestClientWithVouchersNeedsNoHandshakeAfterARestartOfTheStore(t *testing.T) {
 	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Members: 4, Secure: true}, Idle: true})
