@@ -114,7 +114,7 @@ func (s *shell) measureConnections(to *scrape) {
 	for kind := range ids.Shortages {
 		to.counter("tso_connections_dropped_total", "Connections closed because of a shortage.", s.endpoint.Dropped(kind), "short_of", kind.String())
 	}
-	to.counter("tso_handshakes_total", "Incoming TLS handshakes that succeeded. Each ticket takes one.", s.endpoint.Handshakes())
+	to.counter("tso_handshakes_total", "Incoming TLS handshakes that succeeded. Each new client takes one.", s.endpoint.Handshakes())
 }
 
 func (s *shell) measureCertificates(to *scrape) {
