@@ -38,3 +38,9 @@ one must wait for them. So there are no bounds while the store cannot commit.
 A separate gRPC call in the Go client would have needed its own retries, choice of cluster, milestones and revocation
 checks. Instead a call for bounds is a call for tenant 0, which never has a route, and so reaches the store as an unknown
 tenant's does. Servers and agents forward it as they do any other.
+
+## At size
+
+One run of `tso dev --groups 20000 --tenants 10000000`, with no other load and no TLS, had all its processes on one core.
+A caller made 2,000 HTTP calls in a row. A member answered in 0.42 ms at the median and 3.0 ms at p99, and a server in
+0.83 and 5.8 ms. The minimum was up to 2.1 s behind, and the maximum up to 3.0 s ahead.
