@@ -43,6 +43,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 ### The store
 
 - [One append-only file as the disk](decisions/disk.md)
+- [A member takes its room beforehand](decisions/room-beforehand.md)
+- [A member that cannot save grants to servers that register later](decisions/later-servers.md)
 - [How a member comes back](decisions/rejoining.md) †
 - [A limit on how fast ceilings rise](decisions/horizon.md) †
 - [Whom a starting member believes](decisions/witnesses.md)
@@ -282,8 +284,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A provisional member's grants never count for a later server that is cut off](bugs/provisional-grants-never-count.md) (**open**)
 - [A transfer that is under way when the store stops saving leaves its tenants unserved](bugs/transfer-sealed-when-saves-stop.md) (**open**)
 - [An odd store's restart waits for a member that has started on a full disk](bugs/odd-restart-awaits-a-full-member.md)
-- [A little room on a provisional member's disk stops all service](bugs/provisional-member-falls-back.md) (**open**)
-- [A death just as a member withdraws for its disk stops all service](bugs/death-during-a-withdrawal.md) (**open**)
+- [A little room on a provisional member's disk stops all service](bugs/provisional-member-falls-back.md)
+- [A death just as a member withdraws for its disk stops all service](bugs/death-during-a-withdrawal.md)
 - [A member that started on a nearly full disk stopped all service](bugs/disk-filled-in-a-restart.md)
 - [A second disk that hangs during a restart stops all service](bugs/second-disk-hangs-in-a-restart.md) (**open**)
 - [So did a removal that could not be saved, if another member was dead](bugs/stuck-removal-and-a-dead-member.md) (**open** in part)
@@ -293,7 +295,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [On slow disks, hasty elections kept a failover from ending](bugs/hasty-elections.md) (**open**)
 - [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
-- [A member does not start on a disk that has become read-only](bugs/read-only-disk.md) (**open**)
+- [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)
 - [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
 - [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md) (**open**)
 

@@ -1,5 +1,7 @@
 # A death just as a member withdraws for its disk stops all service
 
+Since fixed: such a member [grants to later servers](../decisions/later-servers.md) while it is proven.
+
 Date: 2027-01-06. Found by an independent tester. **Open.**
 
 - **How it shows.** One disk of four fills, or suddenly takes 10 s to sync, and a server registers. About 4 s later that

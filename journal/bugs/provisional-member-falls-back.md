@@ -1,5 +1,7 @@
 # A little room on a provisional member's disk stops all service
 
+Since fixed: such a member [grants to later servers](../decisions/later-servers.md) while it is proven.
+
 Date: 2027-01-06. Found by an independent tester. **Open.**
 
 - **How it shows.** One disk of four is full, and its member has [caught up in memory](full-disk-and-later-servers.md).

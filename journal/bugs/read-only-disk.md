@@ -1,5 +1,7 @@
 # A member does not start on a disk that has become read-only
 
+Since fixed: the member reads its log, and repairs it at the first save that can be made.
+
 Date: 2027-01-07. Found by an independent tester. **Open.**
 
 - **How it shows.** `tso store` exits with "read-only file system", until the disk can be written again. It counts as

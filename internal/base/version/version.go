@@ -51,6 +51,12 @@ const (
 	// Gathering lets a server send an early round through one member, which bundles it with other servers' rounds.
 	Gathering = Third
 
+	// LaterServers lets a member that cannot save grant to servers whose registrations it has not applied.
+	LaterServers = Third
+
+	// MemberZones makes members tell each other their zones.
+	MemberZones = Third
+
 	// Witnesses lets processes that remember more than the store stop it.
 	Witnesses = Third
 

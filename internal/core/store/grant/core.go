@@ -39,6 +39,7 @@ func (g *Path) UpdateServers(current Standing, changed []catalog.Server) {
 			g.holders[changed[i].Incarnation].fromNew = true
 		}
 	}
+	g.dropPresumed()
 }
 
 // ReplaceServers is like UpdateServers, for a new catalog, which may lack servers that the old one had.
@@ -52,6 +53,7 @@ func (g *Path) ReplaceServers(current Standing, all []*catalog.Server) {
 	for _, s := range all {
 		g.setServer(s)
 	}
+	g.dropPresumed()
 }
 
 // setServer copies a server's record. The caller holds the lock.
@@ -67,6 +69,7 @@ func (g *Path) setServer(s *catalog.Server) {
 		h.server = new(catalog.Server)
 	}
 	*h.server = *s
+	delete(g.presumed, s.Incarnation)
 }
 
 // addHolder makes an incarnation's record, in place of any that it had. The caller holds the lock.
@@ -83,6 +86,7 @@ func (g *Path) dropHolder(incarnation ids.Incarnation) {
 		return
 	}
 	delete(g.holders, incarnation)
+	delete(g.presumed, incarnation)
 	g.holdersAt[h.address]--
 	if g.holdersAt[h.address] == 0 {
 		delete(g.holdersAt, h.address)
@@ -106,9 +110,11 @@ func (g *Path) SetTransit(incarnation ids.Incarnation, transit time.Duration) {
 	}
 }
 
-// Forget drops an incarnation that is dismissed, or never registered.
+// Forget drops an incarnation that is dismissed, or never registered. The core takes a presumed one for that too, but its link must last.
 func (g *Path) Forget(incarnation ids.Incarnation) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
-	g.dropHolder(incarnation)
+	if _, presumed := g.presumed[incarnation]; !presumed {
+		g.dropHolder(incarnation)
+	}
 }

@@ -14,7 +14,7 @@ func (r *Replica) standing() grant.Standing {
 		At: r.now, Cluster: r.cluster, Start: r.start.nonce,
 		Serving: (r.Serving() || r.IsProvisional()) && !r.hearsRival(), MembersSince: c.Membership.Since,
 		CanCommit: r.CanCommit(), Time: walltime.Reading{Wall: r.time(), At: r.now}, Changed: c.Changed, KeysAt: c.RevokedKeys.Revision,
-		DeliveredBy: r.deliveredBy, Self: r.peers.Self.Address, Members: c.Membership.Members,
+		DeliveredBy: r.deliveredBy, Applied: c.Applied, Later: r.later(), Self: r.peers.Self.Address, Members: c.Membership.Members,
 	}
 	if r.restartAwaited() && !r.restartIsPutOff() {
 		s.RestartWait = absentWait

@@ -27,7 +27,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	}
 	heartbeat.DiskInDoubt, heartbeat.CatchUpBytes = r.diskInDoubt(), r.start.room.catchUpBytes
 	heartbeat.Strict = r.config.Strict && r.catalog.Version >= version.SharedStrictness
-	if r.catalog.Version >= version.Third {
+	if r.catalog.Version >= version.MemberZones {
 		heartbeat.Zone = r.config.Zone
 	}
 	heartbeat.Provisional = r.IsProvisional()

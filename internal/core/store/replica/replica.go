@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -50,6 +51,7 @@ type Config struct {
 	Self         ids.Address
 	Zone         string
 	Peers        []ids.Address // Sorted.
+	LeaseCap     time.Duration
 	Strict       bool
 	BuildName    string
 	CompactBytes int

@@ -409,15 +409,11 @@ func TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt(t *testing.T
 	s.ExpectServed(s.Clients[0], 2)
 }
 
-// A member that has withdrawn grants nothing, and it becomes provisional only while a majority of the others grants. Even
-// once a slow disk has let it join again, its grants count only after a round that did without them.
+// A member that withdrew would grant nothing until it was provisional, and for that a majority of the others must grant.
 func TestDeathOfAMemberJustAsAnotherWithdrawsForItsDiskStopsNoService(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*sim.Machine){"full": (*sim.Machine).HangDisk, "slow": func(m *sim.Machine) { m.SlowDisk(10 * time.Second) }} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Expect(t, `was not served within 10 s`) {
-				return
-			}
 			s := scene.NewStory(t)
 			fail(s.B)
 			started := sim.Where(s.Servers, func(m *sim.Machine) bool { return m != s.Primary(2) })[0]
@@ -433,9 +429,6 @@ func TestDeathOfAMemberJustAsAnotherWithdrawsForItsDiskStopsNoService(t *testing
 
 // The member dies before the disk is taken for full. The two others are then no majority, so the full member never catches up.
 func TestMemberWithAFullDiskGrantsToLaterServersThoughAnotherDiesWithinSeconds(t *testing.T) {
-	if knownbug.Expect(t, `was not served within 10 s`) {
-		return
-	}
 	s := scene.NewStory(t)
 	s.B.HangDisk()
 	scene.Each(s.Servers, (*sim.Machine).Kill)
@@ -449,9 +442,6 @@ func TestMemberWithAFullDiskGrantsToLaterServersThoughAnotherDiesWithinSeconds(t
 
 // The servers need the full member, so it does not withdraw, and never learns of them.
 func TestMemberWithAFullDiskGrantsToLaterServersThatAreCutOffFromAnother(t *testing.T) {
-	if knownbug.Expect(t, `was not served within 10 s`) {
-		return
-	}
 	s := scene.NewStory(t)
 	s.B.HangDisk()
 	s.Cut(s.Servers, []*sim.Machine{s.C})
@@ -532,15 +522,12 @@ func TestMemberWhoseFullDiskHadRoomForAMomentGrantsToLaterServers(t *testing.T) 
 	s.ExpectServed(s.Clients[0], 2)
 }
 
-// The save that ends at last is of the log as it was when the member withdrew. The member is then proven, with an older catalog.
-func TestMomentOfRoomOnAProvisionalMembersDiskStopsNoService(t *testing.T) {
-	if knownbug.Expect(t, `was not served within 10 s`) {
-		return
-	}
+// Each save that ends at last brings the member only part of the way, so its catalog still lacks the latest servers.
+func TestMomentOfRoomOnAFullDiskStopsNoService(t *testing.T) {
 	s := scene.NewStory(t)
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
-	s.B.RepairDisk() // The save from before the withdrawal ends, and that of the log is next.
+	s.B.RepairDisk()
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
 	s.C.Kill()
@@ -552,12 +539,29 @@ func TestMomentOfRoomOnAProvisionalMembersDiskStopsNoService(t *testing.T) {
 	s.ExpectServed(s.Clients[0], 2)
 }
 
+// The save that ends at last is of the log as it was when the member joined. The member is then proven, with an older catalog.
+func TestMomentOfRoomOnAProvisionalMembersDiskStopsNoService(t *testing.T) {
+	s := scene.NewStory(t)
+	s.B.HangDisk()
+	startInTurn(s.Scenario, s.B)
+	startInTurn(s.Scenario, s.Servers...)
+	s.C.Kill()
+	s.Run(time.Second)
+	s.Get(s.Clients[0], 2)
+	s.B.RepairDisk()
+	s.B.HangDisk()
+	s.Run(time.Second)
+	s.Expect(s.B.Member().Serving(), "the member is not proven")
+	s.ExpectServed(s.Clients[0], 2)
+}
+
 // The member that hears no server suspects none, so the dismissal needs the word of the one that is provisional.
 func TestDeadPrimaryIsReplacedThoughOneMemberIsProvisionalAndAnotherHearsNoServer(t *testing.T) {
 	s := scene.NewStory(t)
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
-	s.Expect(!s.B.Member().Serving(), "the member has not withdrawn")
+	startInTurn(s.Scenario, s.B)
+	s.Expect(!s.B.Member().Serving(), "the member is proven")
 	s.Cut(s.Servers, []*sim.Machine{s.C})
 	s.Run(5 * time.Second)
 	s.Get(s.Clients[0], 2)
@@ -636,7 +640,8 @@ func TestProvisionalMembersGrantsCountForLaterServersThatAreCutOffFromAnother(t 
 	s := scene.NewStory(t)
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
-	s.Expect(!s.B.Member().Serving(), "the member has not withdrawn")
+	startInTurn(s.Scenario, s.B)
+	s.Expect(!s.B.Member().Serving(), "the member is proven")
 	s.Cut(s.Servers, []*sim.Machine{s.C})
 	s.Run(3 * time.Second)
 	s.Get(s.Clients[0], 2)

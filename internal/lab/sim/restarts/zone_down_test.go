@@ -1,0 +1,40 @@
+package restarts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+// withThreeDisksOfSix breaks a disk, has every server register anew, and then takes two other members away.
+func withThreeDisksOfSix(t *testing.T) scene.Story {
+	s := scene.NewStory(t, scene.WithMembers(6))
+	followers := s.Followers()
+	followers[0].HangDisk()
+	startInTurn(s.Scenario, s.Servers[1:]...)
+	s.Servers[0].Kill()
+	s.Servers[0].Start()
+	s.Run(2 * time.Second)
+	s.Perform(scene.Handover(s.Group(2).ID, s.Servers[0]))
+	s.Until("the latest server is primary", func() bool { return s.Primary(2) == s.Servers[0] })
+	s.Served()
+	scene.Each(followers[1:3], (*sim.Machine).PowerOff)
+	s.Run(20 * time.Second)
+	return s
+}
+
+func TestPrimariesServeThoughAZoneIsDownAndADiskSavesNothing(t *testing.T) {
+	withThreeDisksOfSix(t).Served()
+}
+
+func TestFailoverIsInTimeThoughAZoneIsDownAndADiskSavesNothing(t *testing.T) {
+	if knownbug.Expect(t, `tenant 2 was not served within 10 s`) {
+		return
+	}
+	s := withThreeDisksOfSix(t)
+	s.Primary(2).Kill()
+	s.ExpectServed(s.Clients[0], 2)
+}
