@@ -173,7 +173,7 @@ func (c *Cluster) layOutMember(i int) (*Process, error) {
 		return nil, err
 	}
 	c.place(p, i)
-	if zones := c.config.Zones; zones > 0 && (c.config.Zoned || c.config.Members%zones == 0) {
+	if zones := c.config.Zones; zones > 0 && (c.config.Zoned || cmp.Or(c.config.Members, DefaultMembers)%zones == 0) {
 		p.Env = append(p.Env, "TSO_ZONE="+ZoneName(i%zones)) // Release 0.1.0 would refuse the flag.
 	}
 	p.DataDir = filepath.Join(c.config.Dir, p.Name)
