@@ -83,6 +83,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One retry budget, and one search](decisions/retry-budget.md) †
 - [A slow path is not a queue](decisions/slow-paths.md) †
 - [A client with no token is patient](decisions/patience.md)
+- [A client hurries only while its timeouts prove right](decisions/false-alarms.md)
 - [One round trip for each hop of a forwarded call](decisions/end-to-end.md) (**superseded**)
 - [A reply must be fresh](decisions/fresh-replies.md) (**superseded**)
 - [Machines that are restored from a snapshot](decisions/snapshots.md) †
@@ -361,7 +362,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An empty disk completed a second store](bugs/empty-disk-completed-a-second-store.md) (**limit**)
 - [A late grant led a server back toward a second store](bugs/late-grant-of-a-second-store.md)
 - [Servers stayed with a second store for a second after a cut had healed](bugs/slow-return-from-a-second-store.md)
-- [A client kept a second store's route, and was served too slowly](bugs/route-from-a-second-store.md) (**open**)
+- [A client kept a second store's route, and was served too slowly](bugs/route-from-a-second-store.md)
 - [An idle client was stranded when every process was replaced](bugs/stranded-client.md) (**limit**)
 - [A Go client that was never called is stranded when every member is replaced](bugs/unused-client-stranded.md) (**open**)
 - [A revocation strands a client that has returned no value](bugs/unserved-client-forgets-live-members.md) (**open**)

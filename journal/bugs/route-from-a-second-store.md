@@ -11,7 +11,12 @@ Date: 2027-01-07. Found by a sweep of the simulator, with seed 914512058764644 a
   contradict a route, and the client asks it once a tenant has waited 5 s. Each answer began that wait again. So the
   tenant got one request's values every second or few, and a backlog of large calls grew. Small calls share a request,
   and are served within the 10 s.
-- **Fix.** None yet. Values that a standby has issued itself are a reason to ask the store. Their reply may name no route.
-  A trial of that passed the test and the seed. It was left out, since it adds requests to the store and was not tried under load.
-- **Test.** `TestClientWithLargeCallsGivesUpTheRouteOfASecondStore` is expected to fail. It passes with a new client, or
-  with calls for one value.
+- **It showed again** on 2027-01-08, [after all members went back to snapshots](../decisions/outside-check.md#routes-from-a-lost-history).
+  The simulator confirmed the guess made there: the clocks had gone back too, so the new era was numbered below the lost one.
+- **Fix.** A client asks the store about a route if a server says that it is behind it, or if a server other than its
+  primary issues values of its own. One contradiction resets the position of every route, as it did before. Higher numbers
+  for eras would have mended only the second case.
+- **Cost.** One datagram a second to the store at most, from each client. The question waits 0.5 to 1.5 s, and is dropped
+  if the primary serves the tenant meanwhile, as it does in a failover.
+- **Not mended.** A client that has heard of a lost change of members (M106) is refused for its milestone, and must be.
+- **Tests.** `TestClientWithLargeCallsGivesUpTheRouteOfASecondStore` and `TestClientGivesUpARouteThatTheStoreHasLost`.

@@ -29,11 +29,21 @@ func (r *ration) take(now clock.Instant) { r.taken.Spend(now, r.gap) }
 
 func (r *ration) giveBack() { r.taken.Refund(r.gap) }
 
-// bypass lets the tenants of a primary send copies freely.
-func (c *Core) bypass(primary *destination) {
+// copiesEarly reports whether one timeout is reason enough for a copy. It is if timeouts are rare. Half of the tokens and
+// of the trials are kept for tenants that have had two.
+func (c *Core) copiesEarly() bool {
+	return c.losses.rare() && c.budget.tokens > maxTokens/2 && c.trials.taken.Debt(c.now) < maxTokens/2*trialGap
+}
+
+// bypass lets the tenants of a primary send copies freely. If it has been replaced, none waits for its timeout.
+func (c *Core) bypass(primary *destination, replaced bool) {
 	if primary.bypassed == 0 {
-		for _, t := range c.search.tenants { // Only these may have stopped their timers.
-			if t.Primary() == primary {
+		for _, t := range c.waiting {
+			switch {
+			case t.Primary() != primary || t.pausedUntil != 0:
+			case replaced:
+				c.timers.set(&t.timer, c.now)
+			default:
 				c.wake(t)
 			}
 		}
@@ -49,7 +59,7 @@ func (c *Core) bypassIfSilent(primary *destination) {
 		patience = maxBackoff
 	}
 	if c.overdue(primary.address, patience) && !c.overloaded() {
-		c.bypass(primary)
+		c.bypass(primary, false)
 	}
 }
 
@@ -60,7 +70,7 @@ func (c *Core) noteNeededCopy(primary *destination, replaced bool) {
 		primary.belied = c.now
 	}
 	if c.missed(primary, primaryTries) || replaced && primary.suspect() || primary.servesOnlyOthers() {
-		c.bypass(primary)
+		c.bypass(primary, replaced)
 		c.trials.giveBack()
 	}
 }
@@ -71,8 +81,11 @@ func (d *destination) servesOnlyOthers() bool {
 	return d.leaseless && d.belied != 0 && d.answered.Sub(d.belied) >= maxTimeout
 }
 
-// missed reports whether a server has left so many datagrams unanswered, and no queue explains that.
+// missed reports whether a server has left so many datagrams unanswered, and no queue explains that. On a lossy path it takes twice as many.
 func (c *Core) missed(d *destination, tries int) bool {
+	if c.onlyLossy(d) {
+		tries *= 2
+	}
 	return c.streams.silent[d.address].tries >= tries && c.overdue(d.address, 0)
 }
 
@@ -106,15 +119,15 @@ func (c *Core) blamesOverload(t *tenant) bool {
 		return false
 	}
 	primary := t.Primary()
-	return !c.missed(primary, silentTries) && !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
+	return !c.missed(primary, primaryTries) && !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
 }
 
 // deservesTrial reports whether a trial copy is worth a token. When none is saved, a brief wait does not get one.
-func (c *Core) deservesTrial(t *tenant, d *destination) bool {
+func (c *Core) deservesTrial(t *tenant, d *destination, hasToken bool) bool {
 	switch {
 	case !d.needsProbe() && !c.trials.allows(c.now) || c.blamesOverload(t):
 		return false
-	case c.budget.tokens > 0 || d.paid || c.bypassesPrimary(t):
+	case hasToken || c.bypassesPrimary(t):
 		return true
 	}
 	return c.missed(t.Primary(), silentTries) || c.waited(t) >= slowestStep
@@ -126,7 +139,7 @@ func (c *Core) offerCopy(t *tenant, d *destination) {
 	case t.onlyPrimary:
 	case c.copiesFreely(t, d):
 		c.enqueue(d, t)
-	case c.deservesTrial(t, d):
+	case c.deservesTrial(t, d, c.budget.tokens > 0):
 		d.trials.push(t)
 		c.markSendable(d)
 	}
@@ -151,5 +164,5 @@ func (c *Core) needsCopy(t *tenant, d *destination) bool {
 	}
 	// If the primary has stayed silent, though it was asked after this server returned, then this server may be the only way.
 	onlyWay := len(t.Members) == 0 || t.Members[0].Lost > d.Returned.Add(maxBackoff) && t.Members[0].acknowledged < d.Returned
-	return (onlyWay || !c.catchingUp(d, t)) && (d == c.relay() || slices.Contains(t.Members, d))
+	return (onlyWay || !c.catchingUp(d, t)) && (slices.Contains(t.Members, d) || d == c.relay() && c.needsRelay(t))
 }

@@ -71,10 +71,13 @@ func (f *overloadedFleet) carry(send Send) {
 	if send.Stream {
 		f.dials++
 	}
-	at, lost := f.at.Add(f.delay()), f.rand.Float64() < f.loss
+	at, lost := f.at.Add(f.delay()), f.rand.Float64() < f.loss || !send.Datagram
 	for _, r := range send.Requests {
 		if r.Mode != wire.Direct {
 			f.copies++
+		}
+		if send.To == f.core.tenants[tenantKey{id: r.Tenant}].Primary().address {
+			r.Mode = wire.Direct // A primary issues in any mode.
 		}
 		if !lost {
 			f.due[at] = append(f.due[at], func() { f.answer(r) })

@@ -225,9 +225,6 @@ func TestClientThatSleptThroughMoreChangesThanAMembershipListsIsServed(t *testin
 // The second store's route has a later position than any of the real store's, and names the real primary as a standby.
 // See journal/bugs/route-from-a-second-store.md.
 func TestClientWithLargeCallsGivesUpTheRouteOfASecondStore(t *testing.T) {
-	if knownbug.Expect(t, notServed) {
-		return
-	}
 	s := scene.NewStory(t, func(setup *sim.Setup) { setup.Servers = 3 })
 	first, disks, client, primary := s.Members, disksOf(s.Members), s.Clients[0], s.Primary(2)
 	s.Get(client, 2)
