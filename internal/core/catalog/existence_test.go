@@ -140,11 +140,8 @@ func TestATenantThatWasDeletedTwiceIsKnownByItsLatestRecord(t *testing.T) {
 	}
 }
 
-// The first deletion is sealed alone, and the rest could share the next seal.
+// The first deletion is sealed alone, and the rest share the next seal.
 func TestDeletionsThatWaitForOneGroupShareAConfirmation(t *testing.T) {
-	if knownbug.Expect(t, `8 deletions still wait`) {
-		return
-	}
 	s := small(t)
 	tenants := span[ids.TenantID](100, 10)
 	s.do(create(1, tenants...))
@@ -155,6 +152,27 @@ func TestDeletionsThatWaitForOneGroupShareAConfirmation(t *testing.T) {
 	s.confirm("s1")
 	if len(s.Transfers) > 0 {
 		t.Errorf("%d deletions still wait", len(s.Transfers))
+	}
+}
+
+func TestADeletionJoinsNoSealThatItsPrimaryMayHaveSeen(t *testing.T) {
+	s := small(t)
+	s.do(create(1, 100, 101, 102, 103))
+	for _, tenant := range []ids.TenantID{100, 102, 101} {
+		s.ask(remove(tenant))
+	}
+	s.confirm("s1")
+	s.sealedIn(101, 1)
+	s.sealedIn(102, 1)
+	if _, err := Load(s.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	seen := s.Groups[1].Seal.Revision
+	s.ask(remove(103))
+	s.from("s1", Proposal{Fenced: seen})
+	s.sealedIn(103, 1)
+	if s.Owners.Of(101) != 0 || s.Owners.Of(102) != 0 {
+		t.Error("a deletion whose seal was confirmed has not ended")
 	}
 }
 
