@@ -75,8 +75,8 @@ const (
 	// PackedOwners stores and sends the tenants as an owners.Table, and so allows 20 million of them.
 	PackedOwners = Third
 
-	// Churn lets creations and deletions share a log entry, remembers more commands, and leaves a group to the balancer
-	// though its tenants come and go.
+	// Churn lets creations and deletions share a log entry, and deletions a seal. It remembers more commands, and leaves a group
+	// to the balancer though its tenants come and go.
 	Churn = Third
 
 	// Homes makes servers report which zones their requests come from, so that primaries can follow their clients.

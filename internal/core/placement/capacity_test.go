@@ -74,3 +74,19 @@ func TestServerThatIsSwampedByARiseInLoadKeepsWhatItCanCarry(t *testing.T) {
 	s.pass(30)
 	s.wantPrimaries("s1", 14, 18)
 }
+
+func TestServerThatFailsAsSoonAsItIsGivenItsShareIsThenGivenLess(t *testing.T) {
+	s := evenlyBusy(t)
+	var given []int
+	for range 4 {
+		s.start("new", "z1")
+		for s.Leads("new") == 0 {
+			s.pass(1)
+		}
+		given = append(given, s.Leads("new"))
+		s.kill("new")
+	}
+	if given[3] > given[0]*9/10 {
+		t.Errorf("it was given %v groups, and failed within a round each time", given)
+	}
+}
