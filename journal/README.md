@@ -71,6 +71,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What transfers cost](decisions/transfer-figures.md) †
 - [The balancer](decisions/placement.md) †
 - [Fewer rules in the balancer](decisions/smaller.md) †
+- [Primaries follow their clients](decisions/primaries-follow-clients.md)
+- [Deletions share a seal](decisions/shared-seals.md)
 - [An advance belongs to its tenant](decisions/offsets.md) †
 - [Commands in order, and of bounded size](decisions/commands.md) †
 - [Commands that arrive late](decisions/late-commands.md) †
@@ -437,6 +439,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A drain just after a restart of the store did nothing](bugs/drain-of-vacant-groups.md)
 - [The records of dead servers stalled a failover, or kept new servers out](bugs/dead-server-records.md)
 - [The balancer handed groups to and fro for ever](bugs/endless-rebalance.md)
+- [A server that failed within a round was given the same load again](bugs/failed-within-a-round.md)
 
 ### The Go client's retries
 
