@@ -1,6 +1,6 @@
 # A server reads in turns, and its rounds overlap
 
-Date: 2027-01-08
+Date: 2027-01-08. [Gathered rounds](gathered-rounds.md) supersede its bare majority, its lanes and its pause.
 
 - **Problem.** A request cost a server three times what it cost an echo, and a burst could leave its waits at over 10
   ms. [The roofline](roofline.md) found most of the cost in wake-ups and renewals.
@@ -121,7 +121,7 @@ requests a second under TLS, which with the store keeps over 20 cores busy. Each
 The host withheld CPU in the first round. With four lanes the generator itself ran 5 ms late at p99, so the added rounds
 seem to take the cores that everything else needs. Members on machines of their own may still gain, and that is not
 measured. With four lanes, 201 servers at 40,000 a second had medians of 12, 3.1 and 3.3 ms, against 17, 17 and 8.8 for
-bb304fd4; one lane was not tried there.
+bb304fd4; with one lane they had 2.7 to 3.9 ms, so lanes gained nothing there either.
 
 ## Not built
 
