@@ -19,11 +19,10 @@ awk '/longest_wait|median_trial|wait_p999|late_tenant|needless|unanswered|violat
 } | sort | awk '
 	{ split($1, t, ":"); ms = ((t[1] * 60 + t[2]) * 60 + t[3]) * 1000 }
 	$2 == "strike" { struck = ms; n++ }
+	ms - struck > 1000 { next } # The cluster is repaired or shut down by then.
 	$2 == "begins" { began = ms; part["until_dismissing", n] = ms - struck }
 	$2 == "done" { done = ms; part["until_dismissed", n] = ms - began }
 	$2 == "became" && n && ms - done < 100 { part["until_last_successor_knows", n] = ms - done }
 	END { for (key in part) { split(key, k, SUBSEP); printf "%s %.0f\n", k[1], part[key] } }' |
 	sort -k1,1 -k2n | awk '{ all[$1, ++n[$1]] = $2 } END { for (name in n) printf "%s=%s ", name, all[name, int((n[name] + 1) / 2)] }'
-sed -n 's/.*failover done.*took=//p' "$dir"/data/*.log | sort -n |
-	awk '{ all[NR] = $1 } END { printf "last_renewal_to_dismissed=%s", all[int((NR + 1) / 2)] }'
 echo
