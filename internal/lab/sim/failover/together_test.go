@@ -129,6 +129,22 @@ func slowDown(s scene.Scenario, servers ...*sim.Machine) (heal func()) {
 	return s.Disturb(s.Others(servers...), servers, sim.Noise{Lag: 50 * sim.Milli})
 }
 
+func TestPrimaryOnASteadilySlowLinkIsReplacedAndGivenNothingUntilItMends(t *testing.T) {
+	for name, servers := range map[string]int{"three servers": 3, "twelve": 12} {
+		t.Run(name, func(t *testing.T) {
+			s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), scene.WithGroups(36), func(s *sim.Setup) { s.Servers = servers })
+			withBalancer(s)
+			slow := s.Primary(1)
+			leads := func() bool { return s.Catalog().Leads(slow.Address) > 0 }
+			heal := slowDown(s, slow)
+			s.Expect(replacedWithin(s, time.Second, slow), "it still leads groups")
+			s.Expect(!s.Await(15*time.Second, leads), "it leads groups again")
+			heal()
+			s.Expect(s.Await(12*time.Second, leads), "it is still given nothing")
+		})
+	}
+}
+
 func TestSlowLinkCostsNoFailoverIfItIsBriefOrUsual(t *testing.T) {
 	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive))
 	s.UntilLeasesAreShortest()
