@@ -60,6 +60,24 @@ replaced if each stopped abruptly, the calm servers outnumber the troubled ones,
 - **A wrong guess:** that the store was the whole of the 1.3 s. With the store done, calls still waited 0.8 to 1.2 s. Quiet
   clients had spent their retries on the dead primaries.
 
+With a draft of the client that keeps its retries for the standbys, 60 servers and 20,000 requests a second, the longest wait
+was 153, 183 and 165 ms for a killed zone, and 182, 191 and 168 for a paused one. A killed zone had cost 1,279 to 1,414.
+Its return cost 102 ms, in one run.
+
+## The parts of one failover
+
+These are the medians of three runs with 120 primaries at 100,000 requests a second, in ms, before the client changed.
+
+| | killed | paused |
+|---|---|---|
+| until `Dismissing` is applied | 19, 17, 17 | 40, 36, 36 |
+| until `Dismissed` is | 4, 4, 5 | 6, 4, 5 |
+| until the last successor knows | 7, 12, 6 | 13, 10, 6 |
+| the longest wait | 41, 40, 36 | 67, 64, 65 |
+
+Each link compressed the same delta, with a compressor of its own. They now share the work. On four shared cores the last
+successor then knew 6 to 9 ms after the leader, against 15 in one earlier trial. On 32 cores no gain showed.
+
 ## A slow link
 
 A server on a slow link stretches its lease and misses nothing, so no measure saw it. Its renewals now carry its round trip.
