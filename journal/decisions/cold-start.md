@@ -41,6 +41,18 @@ handshake that it is to save.
 | saved secrets: members' handshakes after a 12 s outage, 3,000 clients | 2,892 | 2,076 |
 | no dial for a voucher or an audit while a doubt reaches no member: the same, 2,000 clients | 1,470 | 485 |
 
+## On 32 idle cores
+
+| | before | after |
+|---|---|---|
+| new clients admitted a second, of 5,000; members and 8 servers on a core each | 370 | 3,645, with the clients' cores full |
+| the same, unpinned, with a cheaper key exchange for passes | not run | 4,985 |
+| longest wait of 8,000 clients after a 20 s outage of the store | 14.3 s | 7.2, 7.1 s |
+| the same, of 50,000 | not run | 13.6 s, with 2,794 handshakes at members |
+
+The aims for those two waits were 3 s and 10 s, so K22 stays. A member also names servers without knowing how busy they
+are. Behind one overloaded server each client lost 1 s there, and then overloaded the members.
+
 ## Wrong guesses
 
 - **That saved secrets would end the handshakes after an outage.** Most came from audits and vouching, which dialled
