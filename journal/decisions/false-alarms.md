@@ -7,7 +7,7 @@ Date: 2027-01-08
   overload, where each saved token ended its patience.
 - **Choice.** The client counts false alarms: timeouts at a server that then answered. While they are rare, the first
   timeout brings a copy. While they are common, it waits out any queue, and replaces lost retries for free if there is none.
-- **Deciding figure.** The simulated surge at 40% is normal 4 s after the repair. It was not at 15 s.
+- **Deciding figure.** A simulated failover at 75% load takes 76 ms and not 146, and a lost zone 128 ms.
 - **Supersedes** parts of [patience](patience.md): the stakes of each path, and the relay's own rule for starved tenants.
 
 ---
@@ -36,7 +36,13 @@ simulated unless it says otherwise, and most are of one to three seeds.
 Retries only began it. They filled a few servers' queues, standbys claimed those servers' groups, and the store dismissed
 the servers for holding up the claims. The rest then had too much. Ten of twelve servers failed three times or more.
 
-**Still open.** At 60% that still happens. Copies and the search cost the servers about seven messages each, and fill the
+**Still open.** The table's figures for the surge are of drafts. With the final code, and other changes to the store, the
+surge at 40% is again not normal at 15 s, in the median of three seeds. Slow calls are 40%, and were 66%. In the one run that
+was traced, retries fall for 4 s, and then copies grow again. It is normal after 10 s if two late changes are withheld:
+the favour for a lone relay while there is a long queue, and the end of patience at a redirect with no news. That was not
+tried against the tests. The surge with real processes was not run with the final code.
+
+At 60% no draft recovered. Copies and the search cost the servers about seven messages each, and fill the
 queues during the outage itself, when clients have had no acknowledgement to judge by.
 
 ## What failed

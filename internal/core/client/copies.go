@@ -30,8 +30,11 @@ func (r *ration) take(now clock.Instant) { r.taken.Spend(now, r.gap) }
 func (r *ration) giveBack() { r.taken.Refund(r.gap) }
 
 // copiesEarly reports whether one timeout is reason enough for a copy. It is if timeouts are rare. Half of the tokens and
-// of the trials are kept for tenants that have had two.
-func (c *Core) copiesEarly() bool {
+// of the trials are kept for tenants that have had two. A forwarder needs a slow path too, since a late tenant's new calls wait.
+func (c *Core) copiesEarly(first *destination) bool {
+	if c.config.Forwarder && c.network.TravelTimeout(c.now, &first.Path) < firstTimeout {
+		return false
+	}
 	return c.losses.rare() && c.budget.tokens > maxTokens/2 && c.trials.taken.Debt(c.now) < maxTokens/2*trialGap
 }
 
