@@ -145,6 +145,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [How the load is generated](decisions/load.md) †
 - [The roofline of a request](decisions/roofline.md)
 - [A server reads in turns, and its rounds overlap](decisions/server-cycle.md)
+- [Callers wake each other, and what is left of a server's tail](decisions/wake-ups.md)
 - [A member gathers a large fleet's early rounds](decisions/gathered-rounds.md)
 - [A generator that can load the servers](decisions/raw-generator.md)
 - [Zones on one machine](decisions/zones-on-one-machine.md)
