@@ -24,7 +24,7 @@ const savedVersion = 1
 
 // SetSaved gives a starting member's keyring what SaveIfChanged wrote in an earlier run, for Restore to read.
 func (r *Keyring) SetSaved(file []byte) error {
-	if len(file) > 0 && file[0] != savedVersion {
+	if len(file) > 0 && file[0] > savedVersion { // A lower version is damage, and such a file is replaced.
 		return fmt.Errorf("the saved secrets have version %d, and this build reads version %d", file[0], savedVersion)
 	}
 	r.mu.Lock()

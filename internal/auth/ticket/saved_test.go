@@ -97,6 +97,30 @@ func TestFileOfSecretsIsEncryptedAndHoldsNoneThatIsRetired(t *testing.T) {
 	}
 }
 
+func TestDamagedFileOfSecretsYieldsNoneAndIsReplaced(t *testing.T) {
+	before := seededMember("own")
+	anyClientOf(before)
+	whole := savedBy(before)
+	files := [][]byte{make([]byte, len(whole)), append(slices.Clone(whole), '\n')}
+	for i := range whole {
+		altered := slices.Clone(whole)
+		altered[i] ^= 1
+		files = append(files, altered, slices.Clone(whole[:i]))
+	}
+	for i, file := range files {
+		restarted := seededMember("own")
+		if err := restarted.SetSaved(file); err != nil {
+			t.Fatalf("file %d is taken for a newer build's: %v", i, err)
+		}
+		restarted.Restore(time.Now())
+		restored := len(restarted.secrets)
+		anyClientOf(restarted)
+		if restored > 0 || savedBy(restarted) == nil {
+			t.Fatalf("file %d yields %d secrets, or is not replaced", i, restored)
+		}
+	}
+}
+
 func TestFileOfSecretsFromANewerBuildIsRefusedByName(t *testing.T) {
 	if err := seededMember("own").SetSaved([]byte{9, 0}); err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Errorf("SetSaved = %v", err)

@@ -1,0 +1,123 @@
+package ticket
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+func TestDamagedOfferGetsNoTerms(t *testing.T) {
+	x := newExchanging(t)
+	whole := x.newOffer().datagram(new(surveyed).head(formOffer))
+	for i := range whole {
+		altered := slices.Clone(whole)
+		altered[i] ^= 1
+		if len(x.ask(altered))+len(x.ask(whole[:i])) > 0 {
+			t.Errorf("the member takes an offer that is altered or cut at byte %d", i)
+		}
+	}
+	if len(x.ask(whole)) == 0 {
+		t.Error("the member refuses the whole offer too")
+	}
+}
+
+func TestServerGivesNoPassToARevokedClientNorFromARetiredSecret(t *testing.T) {
+	x := newExchanging(t)
+	revoked, honest := assert.Must(x.client.Self()), assert.Must(x.certify(trust.Client, "honest", nil).Self())
+	x.servers.Revoke(time.Now(), []ids.RevokedKey{{Key: revoked.Key, Until: revoked.Expires.UnixMilli()}})
+	if _, err := x.servers.IssuePass(time.Now(), revoked); err == nil {
+		t.Error("a revoked client gets a pass")
+	}
+	assert.Must(x.servers.IssuePass(time.Now(), honest))
+	x.servers.Revoke(time.Now(), revocationOfProcess(serverKey))
+	if _, err := x.servers.IssuePass(time.Now(), honest); err == nil {
+		t.Error("a server with only retired secrets gives a pass")
+	}
+}
+
+// certified is a key and its certificate, as another program makes them.
+type certified struct {
+	*x509.Certificate
+	key crypto.Signer
+}
+
+// signRSA certifies a new RSA key. Under the zero certified, that key signs for itself.
+func (by certified) signRSA(template *x509.Certificate) certified {
+	key := assert.Must(rsa.GenerateKey(rand.Reader, 2048))
+	if by.key == nil {
+		by = certified{template, key}
+	}
+	template.SignatureAlgorithm = x509.SHA256WithRSA
+	der := assert.Must(x509.CreateCertificate(rand.Reader, template, by.Certificate, key.Public(), by.key))
+	return certified{assert.Must(x509.ParseCertificate(der)), key}
+}
+
+func (by certified) signAuthority(name string) certified {
+	return by.signRSA(&x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+	})
+}
+
+// reissue returns credentials with the same identity as some others, from an intermediate authority.
+func reissue(t *testing.T, like *trust.Credentials, root, intermediate certified) *trust.Credentials {
+	leaf, dir := intermediate.signRSA(assert.Must(x509.ParseCertificate(like.Chain()))), t.TempDir()
+	encode := func(kind string, der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}) }
+	for name, data := range map[string][]byte{
+		trust.AuthorityFile:   encode("CERTIFICATE", root.Raw),
+		trust.CertificateFile: slices.Concat(encode("CERTIFICATE", leaf.Raw), encode("CERTIFICATE", intermediate.Raw)),
+		trust.KeyFile:         encode("PRIVATE KEY", assert.Must(x509.MarshalPKCS8PrivateKey(leaf.key))),
+	} {
+		assert.NoError(os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	return assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler)))
+}
+
+// The chain is longer than a datagram, and the pass is the longest that there can be.
+func TestExchangeWorksWithRSAKeysUntilTheirIntermediateIsRevoked(t *testing.T) {
+	var tenants trust.Tenants
+	for i := range ids.TenantID(trust.MaxRanges) {
+		tenants = append(tenants, trust.Range{First: 10*i + 1, Last: 10*i + 2})
+	}
+	x, root := newExchanging(t), certified{}.signAuthority("root")
+	intermediate := root.signAuthority("intermediate")
+	x.client = reissue(t, x.certify(trust.Client, "many", tenants), root, intermediate)
+	x.desk.credentials = reissue(t, x.member, root, intermediate)
+	x.servers.noteChain(memberAt, x.desk.credentials.Chain())
+
+	o := x.newOffer()
+	got, err := x.exchange(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	size, given := len(o.datagram(new(surveyed).head(formOffer))), claimsOf(got.ticket).tenants
+	if size > wire.MaxDatagramBytes || !slices.Equal(given, tenants) {
+		t.Errorf("an offer of %d bytes yields a ticket for %v", size, given)
+	}
+	if !x.client.IsFor(given) || x.client.IsFor(given[1:]) || x.client.IsFor(nil) {
+		t.Error("the client cannot tell a pass for its own tenants from a narrower or a wider one")
+	}
+
+	revocation := revocationOfProcess(trust.KeyOf(intermediate.Certificate))
+	x.client.Revoked.Add(time.Now(), revocation)
+	if _, err := x.exchange(o); err != errForged {
+		t.Errorf("once the client knows of the revocation: %v; want %v", err, errForged)
+	}
+	x.desk.keyring.Revoke(time.Now(), revocation)
+	if _, err := x.exchange(o); err != errRefused {
+		t.Errorf("once the member knows of it: %v; want %v", err, errRefused)
+	}
+}
