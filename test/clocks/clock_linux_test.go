@@ -1,6 +1,8 @@
 package clocks
 
 import (
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -18,6 +20,14 @@ func expectNoOverlap(r *rig.FaultyRig, old, standby *cluster.Process) {
 	if believesInLease(r, old) {
 		r.T.Error("the successor has answered, and the old primary still holds its lease")
 	}
+}
+
+// askOnceReplaced demands that no probe of the old primary gets a value once its successor has answered. Order alone would
+// not show such a value, since both follow the clock.
+func askOnceReplaced(r *rig.FaultyRig, probes map[string]rig.Probe, standby *cluster.Process) (wait func()) {
+	r.T.Helper()
+	r.AwaitSuccessor(standby)
+	return r.AskAll(probes, math.MaxUint64)
 }
 
 func believesInLease(r *rig.FaultyRig, server *cluster.Process) bool {
@@ -87,7 +97,7 @@ func TestPrimaryThatSleptThroughItsLeaseKnowsIt(t *testing.T) {
 	old.Pause()
 	wake := r.Machines[old].Suspend()
 	r.CutFromStore(old)
-	answered := r.AskAll(requests, r.AwaitSuccessor(standby))
+	answered := askOnceReplaced(r, requests, standby)
 	time.Sleep(100 * time.Millisecond) // So that the requests are the first thing that it finds.
 	wake()
 	old.Resume()
@@ -131,16 +141,28 @@ func restartUnderALease(t *testing.T, newLease time.Duration) {
 
 // A successor does not wait for the lease, so a primary whose clock is slow still believes in it.
 func TestPrimaryWhoseClockIsSlowAnswersNothingBesideItsSuccessor(t *testing.T) {
-	r, members := rig.StartOneGroup(t, 2, rig.LongLease)
-	old, standby := members[0], members[1]
-	requests := r.WarmUp(map[string]rig.Probe{"a datagram": rig.ByDatagram(old, rig.Direct), "a stream": r.ByStream(old, rig.Direct)})
+	const crawl = 0.1
+	for _, rate := range []float64{0.96, crawl} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			r, members := rig.StartOneGroup(t, 2, rig.LongLease)
+			old, standby := members[0], members[1]
+			requests := r.WarmUp(map[string]rig.Probe{"a datagram": rig.ByDatagram(old, rig.Direct), "a stream": r.ByStream(old, rig.Direct)})
 
-	r.Machines[old].SetClockRate(0.96)
-	r.CutFromStore(old)
+			r.Machines[old].SetClockRate(rate)
+			r.CutFromStore(old)
 
-	answered := r.AskAll(requests, r.AwaitSuccessor(standby))
-	answered()
-	rig.Eventually(t, "its lease has ended", func() bool { return !believesInLease(r, old) })
+			answered := askOnceReplaced(r, requests, standby)
+			if rate == crawl {
+				time.Sleep(200 * time.Millisecond) // The requests arrive.
+				if !believesInLease(r, old) {
+					t.Error("the primary does not believe in its lease, so this test proves nothing")
+				}
+				r.Machines[old].SetClockRate(1)
+			}
+			answered()
+			rig.Eventually(t, "its lease has ended", func() bool { return !believesInLease(r, old) })
+		})
+	}
 }
 
 // By their wall clocks, the members' grants are long over and the primary's lease has an hour to go.

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"math/big"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/test/rig"
 )
 
@@ -48,5 +50,24 @@ func TestRevokedKeyOfAMemberYieldsNoLaterSecret(t *testing.T) {
 		if bytes.Equal(s.Store, derive(derive(seed, uint64(revoked)), uint64(s.ID))) {
 			t.Error("the revoked key yields the store's part of a secret that was made after the revocation")
 		}
+	}
+
+	// The thief also reads the member's disk, and knows the list of revoked keys.
+	var file []byte
+	opensWith := func(seed []byte) bool {
+		keyring := ticket.NewKeyring(trust.Store, ticket.DefaultLife, new(trust.Revocations))
+		keyring.SetSeed(func() []byte { return seed })
+		keyring.Revoke(time.Now(), []ids.RevokedKey{{Key: revoked, Until: time.Now().Add(time.Hour).UnixMilli(), KnewSecrets: true}})
+		r.Must(keyring.SetSaved(slices.Clone(file)))
+		keyring.Restore(time.Now())
+		return len(assert.Must(keyring.Share(trust.Identity{})).Secrets) > 0
+	}
+	newSeed := r.Steal(rig.CertificatesOf(member)).Seed()
+	rig.Eventually(t, "the member has saved the new secret under its new key", func() bool {
+		file, _ = os.ReadFile(secretsOf(member))
+		return opensWith(newSeed)
+	})
+	if opensWith(seed) {
+		t.Error("the revoked key opens the secrets that were saved after the revocation")
 	}
 }

@@ -64,6 +64,10 @@ func poseAsCluster(t *testing.T, member *trust.Credentials, address string, clus
 			if err != nil {
 				return
 			}
+			if b[0] == ticket.Kind && b[1] == 1 { // It answers a ping as a current member, so that clients turn to it first.
+				socket.WriteToUDP(slices.Concat([]byte{ticket.Kind, 0x81}, b[2:10], []byte{1}), from)
+				continue
+			}
 			plain, err := aead.Open(nil, b[head:head+12], b[head+12:max(size, head+12)], b[:head])
 			if err != nil {
 				continue
