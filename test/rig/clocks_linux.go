@@ -42,7 +42,7 @@ func (r *FaultyRig) AskAll(probes map[string]Probe, floor uint64) (wait func()) 
 	for name, through := range probes {
 		asking.Go(func() {
 			if got := r.ask(through); got != 0 && got <= floor {
-				r.T.Errorf("%s got %d after the successor had issued %d", name, got, floor)
+				r.T.Errorf("%s got %d after the successor had answered; want nothing up to %d", name, got, floor)
 			}
 		})
 	}
