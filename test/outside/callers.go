@@ -57,6 +57,39 @@ func (l *load) sources(ctx context.Context) []source {
 	return those(sources, func(s source) bool { return !l.OnlyUDP || usesGoClient(s.kind) && s.kind != "go-streams" })
 }
 
+// furtherSources have draws of their own, so that a seed gives the same calls of the others with any of these.
+func (l *load) furtherSources(ctx context.Context) []source {
+	client := l.dial(ctx)
+	sources := []source{{byAsync, 20, []caller{reserving(func(ctx context.Context, tenant tso.TenantID, count int) (tso.Timestamp, error) {
+		dropped, cancel := context.WithCancel(ctx)
+		client.NextAsync(dropped, tenant)
+		pending := client.ReserveAsync(ctx, tenant, count)
+		cancel()
+		<-pending.Done()
+		return pending.Wait()
+	})}, nil}}
+	if !l.OlderAgents {
+		sources = append(sources, source{byFrames, 20, each(l.Agents, func(agent string) caller {
+			return l.searcher(l.framer(agent).reserve, agentTimeout, []string{agent})
+		}), nil})
+	}
+	if !l.OnlyUDP {
+		sources = append(sources, l.boundsSources(ctx)...)
+	}
+	switch l.Extra {
+	case largeRanges:
+		ask := l.goClient(ctx)
+		large := func(ctx context.Context, c *call) { c.Count = 1 << 16; ask(ctx, c) }
+		sources = append(sources, source{"go-large", 60, slices.Repeat([]caller{large}, probed), func(i int) uint64 { return uint64(1 + i) }})
+	case localCalls:
+		callers := slices.Repeat([]caller{l.goClient(ctx)}, localTenants)
+		sources = append(sources, source{"go-local", 300, callers, func(i int) uint64 { return localTenant(l.Machine, i) }})
+	case faultyCaller:
+		go neglect(ctx, l.Agents[0])
+	}
+	return sources
+}
+
 // naming makes an asker name the cluster in each request, if the load has an ID.
 func (l *load) naming(ask asker) asker {
 	if l.Cluster == "" {
@@ -73,13 +106,20 @@ const (
 )
 
 func (l *load) goClient(ctx context.Context, options ...tso.Option) caller {
+	return reserving(l.dial(ctx, options...).Reserve)
+}
+
+func (l *load) dial(ctx context.Context, options ...tso.Option) *tso.Client {
 	options = append(options, tso.WithZone(l.Zone))
 	if l.Certificates != "" {
 		options = append(options, tso.WithCertificates(l.Certificates))
 	}
-	client := must(tso.Dial(ctx, l.Store, options...))
+	return must(tso.Dial(ctx, l.Store, options...))
+}
+
+func reserving(reserve func(context.Context, tso.TenantID, int) (tso.Timestamp, error)) caller {
 	return func(ctx context.Context, c *call) {
-		first, err := client.Reserve(ctx, tso.TenantID(c.Tenant), int(c.Count))
+		first, err := reserve(ctx, tso.TenantID(c.Tenant), int(c.Count))
 		switch {
 		case err == nil:
 			c.Outcome, c.First = issued, uint64(first)
@@ -99,14 +139,18 @@ func (l *load) goClient(ctx context.Context, options ...tso.Option) caller {
 	}
 }
 
-// pdClient is TiKV's client with its default options. Its caller repeats a failed call at once, as api.md asks.
-func (l *load) pdClient(ctx context.Context, tenant uint64, addresses []string, certificates string) caller {
+func dialPD(ctx context.Context, tenant uint64, addresses []string, certificates string) pd.Client {
 	var security pd.SecurityOption
 	if certificates != "" {
 		in := func(name string) string { return filepath.Join(certificates, name) }
 		security = pd.SecurityOption{CAPath: in("ca.crt"), CertPath: in("tls.crt"), KeyPath: in("tls.key")}
 	}
-	client := must(pd.NewClientWithKeyspace(ctx, uint32(tenant), slices.Clone(addresses), security))
+	return must(pd.NewClientWithKeyspace(ctx, uint32(tenant), slices.Clone(addresses), security))
+}
+
+// pdClient is TiKV's client with its default options. Its caller repeats a failed call at once, as api.md asks.
+func (l *load) pdClient(ctx context.Context, tenant uint64, addresses []string, certificates string) caller {
+	client := dialPD(ctx, tenant, addresses, certificates)
 	var waiting atomic.Int64
 	return func(ctx context.Context, c *call) {
 		l.retry(ctx, c, &waiting, func() answer {

@@ -51,7 +51,7 @@ func (c *cluster) startLoad() {
 			Store: strings.Split(addresses(c.members), ","), AllMembers: strings.Split(addresses(c.everMembers()), ","),
 			Servers: strings.Split(addresses(c.servers), ","), Agents: c.agentAddresses(), Certificates: c.certificates(m),
 			Tenants: c.groups * tenantsPerGroup, GoClients: c.goClients, RecordTo: filepath.Join(c.Dir, fmt.Sprintf("calls-%d.jsonl", c.loads)),
-			OnlyUDP: c.onlyUDP,
+			OnlyUDP: c.onlyUDP, OlderAgents: m.older, Extra: c.extra,
 		}
 		if c.careful {
 			config.Careful, config.Cluster = true, c.status().Store.Cluster

@@ -23,6 +23,8 @@ type episode struct {
 
 	servers, groups, spares, goClients, agents int // Zero for the usual. The last two are for each client machine.
 	storeFlags                                 []string
+	memberCores                                int // Zero for two, with which a member gathers no rounds.
+	extra                                      extra
 }
 
 func episodeNamed(name string) episode {
@@ -139,6 +141,19 @@ func episodes() []episode {
 		{name: "crowd-readers", about: "200 commands at once keep reading a catalog of 400,000 tenants, and a primary dies", script: crowdReads, shows: readersAreFree, groups: 20_000, noOperator: true, extraSlots: alone},
 
 		{name: "old-membership-forgotten", about: "old-membership, but the server has lost its file", script: oldMembershipForgotten, spares: 3, noOperator: true},
+
+		{name: "ahead-failovers", about: "each kind of fault hits a primary whose groups are ahead, and take large ranges", script: failoversAhead, shows: startsAbove, extra: largeRanges},
+		{name: "ahead-forgotten", about: "such a primary stalls, and members that heard it last restart, die or lose their disks", script: witnessesForget, dialled: true, shows: startsAbove, extra: largeRanges},
+		{name: "ahead-gathered", about: "among 18 servers, such a primary fails with a gatherer, and then with its zone", script: gatherersFail, shows: gathersRounds, extra: largeRanges, servers: 18, memberCores: 4, extraSlots: 1},
+		{name: "ahead-slow-link", about: "all that such a primary sends is delayed by 80 ms", script: linkSlows, shows: startsAbove, extra: largeRanges},
+		{name: "failover-shifts", about: "each kind of fault hits a primary, in real time", script: failoversInRealTime, noOperator: true},
+		{name: "follow-clients", about: "the balancer brings tenants that are ahead to their clients' zones, and a zone's servers die", script: tenantsGoHome, shows: followsClients, extra: localCalls, noOperator: true},
+		{name: "disk-reserved", about: "others fill every member's volume; then failovers, restarts and a blackout", script: volumesFill, shows: keepsRoom},
+		{name: "disk-needed", about: "a member that cannot save is needed by servers that have registered since", script: unsavingMemberIsNeeded, shows: grantsUnsaved, extra: largeRanges, storeFlags: steady, noOperator: true, dialled: true},
+		{name: "tickets", about: "clients that make no more handshakes outlast a blackout; then revocations, and another with an old disk", script: ticketsOutlast, shows: ticketsLast, needsTLS: true, noOperator: true, dialled: true},
+		{name: "upgrade-crashes", about: "blackouts change the build forward, back and forward; primaries die as it is finalized", script: crashBackAndForth, shows: upgrades, extra: largeRanges, needsOlder: true},
+		{name: "admin-churn", about: "a program creates and deletes tenants, while each kind of fault hits the store's leader", script: programChurns, shows: changesOnce},
+		{name: "faulty-caller", about: "a caller leaks connections to an agent, and reads no answers; a primary dies", script: serverDies, shows: agentIsFair, extra: faultyCaller},
 	}))
 }
 

@@ -42,6 +42,7 @@ func judgeRecord(r *record, into verdict) *judge {
 		j.judgeBans(&r.calls[i])
 	}
 	j.judgeCommands(answered)
+	j.judgeBounds()
 	j.judgeSamples()
 	j.judgeTime(answered)
 	j.judgeWaits()
@@ -53,6 +54,9 @@ func (c *call) String() string {
 	text := fmt.Sprintf("%s on %s, tenant %d, %.3f to %.3f s: %s", c.Kind, c.Machine, c.Tenant, c.Began.Seconds(), c.Done.Seconds(), c.Outcome)
 	if c.Outcome == issued {
 		text += fmt.Sprintf(" %d×%d %s", c.First, c.Count, c.Server)
+	}
+	if c.Outcome == bounded {
+		text += fmt.Sprintf(" %d to %d", c.Min, c.Max)
 	}
 	return "[" + strings.TrimSpace(text+" "+c.Note) + "]"
 }
@@ -81,6 +85,17 @@ func (j *judge) judgeOutcome(c *call) {
 		fallthrough
 	default:
 		j.count(noGuess, c.Outcome != illegal, c.String)
+		j.countForKind(c, c.Outcome != illegal, c.String)
+	}
+}
+
+// countForKind repeats a check under the promise that only a call's kind has, if any.
+func (j *judge) countForKind(c *call, held bool, describe func() string) {
+	switch c.Kind {
+	case byFrames:
+		j.count(framesAreTrue, held, describe)
+	case byAsync:
+		j.count(asyncIsOrdered, held, describe)
 	}
 }
 
@@ -141,6 +156,7 @@ func (j *judge) judgeOrder(calls []*call) {
 			return fmt.Sprint(c, " is ", timeOf(highest.last()).Sub(timeOf(c.First)), " below ", highest)
 		}
 		j.count(inOrder, held, describe)
+		j.countForKind(c, held, describe)
 		if j.clocksFroze {
 			j.count(anyClocks, held, describe)
 		}

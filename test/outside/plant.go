@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -58,6 +59,11 @@ func missedPlants(original *record) (missed []string) {
 	add("go", 28, issued, real+1052<<18, 1)
 	at += time.Second
 	add("go", 22, unanswered, 0, 50*time.Millisecond+1)
+	highest := slices.MaxFunc(r.calls, func(a, b call) int { return cmp.Compare(a.First+a.Count, b.First+b.Count) })
+	at += 2 * promisedWait
+	r.calls = append(r.calls, call{Machine: "c1", Began: at, Asked: at, Done: at, Outcome: bounded, Min: highest.last(), Max: highest.last() - 1})
+	at++
+	add("go", 29, issued, highest.last(), 1)
 	r.commands = append(r.commands, command{tenant: 26, existed: "false", sent: at, done: at, confirmed: true})
 	status.groups = maps.Clone(status.groups)
 	delete(status.groups, kept)
@@ -67,6 +73,6 @@ func missedPlants(original *record) (missed []string) {
 	return those([]string{
 		noDuplicate, inOrder, noGuess, goWait, agentWait, shortWait, longWait, pdWait, staysDone,
 		unknownIsTrue, advanced, deleteBound, anyClocks, notFarAhead, nearRealTime, revocation, staysWithStore,
-		haltsGoneBack, plannedShift, truthful, readersAreFree, noLag,
+		haltsGoneBack, plannedShift, truthful, readersAreFree, noLag, minIsTrue, maxIsTrue,
 	}, func(promise string) bool { return after.breaches(promise) <= before.breaches(promise) })
 }

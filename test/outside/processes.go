@@ -68,6 +68,9 @@ func (c *cluster) launch(m *machine, logName string, stdout *os.File, args ...st
 		check(os.MkdirAll(m.data(), 0o700))
 		p.Env = append(p.Env, "TSO_DATA="+m.data())
 	}
+	if m.isMember() && c.memberCores != 0 {
+		p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", c.memberCores))
+	}
 	if stdout != nil { // A load, which must keep time while a backlog drains.
 		p.Env = append(p.Env, "GOMAXPROCS=4", "GOGC=400")
 	}
@@ -150,6 +153,19 @@ func (c *cluster) whyUnready(m *machine) string { text, _ := c.get(m, "/readyz")
 func (c *cluster) forwards(m *machine) bool {
 	metrics, _ := c.get(m, "/metrics")
 	return strings.Contains(metrics, "\ntso_server_busy_tenants 1")
+}
+
+// metric returns the sum of a metric over some machines.
+func (c *cluster) metric(name string, machines ...*machine) (sum float64) {
+	for _, m := range machines {
+		metrics, _ := c.get(m, "/metrics")
+		_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
+		var value float64
+		_, err := fmt.Sscan(rest, &value)
+		require(err == nil, "%s gives no %s", m.name, name)
+		sum += value
+	}
+	return sum
 }
 
 // await returns those machines that are still not ready after a time.

@@ -61,6 +61,21 @@ const (
 	needsAMember     = "77"
 	waitsEnd         = "78"
 	carefulCallers   = "79"
+
+	framesAreTrue  = "94"
+	agentIsFair    = "95"
+	asyncIsOrdered = "96"
+	changesOnce    = "99"
+	gathersRounds  = "106"
+	startsAbove    = "122"
+	failoverShift  = "123"
+	minIsTrue      = "124"
+	maxIsTrue      = "125"
+	slowIsReplaced = "126"
+	followsClients = "127"
+	keepsRoom      = "128"
+	ticketsLast    = "129"
+	grantsUnsaved  = "130"
 )
 
 var promises = []struct{ number, text string }{
@@ -117,12 +132,29 @@ var promises = []struct{ number, text string }{
 	{needsAMember, "Under TLS, no value after 7 s without a member"},
 	{waitsEnd, "Standing in and overruling end a store's wait"},
 	{carefulCallers, "Served within 10 s: timeout 3 s, silent members last"},
+	{framesAreTrue, "The agent answers each frame once, and truly"},
+	{agentIsFair, "A faulty caller keeps no other from its agent"},
+	{asyncIsOrdered, "An async call is ordered as of its asking"},
+	{changesOnce, "A program's change takes effect once"},
+	{gathersRounds, "Gathered rounds are safe, though gatherers fail"},
+	{startsAbove, "A successor starts above all that was taken"},
+	{failoverShift, "A failover shifts time by 50 ms at most"},
+	{minIsTrue, "No later call gets the bounds' minimum or less"},
+	{maxIsTrue, "No earlier call got more than their maximum"},
+	{slowIsReplaced, "A primary with a slow link is replaced"},
+	{followsClients, "Primaries follow their clients"},
+	{keepsRoom, "A volume that others fill fails no save"},
+	{ticketsLast, "Tickets outlast a restart"},
+	{grantsUnsaved, "A member that cannot save still grants"},
 }
 
 const (
 	promisedWait = 10 * time.Second
 	starved      = time.Second // A run is invalid if its load began a call this late.
 )
+
+// These kinds of caller have promises of their own.
+const byFrames, byAsync = "agent-frames", "go-async"
 
 // waitPromise returns the promise by which a kind of caller's waits are judged. A probe does not try to be served.
 func waitPromise(kind string) string {

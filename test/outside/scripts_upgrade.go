@@ -66,3 +66,23 @@ func openOlderFiles(c *cluster) {
 	c.startOperator()
 	sleep(4)
 }
+
+// No process exits in order, so each build opens files as the other was writing them. Then primaries that are ahead die
+// just as the upgrade is finalized, when only some of their renewals have said what they took.
+func crashBackAndForth(c *cluster) {
+	for _, older := range []bool{false, true, false} {
+		c.install(older, append(c.nodes(), c.desk)...)
+		c.blackout(c.nodes()...)
+		unready := c.await(30*time.Second, c.nodes()...)
+		c.expect(upgrades, len(unready) == 0, "%v were not ready after the blackout", names(unready))
+		sleep(4)
+	}
+	p := c.runAhead()
+	c.expect(upgrades, c.try(words("upgrade finalize --timeout 40s")), "the upgrade could not be finalized")
+	for range 2 {
+		c.kill(p)
+		c.outlast(p)
+		c.boot(p)
+		p = c.runAhead()
+	}
+}
