@@ -20,6 +20,7 @@ Date: 2027-01-05
   [two episodes stay late](#two-episodes-that-stay-late).
   [All of it ran](#the-whole-check-of-cluster-version-3) at commit ba71015a, and
   [again](#the-whole-check-after-the-work-on-speed) at commit a472c20c, where it found one new way to be late.
+  [Further episodes](#failovers-that-are-ahead-and-the-bounds) found a false bound.
 
 ---
 
@@ -770,3 +771,37 @@ TiKV's client gives up on a request after 3 s, so three of its calls through an 
 The servers' and the store's comparisons of positions were the same at commit ba71015a, where this episode held. Whether
 the client's new patience lengthens the waits is not known, nor why one agent waited 5 s twice running. **It is not
 fixed.**
+
+## Failovers that are ahead, and the bounds
+
+**The old load could not see a wrong closing ceiling.** With a build whose members record nothing of what a server took,
+`kill-servers` held: its group is ahead, but takes less than the margin of 65,536 values. The episodes `ahead-*` take that
+many in each of 180 calls a second. Each build below ran once, with four members.
+
+| what was broken on purpose | episode | breaches |
+|---|---|---|
+| members record nothing of what was taken | `ahead-failovers`, `ahead-slow-link` | 3,959 and 490 duplicates |
+| an offer does not say what was taken | `ahead-gathered` | 581 duplicates |
+| a restarted or new member is always sure | `ahead-forgotten` | 90 duplicates, but only once its last round had been added |
+| the minimum is a ceiling, and the maximum lacks offsets | `ahead-forgotten` | 92,679 and 506 |
+
+Every run now has callers that use frames, `ReserveAsync` and the bounds. The runs here were a part of the check, on a
+busy machine. They had no duplicate and no step back.
+
+**A false maximum.** In `memory-store-behind` and `memory-store-overruled`, with six members, one call each got a maximum
+9 to 10 s below earlier timestamps. A server had forwarded it, and the store answered within 20 ms of resuming, before any
+witness had halted it. A server now raises what it passes on to its mark's limit (`core/server/bounds.go`). That loosens
+a server's maximum by up to 2 s. To make the request wait for a round would not, but was not tried. A caller that asks
+such a store directly can still be misled (R84). `memory-store-bounds` had nine false maxima without the fix, and none with it.
+
+**One late call.** In `advance-interrupted`, with six members, a caller with a timeout of 3 s waited 10.03 s. It lost one
+timeout while the store restarted, and one at each of two members that were off.
+
+**Two answers were 55 ms behind,** which broke promise 123 in `failover-shifts`, in the shape `6+lease`. The
+machine was overloaded, and their server had just taken over. The cause was not traced.
+
+**A wrong test.** `tickets` first demanded fewer handshakes than clients after a blackout, and counted 996 for 450 in a
+starved run. The promise is that none is *needed*, and clients may still dial in an outage. Its clients now fail every
+handshake, and each must be served.
+
+On a full volume a member logs that it cannot save the tickets' secrets. Only the log has its room beforehand.

@@ -84,6 +84,8 @@ func (l *load) furtherSources(ctx context.Context) []source {
 	case localCalls:
 		callers := slices.Repeat([]caller{l.goClient(ctx)}, localTenants)
 		sources = append(sources, source{"go-local", 300, callers, func(i int) uint64 { return localTenant(l.Machine, i) }})
+	case manyBounds:
+		sources[slices.IndexFunc(sources, func(s source) bool { return s.kind == "bounds-http" })].rate = 40
 	case faultyCaller:
 		go neglect(ctx, l.Agents[0])
 	}

@@ -154,6 +154,7 @@ func episodes() []episode {
 		{name: "upgrade-crashes", about: "blackouts change the build forward, back and forward; primaries die as it is finalized", script: crashBackAndForth, shows: upgrades, extra: largeRanges, needsOlder: true},
 		{name: "admin-churn", about: "a program creates and deletes tenants, while each kind of fault hits the store's leader", script: programChurns, shows: changesOnce},
 		{name: "faulty-caller", about: "a caller leaks connections to an agent, and reads no answers; a primary dies", script: serverDies, shows: agentIsFair, extra: faultyCaller},
+		{name: "memory-store-bounds", about: "memory-store-behind, while servers are asked for the bounds far more often", script: storeResumesBehind, shows: haltsGoneBack, extra: manyBounds, noOperator: true, dialled: true},
 	}))
 }
 

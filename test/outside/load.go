@@ -38,6 +38,7 @@ type extra string
 
 const (
 	largeRanges  extra = "large ranges" // The probed tenants take 65,536 values at a time.
+	manyBounds   extra = "many bounds"  // So that servers hold some such requests at every moment of an outage.
 	localCalls   extra = "local calls"
 	faultyCaller extra = "faulty caller" // See neglect.
 )
