@@ -157,6 +157,7 @@ func (h *holder) receive(member int, datagram []byte) {
 	h.counts.answers++
 	payload, err := express.Open(datagram)
 	if err != nil || member < 0 {
+		h.takeLocation(datagram)
 		return
 	}
 	if msg.IsReceipts(payload) {
@@ -166,7 +167,6 @@ func (h *holder) receive(member int, datagram []byte) {
 	var grant msg.Grant
 	cluster, err := grant.Decode(payload)
 	if err != nil {
-		h.takeLocation(payload)
 		return
 	}
 	h.cluster, h.seen = cluster, ids.Later(h.seen, grant.Changed)

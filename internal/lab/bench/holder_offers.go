@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/express"
 )
 
 const (
@@ -36,7 +37,11 @@ func (h *holder) locateStore() {
 	}
 }
 
-func (h *holder) takeLocation(payload []byte) {
+func (h *holder) takeLocation(datagram []byte) {
+	payload, err := express.OpenOrdinary(datagram)
+	if err != nil {
+		return
+	}
 	message, err := msg.Decode(payload)
 	if err != nil || len(message.Replies) == 0 || message.Replies[0].Verdict != wire.Redirected {
 		return

@@ -43,6 +43,11 @@ func Open(datagram []byte) (payload []byte, err error) {
 	return frame[payloadAt:], nil
 }
 
+// OpenOrdinary is Open for a peer's datagram that is not express.
+func OpenOrdinary(datagram []byte) (payload []byte, err error) {
+	return Open(append([]byte{kindExpress}, datagram...))
+}
+
 func checksum(frame []byte) uint32 {
 	return crc32.Update(crc32.Checksum(frame[:checksumAt], castagnoli), castagnoli, frame[headerBytes:])
 }
