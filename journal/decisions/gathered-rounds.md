@@ -6,8 +6,8 @@ Date: 2027-01-08
   cost twelve datagrams, and all servers shared 40,000 rounds a second.
 - **Choice.** From 16 servers on, an early round is one small datagram to a nearby member, which bundles many servers'
   rounds. Routine rounds stay as they were. Members use more lanes only under load, and the bare majority is gone.
-- **Deciding figure.** Among 201 servers the median fell from 3.3 ms to between 1.1 and 1.6, and among 60 from 1.27 to
-  between 1.02 and 1.29.
+- **Deciding figure.** With one lane, the median among 201 servers fell from 3.3 ms to between 1.1 and 1.6, and among 60
+  from 1.27 to between 1.02 and 1.29. [The finished build](#the-finished-build) has not yet repeated that.
 
 ---
 
@@ -64,6 +64,29 @@ gatherers fill their bundles, and many have shorter queues. We took one for 64 s
 **The bare majority lost.** With three servers at 40,000 requests a second each, it gave a median of 0.84 to 0.88 ms
 and a p99 of 2.4 to 2.5. Asking all gave 0.72 and 1.54, for the same CPU in the servers. One late member held up its
 round. [The patch](../../experiments/rounds/bare-majority.patch) keeps the code.
+
+## The finished build
+
+The host withheld CPU in all three runs, from 25 to 589 core-seconds, so these need repeating. The generator had four
+threads among 201 servers, and still sent over 20 ms late at p99. So its one thread was not the tail's only cause.
+
+| servers | median, ms | p99 | store's µs a request |
+|---|---|---|---|
+| 60 | 1.29, 1.28, 8.5 | 3.3, 3.4, 53 | 83, 84, 76 |
+| 201 | 3.4, 319, 1.46 | 42, 3,642, 44 | 224, 272, 218 |
+
+The store's CPU is nearer that of four lanes than of one, presumably because each stall doubles the lanes in use.
+
+`tso-lab bench leases --members 6 --duration 1s` ran on a quiet host, without TLS, with all holders in one process.
+
+| holders | rounds a second, thousands | cores for the mean member | median round, ms | mean wait, ms |
+|---|---|---|---|---|
+| 100, with two gatherers | 147, 137, 144 | 1.0, 1.0, 1.0 | 1.3, 1.6, 1.4 | 2.4, 2.8, 2.4 |
+| 600, with six | 249, 277, 261 | 1.9, 1.9, 1.9 | 6.5, 6.1, 6.9 | 15, 14, 16 |
+
+That is six times the rounds that 600 servers had, but half of their share, and far slower than in the simulator. It is
+not traced: the lanes share two locks, and the holders one scheduler. The mean wait errs high, since a holder misdates
+receipts that name a routine round.
 
 ## 600 busy servers
 
