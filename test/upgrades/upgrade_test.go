@@ -32,7 +32,6 @@ var withoutVersion2 = map[string][]string{
 	},
 	"internal/core/catalog/transfer.go": {
 		"if c.Version >= version.InheritedPin {\n\t\t\ttarget.Pinned = source.Pinned\n\t\t}", "",
-		`"github.com/ledgerline/tso/internal/base/version"`, "",
 	},
 }
 
