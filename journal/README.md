@@ -474,6 +474,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A busy client starved on UDP that was limited to a trickle](bugs/policed-datagrams.md)
 - [A client forgot the IPs that it knew while DNS was down](bugs/dns-outage.md)
 - [A member that kept restarting stopped a client's dials](bugs/returning-member-stopped-dials.md)
+- [A lossy standby cost a client its one working stream](bugs/lossy-standby-cost-a-stream.md)
 - [Without UDP, a client took half a second for each dead or hidden server](bugs/slow-dials-without-udp.md) (**open** in part)
 - [A new client took over 10 s if its first name server was silent](bugs/silent-name-server.md)
 - [Dial could panic on a late reply to an earlier client](bugs/dial-race.md)
