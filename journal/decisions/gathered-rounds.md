@@ -125,3 +125,17 @@ second that is still 16 ms, and their overloads end as before. Where a packet ta
 Gathering saved the servers only about a tenth of their CPU. Routine rounds are now most of the datagrams: up to
 240,000 a second among 201 servers, against 160,000 for requests. To gather those too, or to space them further, would
 lengthen every failover, which matters more. Neither was tried.
+
+## Beside the build before
+
+Three alternating runs of 4 s, against 8c5a68fb. The host withheld CPU in all but the last of the gathered runs, and most in
+the first of each, so only the CPU is a firm result: gathering costs the store a quarter to three quarters more.
+
+| | not gathered | gathered |
+|---|---|---|
+| 60 servers: median; p99, ms | 5.6, 2.5, 1.4; 24, 8.0, 4.4 | 3.3, 1.5, 1.3; 84, 3.7, 3.4 |
+| the store's µs a request | 55, 74, 67 | 75, 93, 92 |
+| 201 servers: median; p99, ms | 17, 15, 5.0; 71, 91, 284 | 4.5, 2.6, 1.9; 158, 42, 26 |
+| the store's µs a request | 121, 137, 165 | 214, 227, 242 |
+
+The first gathered run among 60 servers had one needless failover.

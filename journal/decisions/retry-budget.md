@@ -96,3 +96,15 @@ These were changed or replaced, all in `internal/core/client`.
 | `TenantsThatFindOneGroupDoNotAskAgainForEachOther` | the same name; it allows for the one request that verifies an address |
 
 Five more only set or read other fields of the core: `EachEventDoesBoundedWork…`, `ClientLeavesAMemberThatRefuses…`, `BacklogIsNotHeldBack…`, `SilentPrimaryIsDialled…`, and the fuzzer's check of an idle client.
+
+## The surge on real processes
+
+At 3f4bf433, 8,000 clients made 15,000 calls a second of 18 servers that share one full core, and the fault lasted 5 s.
+
+| seconds after the repair | median, ms | p99, ms | calls given up a second |
+|---|---|---|---|
+| 0 to 5 | 1,047, 386, 850 | 1,979, 1,959, 1,973 | 9,536, 5,479, 6,867 |
+| 5 to 10 | 10, 3.0, 3.1 | 1,860, 18, 21 | 327, 0, 7 |
+| 10 to 15 | 6.4, 3.5, 3.5 | 24, 31, 27 | 0, 0, 0 |
+
+So all three runs were normal by 10 s, though the simulator's harsher surges are not.
