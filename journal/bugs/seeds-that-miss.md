@@ -43,3 +43,9 @@ lost a command. Three missed the 10 s, and in one a process exited.
 | 891522344667228 | 979942b | [A standby's wait to claim kept beginning again](claim-wait-begins-again.md) |
 | 914512058764644 | 979942b | [A client kept a second store's route](route-from-a-second-store.md) |
 | 519386701332024 | 45d684b | [A removed member exited](removed-member-exits-beside-another-cluster.md) |
+
+## Not yet traced
+
+At ec7aa052, one of 3,500 fresh seeds gave no service: 62959383179250. A caller with only streams has deadlines of 111 ms, while
+handovers keep moving its group from the one healthy server, which is draining, to servers that then fail. Seeds
+494341931318058 and 62959383180679 took 9.3 and 9.6 s.
