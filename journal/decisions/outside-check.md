@@ -21,6 +21,7 @@ Date: 2027-01-05
   [All of it ran](#the-whole-check-of-cluster-version-3) at commit ba71015a, and
   [again](#the-whole-check-after-the-work-on-speed) at commit a472c20c, where it found one new way to be late.
   [Further episodes](#failovers-that-are-ahead-and-the-bounds) found a false bound.
+  [Seed 31](#the-check-with-seed-31) found another at commit 34229a0b, and a new way to be late.
 
 ---
 
@@ -805,3 +806,51 @@ starved run. The promise is that none is *needed*, and clients may still dial in
 handshake, and each must be served.
 
 On a full volume a member logs that it cannot save the tickets' secrets. Only the log has its room beforehand.
+
+## The check with seed 31
+
+Date: 2027-01-08
+
+An independent check ran commit 34229a0b once, with `-seed 31`, and release 0.1.0 as `-older`. It had 22 cores of a busy
+machine. **It was stopped after 33 minutes, with 401 of 438 runs done:** 392 held, five broke a promise, and four were
+invalid. Their 30.8 million answers had no duplicate and no step back. No run was repeated. Of `crowd-readers` only one
+shape ran. `old-membership-forgotten` did not run, nor did the 13 newest episodes, from `ahead-failovers` on.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `memory-store` | 4 | 125, and so 58: two maxima, 24 minutes too low | **New, and a wrong answer.** See below. |
+| `successors-staggered` | 4+tls+lease | 4a: 39 calls, to 13.7 s | **New** (P246). See below. |
+| `pause-zone` | 4 | 72: 818 answers, to 11.5 s behind | Probably D19, but the last check did not show it. See below. |
+| `strict-restart` | 4, 6+tls | 4a to 4e: to 16.2 s | A strict store waits for every member. |
+
+The causes below are read from the records and the code. None has been reproduced.
+
+**A false maximum, through a server.** A tenant was advanced a second before the store went off, and then back to its
+snapshot. The servers found their era lost, and forgot their views (`forgetView`). `rememberedMax` takes the highest
+offset from the view, so two answers within 31 ms of the store's return lacked that tenant's offset. Their callers could
+reach no member, so R84 does not cover this.
+
+**Late Go clients.** Eight of nine servers stalled in turn, and the store took a second over each failover. Other callers
+were served for the same tenants meanwhile, and none of another kind waited over 8.6 s. Most of the longest calls ended
+only when all servers resumed. So the fault is probably the client's, and may be its patience (P245).
+
+**Late values.** Two members of four and two servers were paused for 13 s. All the late values were of nine groups, and
+came 80 to 140 ms after those resumed, as the store elected a leader. Order was kept.
+
+**Invalid runs.** `old-membership` 6+tls and `old-store` 4+tls were starved. `leads` was invalid in both of its shapes, so
+**promise 71 was not judged.** Its greedy callers ended at once: the balancer seems to have left the busy tenant no
+neighbours. The episode needs mending.
+
+### Whether the check is as strict as it was
+
+This is from reading its changes since commit a472c20c. No limit, timing or script of an earlier episode has changed, the
+judge has no new excuse, and the new callers have draws of their own. Damage and lies still hit a log's records.
+
+- `TestCheckUsesOnlyWhatAUserCan` now allows `admin`. That is a public package, which only `admin-churn` uses, and its
+  results are held to the command's status. The test still keeps its purpose.
+- **`disk-full` is weaker.** The log's room is taken beforehand, so a full volume should fail no save, yet it still excuses
+  waits. `disk-reserved` excuses none, and `disk-needed` has disks that cannot save. No episode makes a log run out of room.
+- **A power cut is weaker for the spare file.** It goes by the size that each inode last synced, and logs now take turns
+  in two inodes. So an unsynced write over old records survives. `TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext` tests
+  the disk alone under power cuts.
+- Promises 106 and 107 each lost a clause with its feature, though the list says that it never shrinks.
