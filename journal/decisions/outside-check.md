@@ -854,3 +854,6 @@ judge has no new excuse, and the new callers have draws of their own. Damage and
   in two inodes. So an unsynced write over old records survives. `TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext` tests
   the disk alone under power cuts.
 - Promises 106 and 107 each lost a clause with its feature, though the list says that it never shrinks.
+
+Since that check, a server keeps the highest offset of a view that it forgets, which a unit test shows. Its file holds no offset, so
+one that has restarted can still pass on such a maximum.

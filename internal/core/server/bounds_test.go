@@ -22,3 +22,13 @@ func TestServerPassesOnNoMaximumBelowWhatItRemembers(t *testing.T) {
 		}
 	}
 }
+
+func TestServerThatForgetsItsViewStillRemembersAnAdvance(t *testing.T) {
+	const limit, offset = 2000 * stamp.Second, 500 * stamp.Second
+	s := begin(t)
+	s.view.Offsets[2], s.memory.Mark.Limit = catalog.Offset{InUse: offset}, limit
+	s.forgetView(s.view.Membership)
+	if got := s.rememberedMax(); got != limit+offset {
+		t.Errorf("the least maximum is %d; want %d", got, limit+offset)
+	}
+}
