@@ -82,9 +82,7 @@ func (n *memberNode) shareChain(ctx context.Context) {
 
 // saveSecrets keeps a file up to date, until ctx ends. Nothing waits for it.
 func (n *memberNode) saveSecrets(ctx context.Context, path string) {
-	write := func(file []byte) error {
-		return errors.Join(durable.RemoveLeftovers(filepath.Dir(path), secretsFile), durable.WriteFile(path, file, 0o600))
-	}
+	write := func(file []byte) error { return overwrite(path, file) }
 	for failing := false; path != "" && ctx.Err() == nil; {
 		changed, err := n.keyring.SaveIfChanged(write)
 		if err != nil && !failing {
@@ -97,4 +95,14 @@ func (n *memberNode) saveSecrets(ctx context.Context, path string) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// overwrite writes a file in the room that it has, so that it works on a full volume. A power cut may leave the file damaged.
+func overwrite(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Truncate(int64(len(data))), file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
 }

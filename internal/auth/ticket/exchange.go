@@ -28,8 +28,9 @@ import (
 // decide only with whom the client shakes hands, and whether it must.
 //
 // The terms are encrypted by HPKE (RFC 9180), to a key that the client has made for this exchange. The member's address, the
-// pass, that key and the digest of the revoked keys are HPKE's info, and are signed together with the encrypted terms. So a
-// server, which can read the offer, can neither read the terms nor alter anything, and no answer can be used twice.
+// pass, that key, the digest of the revoked keys and the store's members are HPKE's info, and are signed together with the
+// encrypted terms. So a server, which can read the offer, can neither read the terms nor alter anything, and no answer can be
+// used twice.
 const (
 	// Kind is the first byte of every datagram that is for a Desk.
 	Kind = 0xFD
@@ -53,9 +54,18 @@ var (
 	errRefused = errors.New("the member does not take the pass")
 )
 
-func exchangeInfo(member ids.Address, pass, publicKey []byte, revoked Digest) []byte {
-	return slices.Concat([]byte("exchange"), []byte{byte(len(member))}, []byte(member), pass, publicKey, revoked[:])
+func exchangeInfo(member ids.Address, pass, publicKey []byte, revoked Digest, members []ids.Address) []byte {
+	info := slices.Concat(appendAddress([]byte("exchange"), member), pass, publicKey, revoked[:])
+	for _, address := range slices.Sorted(slices.Values(members)) {
+		info = appendAddress(info, address)
+	}
+	return info
 }
+
+func appendAddress(b []byte, a ids.Address) []byte { return append(append(b, byte(len(a))), a...) }
+
+// isTooLong reports whether appendAddress could make an address look like several.
+func isTooLong(a ids.Address) bool { return len(a) > ids.MaxNameBytes }
 
 // sealTerms returns what follows the head in a member's answer to an offer.
 func sealTerms(signer *trust.Credentials, member ids.Address, pass, publicKey []byte, i Issued) ([]byte, error) {
@@ -63,14 +73,14 @@ func sealTerms(signer *trust.Credentials, member ids.Address, pass, publicKey []
 	if err != nil {
 		return nil, err
 	}
-	info := exchangeInfo(member, pass, publicKey, digestOf(i.Revoked))
+	info := exchangeInfo(member, pass, publicKey, digestOf(i.Revoked), i.Members)
 	terms := slices.Concat(i.Ticket[:fixedBytes], i.Voucher, i.ServersKey, i.StoreKey, i.VoucherKey)
 	sealed, err := hpke.Seal(recipient, kdf, aead, info, be.AppendUint64(terms, uint64(i.LifeMillis)))
 	if err != nil {
 		return nil, err
 	}
 	signature, err := signer.Sign(slices.Concat(info, sealed))
-	return slices.Concat([]byte{byte(len(member))}, []byte(member), sealed, signature), err
+	return slices.Concat(appendAddress(nil, member), sealed, signature), err
 }
 
 // offer is a client's side of the exchanges of one pass.
@@ -107,9 +117,9 @@ func (o offer) accept(credentials *trust.Credentials, at ids.Address, answer []b
 	}
 	member := ids.Address(cut(&answer, 1+int(answer[0]))[1:])
 	sealed := cut(&answer, sealedTermsBytes)
-	info := exchangeInfo(member, o.pass.ticket, o.key.PublicKey().Bytes(), o.pass.Digest)
+	info := exchangeInfo(member, o.pass.ticket, o.key.PublicKey().Bytes(), o.pass.Digest, o.pass.Members)
 	issuer, err := credentials.Signer(string(at), o.pass.chains[member], slices.Concat(info, sealed), answer)
-	if err != nil || issuer.Name != string(member) {
+	if err != nil || issuer.Name != string(member) || slices.ContainsFunc(o.pass.Members, isTooLong) {
 		return nil, errForged
 	}
 	terms, err := hpke.Open(o.key, kdf, aead, info, sealed)

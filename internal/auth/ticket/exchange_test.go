@@ -152,6 +152,12 @@ func TestClientTakesATicketOnlyFromTheMemberThatItAskedAndForItsOwnOffer(t *test
 	refuses("though the server's list of revoked keys is not the member's", memberAt, answer)
 	o.pass.Digest = honest
 
+	members := o.pass.Members
+	for _, o.pass.Members = range [][]ids.Address{nil, {serverAt}, {memberAt, serverAt}, {memberAt, memberAt}} {
+		refuses("though the server's list of members is not the member's", memberAt, answer)
+	}
+	o.pass.Members = members
+
 	revoked := x.certify(trust.Store, memberAt, nil)
 	x.client.Revoked.Add(time.Now(), revocationOfProcess(assert.Must(revoked.Self()).Key))
 	for name, thief := range map[string]*trust.Credentials{
@@ -159,6 +165,27 @@ func TestClientTakesATicketOnlyFromTheMemberThatItAskedAndForItsOwnOffer(t *test
 	} {
 		x.desk.credentials, o.pass.chains[memberAt] = thief, thief.Chain()
 		refuses("that is signed by "+name, memberAt, x.ask(o.datagram(head)))
+	}
+}
+
+func TestExchangedVoucherBuysNoTimestampOrTicketAndEndsWithItsHoldersKey(t *testing.T) {
+	x := newExchanging(t)
+	got := assert.Must(x.exchange(x.newOffer()))
+	member, asTicket := x.desk.keyring, &Held{ticket: got.Voucher.ticket, servers: got.Voucher.key, store: got.Voucher.key, chains: got.chains}
+	if _, err := x.exchange(newOffer(asTicket)); err != errRefused {
+		t.Errorf("the offer of a voucher ends with %v", err)
+	}
+	for size := range 2 * questionBytes {
+		for _, keyring := range []*Keyring{member, x.servers} {
+			_, _, err := NewVerifier(keyring).Open(time.Now(), asTicket.seal(nil, make([]byte, size), true))
+			if isQuestion := keyring == member && size == questionBytes; (err == nil) != isQuestion {
+				t.Errorf("a %v says of %d bytes under a voucher: %v", keyring.role, size, err)
+			}
+		}
+	}
+	member.Revoke(time.Now(), []ids.RevokedKey{RevocationOf(assert.Must(x.client.Self()))})
+	if _, _, err := NewVerifier(member).Open(time.Now(), got.Voucher.Ask(1, got)); err != trust.ErrRevoked {
+		t.Errorf("a revoked client's question ends with %v", err)
 	}
 }
 

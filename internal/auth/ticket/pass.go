@@ -16,11 +16,14 @@ import (
 // then exchanges the pass for a ticket and a voucher at a member, in one datagram each way (see exchange.go). A ticket can
 // be exchanged too, which yields a second member's voucher.
 //
-// A thief with a server's key can make any pass, as it can any ticket for servers. Two rules leave it nothing that outlasts
-// its revocation, and leave a client nothing that outlasts its handshake; see spec/secrets.pml.
+// A thief with a server's key can make any pass, as it can any ticket for servers. Two rules leave it no ticket that outlasts
+// its revocation, and leave a client none that outlasts its handshake; see spec/secrets.pml.
 //
 //   - A member takes no pass from a retired secret, not even during the grace.
 //   - The new ticket has the pass's holder and tenants, and expires no later.
+//
+// The voucher does outlast both, since a client renews only two of its vouchers with each ticket. It buys nothing but the
+// answer to whether the member is current, which any ping gets, and has a list of revoked keys that the asker already knows.
 
 var errNoPasses = errors.New("this server cannot give a pass now; ask a store member for a ticket")
 

@@ -1,8 +1,10 @@
 package ticket
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -12,7 +14,9 @@ import (
 // If the members lost their secrets whenever all of them restart, every client would need a handshake just when CPU is
 // shortest. So each member saves those that are not retired:
 //
-//	version (1) | nonce (12) | the secrets in JSON, encrypted | tag (16)
+//	version (1) | nonce (12) | the secrets in JSON and then spaces, encrypted | tag (16) | CRC-32 of all that (4)
+//
+// Every version ends in that checksum, which tells a newer build's file from a damaged one.
 //
 // The file may be old, and its secrets retired since. Two rules keep them so; see spec/secrets.pml.
 //
@@ -20,16 +24,27 @@ import (
 //     retired exactly when that list grows, so a member that knows of the revocation cannot read the file.
 //   - The member reads the file only once the store has confirmed its list.
 
-const savedVersion = 1
+const (
+	savedVersion  = 1
+	checksumBytes = 4
+	// The file is padded to whole blocks, so that the next fits in its room. One holds some twenty secrets.
+	blockBytes = 4096
+)
+
+func appendChecksum(b []byte) []byte { return be.AppendUint32(b, crc32.ChecksumIEEE(b)) }
 
 // SetSaved gives a starting member's keyring what SaveIfChanged wrote in an earlier run, for Restore to read.
 func (r *Keyring) SetSaved(file []byte) error {
-	if len(file) > 0 && file[0] > savedVersion { // A lower version is damage, and such a file is replaced.
+	end := len(file) - checksumBytes
+	if end < 1 || be.Uint32(file[end:]) != crc32.ChecksumIEEE(file[:end]) {
+		return nil // A damaged file is as good as none, and is replaced.
+	}
+	if file[0] > savedVersion {
 		return fmt.Errorf("the saved secrets have version %d, and this build reads version %d", file[0], savedVersion)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.unread = file
+	r.unread = file[:end]
 	return nil
 }
 
@@ -73,7 +88,9 @@ func (r *Keyring) SaveIfChanged(write func(file []byte) error) (changed <-chan s
 	if !restored || key == nil || len(secrets) == 0 || slices.Equal(sum, r.savedSum) {
 		return changed, nil
 	}
-	if err := write(encrypt(newCipher(key), []byte{savedVersion}, plain)); err != nil {
+	size := 1 + nonceBytes + len(plain) + tagBytes + checksumBytes
+	plain = append(plain, bytes.Repeat([]byte(" "), blockBytes-size%blockBytes)...)
+	if err := write(appendChecksum(encrypt(newCipher(key), []byte{savedVersion}, plain))); err != nil {
 		return changed, err
 	}
 	r.savedSum = sum

@@ -101,7 +101,7 @@ func TestDamagedFileOfSecretsYieldsNoneAndIsReplaced(t *testing.T) {
 	before := seededMember("own")
 	anyClientOf(before)
 	whole := savedBy(before)
-	files := [][]byte{make([]byte, len(whole)), append(slices.Clone(whole), '\n')}
+	files := [][]byte{make([]byte, len(whole)), append(slices.Clone(whole), '\n'), append([]byte{0xFF}, whole[1:]...)}
 	for i := range whole {
 		altered := slices.Clone(whole)
 		altered[i] ^= 1
@@ -122,7 +122,7 @@ func TestDamagedFileOfSecretsYieldsNoneAndIsReplaced(t *testing.T) {
 }
 
 func TestFileOfSecretsFromANewerBuildIsRefusedByName(t *testing.T) {
-	if err := seededMember("own").SetSaved([]byte{9, 0}); err == nil || !strings.Contains(err.Error(), "version 9") {
+	if err := seededMember("own").SetSaved(appendChecksum([]byte{9, 0})); err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Errorf("SetSaved = %v", err)
 	}
 }
