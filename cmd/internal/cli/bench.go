@@ -95,7 +95,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 		cmd.MarkFlagsMutuallyExclusive("share", flag.Name)
 		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
 	})
-	root.AddCommand(cmd)
+	root.AddCommand(withProfiler(cmd))
 }
 
 // AddLoadFlags adds the flags that shape the load.

@@ -20,15 +20,10 @@ import (
 // *log before the command runs.
 func withDiagnostics(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 	var config logs.Config
-	var profileAt string
 	flags := cmd.Flags()
 	flags.StringVar(&config.Format, "log-format", "text", "text or json")
 	flags.StringVar(&config.Level, "log-level", "info", "debug, info, warn or error")
-	// The profiler shows where CPU and memory go; its cost was not measured. It is off because it asks for no
-	// certificate, so any local user can read it. Turn it on while you look into a slow or large process.
-	// journal/decisions/sharing.md says how it is guarded.
-	flags.StringVar(&profileAt, "pprof", "", "serve /debug/pprof/ at this loopback `host:port`")
-	run := cmd.RunE
+	run := withProfiler(cmd).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		signal.Ignore(syscall.SIGPIPE) // Otherwise the process would die when its log's reader exits.
 		opened, flush, err := logs.Open(os.Stderr, config)
@@ -38,8 +33,22 @@ func withDiagnostics(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 		defer flush()
 		*log = opened
 		slog.SetDefault(opened) // Libraries then log through the same non-blocking queue.
+		return run(cmd, args)
+	}
+	return cmd
+}
+
+// withProfiler adds the profiling flag to a command.
+func withProfiler(cmd *cobra.Command) *cobra.Command {
+	var profileAt string
+	// The profiler shows where CPU and memory go; its cost was not measured. It is off because it asks for no
+	// certificate, so any local user can read it. Turn it on while you look into a slow or large process.
+	// journal/decisions/sharing.md says how it is guarded.
+	cmd.Flags().StringVar(&profileAt, "pprof", "", "serve /debug/pprof/ at this loopback `host:port`")
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if profileAt != "" {
-			if err := serveProfiles(profileAt, opened); err != nil {
+			if err := serveProfiles(profileAt, slog.Default()); err != nil {
 				return fmt.Errorf("--pprof: %w", err)
 			}
 		}
