@@ -157,6 +157,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A deleted tenant's offset never expires](decisions/expiry.md)
 - [What limits a backlog at the peak](decisions/backlog.md) †
 - [The peak, with leased forwarding](decisions/peak-again.md) †
+- [The peak and the target, on many machines](decisions/target.md)
 - [Watching a cluster without slowing it](decisions/observing.md) †
 - [Who is busy, and who did what](decisions/activity.md) †
 - [One status type, and a role that only reads it](decisions/one-status.md) †

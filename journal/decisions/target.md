@@ -1,0 +1,16 @@
+# The peak and the target, on many machines
+
+Date: 2027-01-08
+
+## The questions, written before the runs
+
+On 32 cores, 60 servers at 100,000 requests a second already use over 20 cores, and whole Go clients cost 60 to 100 µs
+a call. So one machine offers a thirtieth of the peak, and its loopback neither loses nor delays. It leaves these open.
+
+1. **Why do some calls wait for seconds at the peak, with no fault?** Release 0.1.0's did, and neither one machine nor the
+   simulator shows it. Each machine's load matters, and not their number. So try a fifth of the peak first: 12 servers
+   and nine generators, each as busy as at the peak, with the machines' CPU and dropped datagrams counted.
+2. **At the whole peak, are the promises kept through the five faults, and are waits shorter than 0.1.0's?** That takes
+   60 servers and 44 generators, with three runs of each build in turn.
+3. **Do the target's counts and rates run at once?** Those are 10 million tenants, 50,000 clients, 100 servers and 5
+   million requests a second. Its shape runs on one machine first. Raw clients need fewer machines than whole ones.
