@@ -76,8 +76,21 @@ is now refused if DNS knows none.
 
 A PD client that shares concurrent calls waited out [the hold](pd-slack.md): a killed server cost it 2.0 s, against 0.6 s.
 To drop the hold would put a hidden zone back at 9.2 of the promised 10 s. So holds end when the member loses any server,
-and that case costs 1.0 s. Such a client still waits up to 2 s more if only it has lost its server, and by reading, its
-first routine lookup may be taken for a loss. That habit was added to the pinned client. PD's master branch was not run.
+and that case costs 1.0 s. The habit was added to the pinned client. PD's master branch was not run.
+
+Its routine lookup begins with a poll, and so arrived 2 s off the beat. With no fault at all, the member took that for a
+loss, forwarded for a minute, and failed a call as it stopped. A lookup that comes one hold after the beat is now routine
+too. That hides no loss from the pinned client, whose lookup on the beat has just begun a new minute.
+
+| longest wait, ms, under a lease of 500 ms; one run each | pinned | sharing |
+|---|---|---|
+| the server is killed | 576 | 1,046 |
+| it exits in order; it is drained | 107; 34 | 106; 27 |
+| it is paused | 3,121 | 3,121 |
+| only the client's connections to it are reset; dropped | 538; 3,101 | 2,027; 5,033 |
+
+The last row stays, since the member cannot see a lookup that waits inside the client. It could stop holding the polls of
+a client that it has seen to share them. That would save those 2 s, and add 3 s to a hidden zone, which is the worse case.
 
 ## cert-manager
 
