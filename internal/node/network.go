@@ -38,7 +38,7 @@ func (n *Network) checkedAddress(role trust.Role, members []ids.Address) (self i
 	}
 	flag, typed := "--advertise", n.Advertise
 	if typed == "" {
-		flag, typed = "--listen", n.Listen
+		flag, typed = "--listen, without --advertise", n.Listen
 	}
 	_, port, _ = net.SplitHostPort(n.Listen)
 	typed, err = address.Parse(port, typed)

@@ -21,6 +21,7 @@ func TestAProcessWorksAtItsAddressOrIsRefusedAtTheStart(t *testing.T) {
 		{"0.0.0.0:7001", "localhost", remote, "is a loopback address"},
 		{"[2001:db8::1]:7001", "", remote, "other IP version"},
 		{"0.0.0.0:7001", "", remote, "no one machine"},
+		{"[::]:7001", "", remote, "without --advertise"},
 		{"0.0.0.0:7009\r", " http://192.0.2.4/", remote, "192.0.2.4:7009"},
 		{"192.0.2.3", "", remote, "192.0.2.3:7001"},
 		{"LOCALHOST:7001", "", near, "localhost:7001"},

@@ -21,7 +21,6 @@
 package reconfig
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -115,8 +114,11 @@ func (l *Leader) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ cat
 		next.Joining = newcomer
 		return next, ""
 	}
-	if why := cmp.Or(l.unsettled(next), l.unfit(l.Peers.At(newcomer))); why != "" {
+	if why := l.unsettled(next); why != "" {
 		return next, why
+	}
+	if why := l.unfit(l.Peers.At(newcomer)); why != "" {
+		return next, fmt.Sprintf("%s cannot count as a member yet: %s", newcomer, why)
 	}
 	next.Members, next.Joining = slices.Sorted(slices.Values(append(slices.Clone(next.Members), newcomer))), ""
 	next.Unsaved = next.Members
