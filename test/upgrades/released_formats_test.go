@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/server"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -50,6 +51,9 @@ func fieldsAt(v version.Cluster) []string {
 	fields := fieldList{at: v, found: map[string]bool{}}
 	fields.addType(reflect.TypeFor[msg.Message]()) // It leads to log entries, deltas, backups, renewals and requests.
 	fields.addType(reflect.TypeFor[catalog.Ledger]())
+	if v >= version.Witnesses {
+		fields.addType(reflect.TypeFor[server.Memory]())
+	}
 	for _, file := range []protoreflect.FileDescriptor{tsov1.File_ledgerline_tso_v1_oracle_proto, tsov1.File_ledgerline_tso_v1_admin_proto} {
 		fields.addMessages(file.Messages())
 	}

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -30,6 +31,27 @@ import (
 // rule has changed without a gate: see Formats in CONTRIBUTING.md.
 
 var keep = flag.String("keep", "", "keep this build as a release, in this directory; see testdata/releases/keep.sh")
+
+// firstRelease has only cluster version 2. Its servers keep no file, and its members no secrets.
+const firstRelease = "../testdata/releases/v0.1.0"
+
+// A search and replace across the tree reaches these files too. Only the list of formats may follow a renaming.
+func TestReleasedFilesAreAsTheyWereKept(t *testing.T) {
+	rig.ForEachRelease(t, func(t *testing.T, dir string) {
+		if got, want := checksums(t, dir), rig.ReadFile(t, filepath.Join(dir, checksumsFile)); got != want {
+			t.Errorf("the files have the checksums\n%sand were kept with\n%s", got, want)
+		}
+	})
+}
+
+const checksumsFile = "checksums.txt"
+
+func checksums(t *testing.T, dir string) (list string) {
+	for _, name := range []string{rig.BackupFile, rig.CatalogFile, "catalog-logs.gz", rig.DiskDir + "/raft.log", rig.SourceFile} {
+		list += fmt.Sprintf("%x  %s\n", sha256.Sum256([]byte(rig.ReadFile(t, filepath.Join(dir, name)))), name)
+	}
+	return list
+}
 
 func TestReleasedDiskGivesTheCatalogThatItGave(t *testing.T) {
 	rig.ForEachRelease(t, func(t *testing.T, dir string) {
@@ -77,19 +99,17 @@ func TestReleasedClusterIsRestoredByTheCommandThatItsDocumentsGive(t *testing.T)
 }
 
 func TestReleasedClusterIsNotSaidToKnowWhichTenantsExisted(t *testing.T) {
-	rig.ForEachRelease(t, func(t *testing.T, dir string) {
-		released, _ := rig.BuildRelease(t, dir)
-		old := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released}, Idle: true})
-		for command, want := range map[string]string{
-			"tenant create 1 --json": `^{"done":true}`, "tenant delete 500 --json": `^{"bound":"\d+","done":true}`,
-			"tenant delete 500": "cannot tell", "tenant create 1 --must-be-new": "older than this command",
-		} {
-			said, _ := exec.Command(rig.Binary, rig.Words("%s --store %s", command, old.StoreFlag())...).CombinedOutput()
-			if !regexp.MustCompile(want).Match(said) {
-				t.Errorf("tso %s printed %s; want %s", command, said, want)
-			}
+	released, _ := rig.BuildRelease(t, firstRelease)
+	old := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released}, Idle: true})
+	for command, want := range map[string]string{
+		"tenant create 1 --json": `^{"done":true}`, "tenant delete 500 --json": `^{"bound":"\d+","done":true}`,
+		"tenant delete 500": "cannot tell", "tenant create 1 --must-be-new": "older than this command",
+	} {
+		said, _ := exec.Command(rig.Binary, rig.Words("%s --store %s", command, old.StoreFlag())...).CombinedOutput()
+		if !regexp.MustCompile(want).Match(said) {
+			t.Errorf("tso %s printed %s; want %s", command, said, want)
 		}
-	})
+	}
 }
 
 // startAsker runs a build of test/asker. The result makes it ask once, and adds the call to the history.
@@ -181,6 +201,7 @@ func TestKeepThisRelease(t *testing.T) {
 	write(rig.CatalogFile, rig.ReplayDisk(t, filepath.Join(*keep, rig.DiskDir)).Snapshot())
 	write(rig.FormatsFile, fmt.Appendf(nil, formatsHeading+"\n%s\n", version.Newest, strings.Join(fieldsAt(version.Newest), "\n")))
 	write(rig.SourceFile, zipSource(t))
+	write(checksumsFile, []byte(checksums(t, *keep)))
 }
 
 // zipSource returns an archive of the files from which tso and test/asker are built, on any system.
