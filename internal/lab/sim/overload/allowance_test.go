@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
-// These scenarios are of the store's allowance of quick dismissals; see journal/bugs/dismissal-storm.md.
+// These scenarios are of the store's allowance of quick dismissals; see journal/bugs/revocation-storm.md.
 
 // newDozen has twelve servers. Each is asked so many times a second, and every call must be served within 10 s.
 func newDozen(t *testing.T, length time.Duration, rate int) scene.Scenario {
