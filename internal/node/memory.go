@@ -148,21 +148,21 @@ func (f memoryFiles) save(memory server.Memory) (path string, err error) {
 
 // keep saves each new Memory until ctx ends.
 func (f memoryFiles) keep(ctx context.Context, current func() server.Memory) {
-	var tried catalog.Mark
+	var tried server.Memory
 	var lastPath string // Empty after a failure.
 	for ticks := time.Tick(server.SaveInterval); ctx.Err() == nil; <-ticks {
 		memory := current()
-		if memory.Mark == tried || memory.Mark == (catalog.Mark{}) {
+		if memory.Mark == tried.Mark && memory.Offset == tried.Offset || memory.Mark == (catalog.Mark{}) {
 			continue
 		}
 		path, err := f.save(memory)
 		switch {
-		case path == lastPath && tried != catalog.Mark{}:
+		case path == lastPath && tried.Mark != catalog.Mark{}:
 		case err != nil:
 			f.log.Warn("cannot save what this server remembers of its cluster; serving all the same. Give --data a directory that it can write", "error", err)
 		default:
 			f.log.Info("saving what this server remembers of its cluster", "file", path)
 		}
-		tried, lastPath = memory.Mark, path
+		tried, lastPath = memory, path
 	}
 }
