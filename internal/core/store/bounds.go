@@ -4,6 +4,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/reads"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -21,12 +22,24 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 		m.refuse(request, asker, wire.NoStore)
 		return
 	}
-	m.onceCurrent(reads.Ceilings, request, asker, m.answerBounds)
+	if m.markQuery.full() {
+		m.refuse(request, asker, wire.Overloaded)
+		return
+	}
+	m.withFreshMark(func(mark catalog.Mark) {
+		answer := func(request wire.Request, asker msg.Asker) { m.answerBounds(request, asker, mark) }
+		m.onceCurrent(reads.Ceilings, request, asker, answer)
+	})
 }
 
-func (m *Member) answerBounds(request wire.Request, asker msg.Asker) {
+// answerBounds answers from a current catalog. That has the entry of any earlier mark, unless the whole store has gone back.
+func (m *Member) answerBounds(request wire.Request, asker msg.Asker, mark catalog.Mark) {
 	if m.catalog.Version < version.Bounds {
 		m.refuse(request, asker, wire.OldVersion)
+		return
+	}
+	if !m.catalog.Admits(mark) {
+		m.refuse(request, asker, wire.NoStore)
 		return
 	}
 	if b := &m.bounds; b.at != m.catalog.Applied {

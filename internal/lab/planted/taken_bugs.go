@@ -62,8 +62,10 @@ var boundsBugs = []bug{
 	plant("the bounds leave out a tenant that was deleted ahead of the clock", "core/catalog/bounds.go",
 		", c.HighestPast)", ")").caughtBy("internal/core/catalog", "TestMaximumCoversAdvancedAndDeletedTenants"),
 	plant("a member gives the bounds without a read", "core/store/bounds.go",
-		"m.onceCurrent(reads.Ceilings, request, asker, m.answerBounds)", "_ = reads.Ceilings; m.answerBounds(request, asker)").
+		"m.onceCurrent(reads.Ceilings, request, asker, answer)", "_ = reads.Ceilings; answer(request, asker)").
 		caughtBy(simulator+"commands", "TestStaleMemberGivesNoMaximumThatATenantHasExceeded"),
+	plant("a member gives the bounds though it lacks a server's mark", "core/store/bounds.go",
+		"!m.catalog.Admits(mark)", "false").caughtBy(simulator+"recovery", "TestRestoredStoreGivesNoFalseMaximum"),
 	plant("a read for the bounds passes over raises", "core/store/reads/scan.go",
 		" || c == Ceilings", "").caughtBy("internal/core/store/reads", "TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern"),
 }

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// Members that have all gone back to snapshots agree with each other, so a read finds them current until a server's mark halts
+// them. A member that must not answer meanwhile fetches a mark first. spec/marks.pml models this.
+
+const (
+	// markQueryLimit is how long a member asks for a mark before it does without, as it must if every server is down.
+	markQueryLimit = 250 * time.Millisecond
+	// maxMarkWaiters bounds the callers that wait for the next query.
+	maxMarkWaiters = 4096
+)
+
+// markQuery is a member's question for a server's mark. One is open at a time, and callers that come meanwhile share the next.
+type markQuery struct {
+	token         uint64 // Zero if none is open. It is random, since a snapshot may hold the answer to an earlier one.
+	began         clock.Instant
+	waiting, next []func(catalog.Mark)
+}
+
+func (q *markQuery) full() bool { return len(q.next) >= maxMarkWaiters }
+
+// withFreshMark calls then with a mark that some server held after this call, or with the zero mark if no server answers.
+func (m *Member) withFreshMark(then func(catalog.Mark)) {
+	if m.catalog.Version < version.Witnesses {
+		then(catalog.Mark{})
+		return
+	}
+	m.markQuery.next = append(m.markQuery.next, then)
+	m.openMarkQuery()
+}
+
+func (m *Member) openMarkQuery() {
+	if q := &m.markQuery; q.token == 0 && len(q.next) > 0 {
+		*q = markQuery{token: m.config.Rand.Uint64() | 1, began: m.now, waiting: q.next}
+		m.askForMark()
+	}
+}
+
+// askForMark asks one live server, at random.
+func (m *Member) askForMark() {
+	contacts := m.detector.All()
+	first := m.config.Rand.IntN(max(len(contacts), 1))
+	for i := range contacts {
+		if c := contacts[(first+i)%len(contacts)]; m.Hears(m.now, c.Address) {
+			m.replica.Send(c.Address, &msg.Message{MarkQuery: m.markQuery.token})
+			return
+		}
+	}
+}
+
+// tickMarkQuery asks another server, or gives up.
+func (m *Member) tickMarkQuery() {
+	switch q := &m.markQuery; {
+	case q.token == 0:
+	case q.began.Within(markQueryLimit, m.now):
+		m.askForMark()
+	default:
+		m.closeMarkQuery(catalog.Mark{})
+	}
+}
+
+func (m *Member) handleMarkAnswer(answer *msg.MarkAnswer) {
+	if answer.Query == m.markQuery.token {
+		m.closeMarkQuery(answer.Mark)
+	}
+}
+
+func (m *Member) closeMarkQuery(mark catalog.Mark) {
+	waiting := m.markQuery.waiting
+	m.markQuery = markQuery{next: m.markQuery.next}
+	for _, then := range waiting {
+		then(mark)
+	}
+	m.openMarkQuery()
+}

@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+func expectBounds(s scene.Story) {
+	s.T.Helper()
+	call := s.NewClient().CallForBounds(sim.RecoveryLimit)
+	s.Until("a client has the bounds", func() bool { return call.Ended && call.Outcome == history.Issued })
+}
+
+// Clients ask the members directly. No server shows its mark of its own accord, so the moment before the halt lasts. The judge
+// holds every maximum to the timestamps before it.
+func TestRestoredStoreGivesNoFalseMaximum(t *testing.T) {
+	for name, meanwhile := range map[string]func(s scene.Story){
+		"servers in reach": func(scene.Story) {},
+		"one server in reach": func(s scene.Story) {
+			scene.Each(s.Servers[1:], (*sim.Machine).PowerOff)
+		},
+		"servers restart": func(s scene.Story) {
+			scene.Each(s.Servers, (*sim.Machine).PowerOff)
+			scene.Each(s.Servers, (*sim.Machine).Start)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inFourAndSix(t, func(s scene.Story) {
+				restore := snapshotAll(s, s.Members)
+				s.Run(time.Minute)
+				s.Get(s.Clients[0], 2)
+				heal := s.Disturb(s.Servers, s.Members, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Mark != nil }})
+				restore()
+				setWalls(s.Members, -time.Minute)
+				meanwhile(s)
+				for range 50 {
+					s.Clients[0].CallForBounds(time.Second)
+					s.Run(20 * sim.Milli)
+				}
+				heal()
+				expectBounds(s)
+			})
+		})
+	}
+}
+
+func TestStoreGivesTheBoundsThoughEveryServerIsDown(t *testing.T) {
+	s := scene.NewStory(t)
+	scene.Each(s.Servers, (*sim.Machine).PowerOff)
+	expectBounds(s)
+}
