@@ -49,7 +49,8 @@ func (s *Server) noteRaised(raised *msg.Raised) {
 		p := s.current.primaries[saved.Group]
 		return p != nil && s.lags(p)
 	})
-	fresh := raised.Age <= raiseInterval && raised.Round >= s.current.lastRaiseRound
+	paused := !s.current.lastRaise.Within(2*raiseInterval, s.now) // The answer may have waited in this server's socket.
+	fresh := raised.Age <= raiseInterval && raised.Round >= s.current.lastRaiseRound && !paused
 	s.store.outrun = lags && (fresh || s.store.outrun)
 }
 

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -42,9 +44,23 @@ func (s *Server) takeTime(round lease.Round) {
 	if known > 2 && latest-second > loneLead+stamp.Span(s.current.holder.Spread()) {
 		latest = second
 	}
-	if latest != 0 {
-		s.store.time = reading{latest, s.now}
+	if latest == 0 {
+		s.noteUntimedRound()
+		return
 	}
+	s.store.time, s.store.untimedSince = reading{latest, s.now}, 0
+}
+
+// untimedLimit is how long values wait for a round that carries the time. A store that lacks it for longer can save nothing.
+const untimedLimit = raiseInterval
+
+// noteUntimedRound is called when members that do not know the time confirm a round, as they do just after an outage.
+func (s *Server) noteUntimedRound() { s.store.untimedSince = cmp.Or(s.store.untimedSince, s.now) }
+
+// awaitsTime reports whether values must stay, because no round can show whether they are outdated. This server's own reading
+// is too early by the length of any stop in which its clock froze, or grants waited in its socket.
+func (s *Server) awaitsTime() bool {
+	return s.store.time.time != 0 && s.store.untimedSince.Within(untimedLimit, s.now)
 }
 
 func (s *Server) answerClockQueries(wall stamp.Timestamp) {

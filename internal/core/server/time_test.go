@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -98,4 +99,35 @@ func TestGrantOfARoundThatWasNeverBegunDoesNotFixTheTime(t *testing.T) {
 	s.grantAt(2*time.Second, members...)
 	s.askAt(2 * time.Second)
 	s.expectTime(2 * time.Second)
+}
+
+func TestValuesWaitForARoundThatCarriesTheTimeButNotForLong(t *testing.T) {
+	s := beginLater(t)
+	s.askAt(0)
+	s.expectTime(0)
+
+	s.ask(wire.Request{Tenant: 1})
+	s.run(untimedLimit/2, nil) // Its grants carry no time.
+	s.expect(0)
+	s.run(untimedLimit, nil)
+	s.takeAnswers()
+	s.ask(wire.Request{Tenant: 1})
+	s.run(10*time.Millisecond, nil)
+	s.expect(wire.Issued)
+}
+
+func TestAnswerToARaiseThatWaitedOutAPauseDoesNotEndTheWaitForAFreshOne(t *testing.T) {
+	s := beginAtRest(t)
+	s.pass(s.interval())
+	s.grantAt(0, members...)
+	s.raiseNow()
+	raised := msg.Raised{
+		Incarnation: s.current.incarnation, Position: s.catalog.Applied, Round: s.renewal.Round,
+		Ceilings: []catalog.Raise{{Group: 1, Epoch: s.current.primaries[1].epoch, Ceiling: later + catalog.Lead}},
+	}
+	const pause = 13 * time.Second
+	s.at = s.at.Add(pause)
+	s.Step(s.at, "a", &msg.Message{Raised: &raised})
+	s.askAt(pause)
+	s.expect(0)
 }

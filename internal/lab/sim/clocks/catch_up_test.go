@@ -131,3 +131,42 @@ func TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds(t *testing.T) {
 		s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
 	}
 }
+
+// The primary cannot tell how long it has been stopped: its clock froze, or it finds old grants in its socket. Members grant
+// again before they have heard each other's clocks, so at first they cannot tell it either.
+func TestTimestampsAreNearRealTimeWhenAPrimaryResumesWithHalfOfTheStore(t *testing.T) {
+	for name, stop := range map[string]func(*sim.Machine){"paused": (*sim.Machine).Pause, "frozen": (*sim.Machine).Freeze} {
+		t.Run(name, func(t *testing.T) { resumeWithHalfOfTheStore(t, stop, (*sim.Machine).Pause) })
+	}
+}
+
+// Here the only members that give a time give the one at which they froze.
+func TestTimestampsAreNearRealTimeWhenAPrimaryThawsWithHalfOfTheStore(t *testing.T) {
+	if !knownbug.Expect(t, `a timestamp is .* behind real time`) {
+		resumeWithHalfOfTheStore(t, (*sim.Machine).Freeze, (*sim.Machine).Freeze)
+	}
+}
+
+func resumeWithHalfOfTheStore(t *testing.T, stopPrimary, stopMember func(*sim.Machine)) {
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), scene.WithMembers(4))
+	scene.Each(s.Servers, func(m *sim.Machine) { m.BiasTime(0) })
+	zone := []*sim.Machine{s.Primary(2), s.Members[0], s.Members[1]}
+	s.Run(sim.MaxLead)
+	deliver := s.Disturb(s.Members, zone[:1], sim.Noise{Stall: true})
+	s.Run(100 * sim.Milli)
+	stopPrimary(zone[0])
+	scene.Each(zone[1:], stopMember)
+	deliver()
+	s.Run(13 * time.Second)
+
+	s.After(200*sim.Milli, s.Cut(s.Members, s.Members))
+	before := len(s.Judge.Calls)
+	s.Clients[0].Call(2, 1, sim.RecoveryLimit)
+	s.Run(10 * sim.Milli)
+	scene.Each(zone, (*sim.Machine).Resume)
+	s.Served()
+	for _, call := range s.Judge.Calls[before:] {
+		lag := call.Sent - stamp.Timestamp(call.First).Time().Sub(sim.Origin)
+		s.Expect(call.Outcome != history.Issued || lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
+	}
+}
