@@ -2,7 +2,8 @@
  * are of no help. One server remembers a mark, and restarts. Another remembers nothing. A thief has a server's key.
  *
  * This model shows that the first server's values never go back, and that the second serves nobody under a store that has heard
- * the first object. It also shows that a store halts only for an entry that it has lost, and has not waived.
+ * the first object. It also shows that a store halts only for an entry that it has lost, and has not waived, and that
+ * its maximum is true if the first server answers it.
  * It assumes that a store which goes back costs every server its registration (see clones.pml), and that a mark's limit covers
  * what its server issues until the next mark. */
 
@@ -17,6 +18,7 @@ mtype = {
 	signed,    /* The thief cannot make a mark up. */
 	lifted,    /* The restart that waives a loss lifts the floors to the mark's limit. */
 	commands,  /* Without an operator, it waives no loss of a command. An operator waives no advance. */
+	fetched,   /* A member gives a maximum only if it has the entry of a mark that it has fetched since the request. */
 	waived     /* It also records the waiver, so that the same mark halts nothing again. */
 };
 
@@ -67,6 +69,9 @@ end:
 	}
 	:: d_step { !kept(signed) -> cluster_serves = lost; assert(cluster_serves) } /* The thief shows one. */
 	:: d_step { objected && !halted -> assert(ceiling[length] >= highest) }      /* The other server starts above the ceiling. */
+	:: d_step { /* A member that the first server answers gives a maximum. */
+		!halted && (admits || !kept(fetched)) -> assert(ceiling[length] + offset[length] >= highest)
+	}
 
 	:: d_step { /* The store restarts, and waives the loss. */
 		halted && length < ENTRIES && written < WRITES && (offset[length] >= mark_offset || !kept(commands)) ->

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -23,6 +24,7 @@ const (
 type markQuery struct {
 	token         uint64 // Zero if none is open. It is random, since a snapshot may hold the answer to an earlier one.
 	began         clock.Instant
+	asked         int // The place among the contacts of the server that was asked last.
 	waiting, next []func(catalog.Mark)
 }
 
@@ -40,18 +42,18 @@ func (m *Member) withFreshMark(then func(catalog.Mark)) {
 
 func (m *Member) openMarkQuery() {
 	if q := &m.markQuery; q.token == 0 && len(q.next) > 0 {
-		*q = markQuery{token: m.config.Rand.Uint64() | 1, began: m.now, waiting: q.next}
+		q.token, q.began, q.waiting, q.next = m.config.Rand.Uint64()|1, m.now, q.next, nil
 		m.askForMark()
 	}
 }
 
-// askForMark asks one live server, at random.
+// askForMark asks the next server that has lately renewed. It need not be registered: none stays so if the store goes back.
 func (m *Member) askForMark() {
-	contacts := m.detector.All()
-	first := m.config.Rand.IntN(max(len(contacts), 1))
-	for i := range contacts {
-		if c := contacts[(first+i)%len(contacts)]; m.Hears(m.now, c.Address) {
-			m.replica.Send(c.Address, &msg.Message{MarkQuery: m.markQuery.token})
+	q, contacts := &m.markQuery, m.detector.All()
+	for range contacts {
+		q.asked = (q.asked + 1) % len(contacts)
+		if c := contacts[q.asked]; c.Heard.Within(lease.Max, m.now) {
+			m.replica.Send(c.Address, &msg.Message{MarkQuery: q.token})
 			return
 		}
 	}
@@ -76,7 +78,7 @@ func (m *Member) handleMarkAnswer(answer *msg.MarkAnswer) {
 
 func (m *Member) closeMarkQuery(mark catalog.Mark) {
 	waiting := m.markQuery.waiting
-	m.markQuery = markQuery{next: m.markQuery.next}
+	m.markQuery.token, m.markQuery.waiting = 0, nil
 	for _, then := range waiting {
 		then(mark)
 	}

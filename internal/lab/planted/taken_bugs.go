@@ -66,6 +66,8 @@ var boundsBugs = []bug{
 		caughtBy(simulator+"commands", "TestStaleMemberGivesNoMaximumThatATenantHasExceeded"),
 	plant("a member gives the bounds though it lacks a server's mark", "core/store/bounds.go",
 		"!m.catalog.Admits(mark)", "false").caughtBy(simulator+"recovery", "TestRestoredStoreGivesNoFalseMaximum"),
+	plant("a member checks the bounds by a mark from before the request", "core/store/fresh_mark.go",
+		"answer.Query == m.markQuery.token", "true").caughtBy(simulator+"recovery", "TestRestoredStoreGivesNoFalseMaximum"),
 	plant("a read for the bounds passes over raises", "core/store/reads/scan.go",
 		" || c == Ceilings", "").caughtBy("internal/core/store/reads", "TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern"),
 }

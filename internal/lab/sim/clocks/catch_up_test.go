@@ -136,19 +136,24 @@ func TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds(t *testing.T) {
 // again before they have heard each other's clocks, so at first they cannot tell it either.
 func TestTimestampsAreNearRealTimeWhenAPrimaryResumesWithHalfOfTheStore(t *testing.T) {
 	for name, stop := range map[string]func(*sim.Machine){"paused": (*sim.Machine).Pause, "frozen": (*sim.Machine).Freeze} {
-		t.Run(name, func(t *testing.T) { resumeWithHalfOfTheStore(t, stop, (*sim.Machine).Pause) })
+		t.Run(name, func(t *testing.T) { resumeWithHalfOfTheStore(t, 0, stop, (*sim.Machine).Pause) })
 	}
 }
 
 // Here the only members that give a time give the one at which they froze.
 func TestTimestampsAreNearRealTimeWhenAPrimaryThawsWithHalfOfTheStore(t *testing.T) {
-	if !knownbug.Expect(t, `a timestamp is .* behind real time`) {
-		resumeWithHalfOfTheStore(t, (*sim.Machine).Freeze, (*sim.Machine).Freeze)
+	if knownbug.Expect(t, `a timestamp is .* behind real time`) {
+		return
+	}
+	for seed := range uint64(16) { // Only about half of all seeds show it.
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			resumeWithHalfOfTheStore(t, seed, (*sim.Machine).Freeze, (*sim.Machine).Freeze)
+		})
 	}
 }
 
-func resumeWithHalfOfTheStore(t *testing.T, stopPrimary, stopMember func(*sim.Machine)) {
-	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), scene.WithMembers(4))
+func resumeWithHalfOfTheStore(t *testing.T, seed uint64, stopPrimary, stopMember func(*sim.Machine)) {
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), scene.WithMembers(4), func(s *sim.Setup) { s.Seed += seed })
 	scene.Each(s.Servers, func(m *sim.Machine) { m.BiasTime(0) })
 	zone := []*sim.Machine{s.Primary(2), s.Members[0], s.Members[1]}
 	s.Run(sim.MaxLead)

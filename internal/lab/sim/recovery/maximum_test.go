@@ -16,13 +16,23 @@ func expectBounds(s scene.Story) {
 	s.Until("a client has the bounds", func() bool { return call.Ended && call.Outcome == history.Issued })
 }
 
-// Clients ask the members directly. No server shows its mark of its own accord, so the moment before the halt lasts. The judge
-// holds every maximum to the timestamps before it.
+// Clients ask the members directly. No server shows its mark of its own accord, so the moment before the halt lasts.
 func TestRestoredStoreGivesNoFalseMaximum(t *testing.T) {
 	for name, meanwhile := range map[string]func(s scene.Story){
 		"servers in reach": func(scene.Story) {},
 		"one server in reach": func(s scene.Story) {
 			scene.Each(s.Servers[1:], (*sim.Machine).PowerOff)
+		},
+		"answers to an earlier query come first": func(s scene.Story) {
+			earlier := &msg.Message{Cluster: s.Catalog().Cluster, MarkAnswer: &msg.MarkAnswer{Query: 1, Mark: s.A.Member().Catalog().Mark()}}
+			s.Disturb(s.Servers, s.Members, sim.Noise{Lag: 50 * sim.Milli, Only: func(m *msg.Message) bool {
+				return m != nil && m.MarkAnswer != nil && m.MarkAnswer.Query != 1
+			}})
+			for i := range 50 {
+				s.After(time.Duration(i)*20*sim.Milli, func() {
+					scene.Each(s.Members, func(m *sim.Machine) { scene.Say(s.World, s.Servers[0], m, earlier) })
+				})
+			}
 		},
 		"servers restart": func(s scene.Story) {
 			scene.Each(s.Servers, (*sim.Machine).PowerOff)
@@ -44,6 +54,7 @@ func TestRestoredStoreGivesNoFalseMaximum(t *testing.T) {
 				}
 				heal()
 				expectBounds(s)
+				s.Expect(s.Verdict() == nil, "%v", s.Verdict())
 			})
 		})
 	}
