@@ -99,3 +99,25 @@ and it ends with its cause. It stays as a limit.
 syncs take up to 2.1 s. The leader fell silent 1.5 s into one, the others elected another, and nothing was committed for
 4.6 s. A leader now bears as much more as a majority's saves take, up to 0.5 s. That delays the replacement of a hung
 leader by the same time, and only where the other disks are slow. The test is unchanged.
+
+## A primary that resumed with half of the store
+
+Date: 2027-01-08. Found by the outside check, in `pause-zone` with four members and seed 31.
+
+- **How it showed.** Two members and two servers were paused for 13 s. For 70 ms afterwards, one of those servers gave
+  values 11.5 s behind.
+- **Wrong guess.** That its 3 s wait for a ceiling had been used up. But the values were below the last ceilings, and later
+  requests did wait for new ones. So the server had the wrong time.
+- **Cause.** It read grants from before the pause out of its socket, and took their time for the present. The round that
+  confirms a value normally shows such an error, and the value is taken again. But members grant before they have heard
+  each other's clocks, and such grants carry no time. The record does not hold grants; the simulator reproduces it.
+- **Fix.** Values stay until a round carries the time, or for 1 s (`awaitsTime`, in `core/server/time.go`). To keep the
+  older reading instead would put a server whose clock has jumped ahead by that jump, and would not help a frozen one.
+- **Cost.** If no member that grants hears a majority of the others, tenants pause once for 1 s.
+- **A second cause, found by reading.** An answer to a raise can wait in the socket too. It then passed for a fresh one that
+  had left the group behind, which ends the wait for ceilings.
+- **Open (R260).** Members whose clocks froze with the server's give the old time, and the others none. To demand a time from
+  a whole majority would cover that. But one member that hears no other would then hold up the rounds that it is among the
+  first to grant, so it was not built.
+- **Tests.** `TestTimestampsAreNearRealTimeWhenAPrimaryResumesWithHalfOfTheStore`,
+  `TestAnswerToARaiseThatWaitedOutAPauseDoesNotEndTheWaitForAFreshOne`. Both failed before.

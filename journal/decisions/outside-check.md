@@ -855,5 +855,5 @@ judge has no new excuse, and the new callers have draws of their own. Damage and
   the disk alone under power cuts.
 - Promises 106 and 107 each lost a clause with its feature, though the list says that it never shrinks.
 
-Since that check, a server keeps the highest offset of a view that it forgets, which a unit test shows. Its file holds no offset, so
-one that has restarted can still pass on such a maximum.
+[The false maximum](bounds.md#a-store-that-has-gone-back) and [the late values](../bugs/lag-after-a-cut.md#a-primary-that-resumed-with-half-of-the-store)
+have since been traced and fixed. The second was not D19.
