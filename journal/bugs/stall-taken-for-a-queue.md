@@ -1,6 +1,7 @@
 # A woken server's replies made quiet clients wait out the next failover
 
-Date: 2027-01-08. Found by the benchmark's `pause-in-turn`. **Open**, as P245.
+Date: 2027-01-08. Found by the benchmark's `pause-in-turn`, and by the outside check's `successors-staggered`. Fixed; they
+were P245 and P246.
 
 - **How it showed.** Six servers were paused for 1 s each, 2 s apart. The longest wait was 933 ms on 32 cores, and 818 on
   four, where each `Dismissing` entry came in 36 to 40 ms. The first pause is never slow.
@@ -13,7 +14,7 @@ Date: 2027-01-08. Found by the benchmark's `pause-in-turn`. **Open**, as P245.
 - **To repeat it.** `tso bench --members 4 --servers 12 --server-procs 1 --victim-primaries 120 --clients 1000 --rate 8000
   --warmup 1s --duration 2s --fault pause-in-turn --fault-for 1s --trials 1`.
 
-## Two drafts, neither merged
+## Two earlier drafts
 
 `experiments/failover/stall.patch` takes a late reply for the end of a stall if it redirects or says `NoLease`, a call was
 served in the last 2 s, and no long queue is known. Such a reply shows no queue and no false alarm. The patch has a
@@ -34,6 +35,39 @@ These are the longest waits in ms. Real processes ran on four cores of a shared 
   One such reply makes a known queue, and all that follow then count. The simulator did not show this.
 - A client that has never timed a server waits about 57 ms for it, and does so twice after a false alarm. That cost the first
   draft 116 ms under one seed of 16. The 112 ms, too, were two timeouts of that length after false alarms.
-- **Next.** Cure those two timeouts, and run all the scenarios and the scoreboard's surges on the second draft. An overloaded
-  server says `Confirming` late too, so that draft may hide the start of an overload. Of the other scenarios, only the short ones in
-  `sim/overload` have run with that rule, under one seed, and they passed.
+
+## The same cause broke the 10 s
+
+With `--lease 3s`, eight servers of nine each ran for 1.6 s and stalled for 4.8 s. One woke every 0.8 s, so quiet clients'
+patience stayed at 2 s. A tenant learnt of a new primary, which had just stalled, and waited 2 s before it asked anyone
+else. By then its group had moved on, and the next primary had stalled. The client had tokens, and a healthy store.
+
+## The fix
+
+Three rules, in `core/client/patience.go`. Each needs some server to be giving values promptly.
+
+1. A late reply without values is no queue, no round trip and no false alarm, if its server has given no values since the
+   request left, and another has.
+2. A tenant that has waited 1 s asks standbys and the store despite any patience.
+3. Such a tenant asks each new primary without a token.
+
+These are the least and the greatest of the longest waits, in seconds, under 12 or 24 seeds. The second scenario adds a
+server whose replies take 1 s, so that the patience is real.
+
+| rules | `...WhileMostServersKeepStallingInTurn` | `...WhileOneServerIsSlowAndMostKeepStallingInTurn` |
+|---|---|---|
+| none | 9.8 to 15.4 | 10.7 to 18.7 |
+| 1 | 3.1 to 5.9 | 7.7 to 11.9 |
+| 2, after 2 s | 5.9 to 11.1 | |
+| 3, for any tenant | 9.6 to 14.8 | |
+| 1 and 2 | 3.6 to 5.3 | 5.3 to 9.3 |
+| **all three** | | 6.2 to 7.5 |
+| in place of 1: a reply counts unless its calls were served elsewhere | 6.3 to 11.9 | |
+| in place of 1: only redirects and `NoLease` are excused | 4.1 to 7.3 | |
+| for comparison: no late reply ever counts | 3.0 to 5.0 | |
+
+`TestFailoversSecondsApartEachCostWhatOneDoes` takes 52 ms at most under 12 seeds. In a draft whose stalls still counted
+as false alarms, three seeds took 104 ms.
+
+With real processes on six shared cores, the command above gave 983 and 1,025 ms before, and 58 and 54 after. In the
+episode, with seeds 31 and 32, Go clients waited 11.8 and 8.0 s before, and 3.2 s after, as all other callers did.
