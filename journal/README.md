@@ -214,6 +214,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Servers that were a second from the store forwarded nothing](bugs/servers-a-second-away.md)
 - [A group never reached its one healthy server while other primaries failed in turn](bugs/primaries-fail-in-turn.md)
 - [A woken server's replies made quiet clients wait out the next failover](bugs/stall-taken-for-a-queue.md) (**open**)
+- [A few milliseconds of patience held up a backlog for seconds](bugs/patience-held-up-a-backlog.md)
 - [A group stayed without a primary for as long as other servers kept starting](bugs/vacant-while-the-fleet-starts.md)
 - [A failover was late while starved members moved groups](bugs/failover-amid-moves.md)
 - [A lost era with a higher number stopped every failover](bugs/lost-era-stopped-failovers.md)
