@@ -187,7 +187,7 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 		return nil, err
 	}
 	defer stopThin()
-	load, err := prepare(ctx, dial, r.Workload, maxConnecting)
+	load, err := prepare(ctx, dial, r.Workload, max(maxConnecting, r.Workload.Clients/connectingWaves))
 	if err != nil {
 		return nil, err
 	}
