@@ -13,4 +13,6 @@ a call. So one machine offers a thirtieth of the peak, and its loopback neither 
 2. **At the whole peak, are the promises kept through the five faults, and are waits shorter than 0.1.0's?** That takes
    60 servers and 44 generators, with three runs of each build in turn.
 3. **Do the target's counts and rates run at once?** Those are 10 million tenants, 50,000 clients, 100 servers and 5
-   million requests a second. Its shape runs on one machine first. Raw clients need fewer machines than whole ones.
+   million requests a second. On 32 cores, 100 servers behind the zones' relay kept 27 cores busy, and none of three
+   runs finished in 100 s. Raw clients would need fewer machines than whole ones, but have no streams, which are what a
+   crowd turns to in a blackout. So it takes 100 servers and 72 generators, each as busy as at the peak.
