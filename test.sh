@@ -1,7 +1,7 @@
 #!/bin/sh
 # Checks formatting, runs vet and staticcheck, and runs the tests. It needs only Go.
 #
-#   ./test.sh                 every test but the long ones, which skip under `go test -short`
+#   ./test.sh                 every test but the long ones, which skip under `go test -short`: 21 minutes on two cores
 #   ./test.sh -run Merge -v   other arguments go to `go test`
 #   ./test.sh --lint          no tests
 #   ./test.sh --long          every test of every module, under the race detector. CI runs this. Other arguments
@@ -9,8 +9,8 @@
 set -eu
 cd "$(dirname "$0")"
 
-# --long adds the race detector and the slow tests. It is off because leaving them out cut a run on two cores from 799
-# s to about 240. Turn it on before a change is merged. See journal/decisions/quick-tests.md.
+# --long adds the race detector and the slow tests. It is off because they take hours on two cores.
+# Turn it on before a change is merged. See journal/decisions/quick-tests.md.
 if [ "${1:-}" = --long ]; then
 	shift
 	exec go run ./internal/lab/suite "$@" # It runs --lint beside the tests.

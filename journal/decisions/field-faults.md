@@ -97,3 +97,8 @@ a client that it has seen to share them. That would save those 2 s, and add 3 s 
 A StatefulSet cannot name a Secret for each pod, and a `subPath` is never refreshed. To mount all the Secrets shows each
 process every key. cert-manager's CSI driver avoids both, but must be installed apart, and leaves no place for
 `revoked.crt`. So a small container copies the pod's own files.
+
+We ran nine such pods in network namespaces, with BusyBox as that container. cert-manager's library (1.21.3) issued the
+rendered Certificates, for 20 s each, and renewed them five times, with a change of intermediate between. All of 10,039
+calls were answered, in order. That run also showed that the warning of an unusable renewal had the level INFO, and so was
+hidden by `--log-level warn`: `--tls` took the default logger before the process had opened its own.

@@ -7,6 +7,8 @@ Date: 2027-01-04
 - **Choice.** Only `./test.sh --long`, which CI runs, uses the race detector and the slowest tests.
 - **Deciding figure.** We measured 799 s before, and 235 to 247 s after.
 - **Superseded in part.** CI now runs from [one queue](one-queue.md).
+- **The aim is no longer met.** At 0d375532 the same measurement gave 1,260 s, and passed. The tests' own times add up
+  to 2,078 s, and no package has over 132 s of that, so marking a few more as long would not help.
 
 ---
 

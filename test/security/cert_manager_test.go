@@ -13,6 +13,7 @@ import (
 	"encoding/pem"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/ledgerline/tso"
@@ -115,4 +116,20 @@ func TestClusterRunsOnSecretsAsCertManagerWritesAndRenewsThem(t *testing.T) {
 			before = got
 		}
 	}
+}
+
+func TestUnusableRenewalIsAWarningInAServersLog(t *testing.T) {
+	t.Parallel()
+	config := rig.Secure
+	config.ServerFlags = []string{"--log-format", "json", "--log-level", "warn"}
+	r := &rig.Rig{Cluster: rig.StartCluster(t, config), T: t}
+	server := r.Servers()[0]
+	dir := rig.CertificatesOf(server)
+	working := keyPairIn(dir).Leaf.Raw
+
+	r.Must(os.Truncate(rig.CertificateIn(dir), 100))
+
+	rig.Eventually(t, "the server keeps its certificate, and warns", func() bool {
+		return shows(r, server, working) && strings.Contains(server.Log(), `"level":"WARN","msg":"cannot reload the certificates`)
+	})
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -176,7 +175,7 @@ func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) erro
 // spans machines. See journal/decisions/security.md.
 func tlsFlag(flags *pflag.FlagSet, credentials **trust.Credentials) {
 	flags.Func("tls", "`DIR` with ca.crt, tls.crt and tls.key, as tso cert makes it", func(dir string) (err error) {
-		*credentials, err = ticket.LoadCredentials(dir, slog.Default())
+		*credentials, err = ticket.LoadCredentials(dir, nil) // The log is opened only after the flags are read.
 		return err
 	})
 }

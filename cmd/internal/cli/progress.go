@@ -37,7 +37,7 @@ func describeDelay(ctx context.Context, store admin.Client) string {
 	if err != nil && ctx.Err() == nil {
 		return "" // A member has refused to give the status, as it does to a client's certificate.
 	} else if err != nil {
-		return "No store member answers."
+		return fmt.Sprintf("No store member has answered within %v.", progressInterval)
 	}
 	news := status.Problems[:min(len(status.Problems), 1)]
 	if transfers := status.Totals().Transfers; transfers > 0 {

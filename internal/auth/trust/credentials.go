@@ -80,7 +80,8 @@ func FromConfig(config *tls.Config) (*Credentials, error) {
 	return c, nil
 }
 
-// Load reads a directory of credentials. The credentials are reloaded when the files change.
+// Load reads a directory of credentials. The credentials are reloaded when the files change. A nil log means
+// whichever is the default at the time of a warning.
 func Load(dir string, log *slog.Logger) (*Credentials, error) {
 	files, err := read(dir)
 	if err != nil {

@@ -1,8 +1,10 @@
 package trust
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -42,7 +44,7 @@ func (c *Credentials) readAgain(done func()) {
 		c.warned = time.Time{}
 	case time.Since(c.warned) >= warnInterval:
 		c.warned = time.Now()
-		c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err, "expires", old.expires())
+		cmp.Or(c.log, slog.Default()).Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err, "expires", old.expires())
 	}
 }
 
