@@ -43,3 +43,4 @@ None of these was built.
   would have to give `--advanced-to` for a plain creation, in a cluster that the backup knows nothing of.
 - **Keep deleted tenants' offsets for ever, in a packed table under a limit of its own.** Nothing is lowered, so this is
   the one to build if the limit is met in practice. Servers would not need the table, but backups would, in parts.
+  It has since [been built](archived-offsets.md).

@@ -79,6 +79,9 @@ const (
 	// to the balancer though its tenants come and go.
 	Churn = Third
 
+	// ArchivedOffsets moves a deleted tenant's offset to a table of its own, so that it frees its place among the advanced tenants.
+	ArchivedOffsets = Third
+
 	// Homes makes servers report which zones their requests come from, so that primaries can follow their clients.
 	Homes = Third
 

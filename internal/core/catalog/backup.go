@@ -52,9 +52,10 @@ type Backup struct {
 	// Owners holds the tenants from version.PackedOwners on. Until then each SavedGroup lists its own.
 	Owners *owners.Encoded `cbor:"16,keyasint,omitempty" since:"3"`
 
-	// Offsets includes the offsets of deleted tenants, and offsets that were announced but not yet in use.
+	// Offsets includes those offsets of deleted tenants that are not in Archive, and offsets that were announced but not yet in use.
 	Offsets     map[ids.TenantID]stamp.Timestamp `cbor:"10,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp                  `cbor:"11,keyasint,omitempty"`
+	Archive     *owners.Encoded                  `cbor:"17,keyasint,omitempty" since:"3"` // See archive.go.
 
 	RevokedKeys []ids.RevokedKey       `cbor:"12,keyasint,omitempty"`
 	Limits      map[ids.TenantID]Rates `cbor:"20,keyasint,omitempty"`
@@ -119,7 +120,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
 		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom, FormerMembers: c.FormerMembers, Predecessors: c.Predecessors,
-		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
+		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset, Archive: c.archive.encoded(),
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
 	}
@@ -162,7 +163,7 @@ func (b *Backup) Tenants() int {
 
 // ApproximateBytes is about the size of the backup's encoding, unless its groups list their tenants.
 func (b *Backup) ApproximateBytes() int {
-	return b.Owners.Table().Bytes() + offsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits))
+	return b.Owners.Table().Bytes() + b.archive().Bytes() + offsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits))
 }
 
 // owners returns the backup's tenants as a table, and by group, in whichever form it holds them.
@@ -226,7 +227,7 @@ func (b *Backup) AdvancedToAfter(advancedTo, now stamp.Timestamp) stamp.Timestam
 
 // furthestOffset returns the greatest offset of any tenant.
 func (b *Backup) furthestOffset() stamp.Timestamp {
-	furthest := b.LeastOffset
+	furthest := max(b.LeastOffset, b.archive().highest())
 	for _, offset := range b.Offsets {
 		furthest = max(furthest, offset)
 	}
@@ -257,7 +258,7 @@ func (b *Backup) CheckCoversClocks(advancedTo stamp.Timestamp) *Error {
 // Outline returns a backup that is quick to check. If b passes Check, a restore refuses the outline just if it refuses b.
 func (b *Backup) Outline() *Backup {
 	outline := *b
-	outline.Groups, outline.Owners, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil, nil
+	outline.Groups, outline.Owners, outline.Archive, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil, nil, nil
 	return &outline
 }
 
@@ -272,6 +273,8 @@ func (b *Backup) valid() bool {
 	case len(b.Servers) > ids.MaxServers || slices.ContainsFunc(b.Servers, badAddress):
 		return false
 	case b.Owners != nil && b.Version < version.PackedOwners:
+		return false
+	case b.Archive != nil && (b.Version < version.ArchivedOffsets || b.archive().Len() > MaxArchived || badOffset(b.archive().highest())):
 		return false
 	}
 	table, lists := b.owners()
@@ -359,6 +362,7 @@ func (c *Catalog) restore(op Operation) {
 	for tenant, offset := range b.Offsets {
 		c.setOffset(tenant, Offset{InUse: b.raise(offset, op.To)})
 	}
+	c.restoreArchive(b, op.To)
 	c.revokeKeys(op)
 	c.drainAgain(b.Servers)
 	c.layOut(b.Groups, b.Servers)

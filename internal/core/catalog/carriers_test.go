@@ -74,7 +74,8 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		restored := catalog.Restored(t, read)
-		if len(restored.Groups) != len(c.Groups) || len(restored.Offsets) != len(c.Offsets) || !bytes.Equal(codec.Encode(restored.Owners.Repacked().Encoded()), codec.Encode(c.Owners.Repacked().Encoded())) {
+		if len(restored.Groups) != len(c.Groups) || len(restored.Offsets) != len(c.Offsets) || restored.HighestArchived != c.HighestArchived ||
+			!bytes.Equal(codec.Encode(restored.Owners.Repacked().Encoded()), codec.Encode(c.Owners.Repacked().Encoded())) {
 			t.Error("the restored catalog has other groups, offsets or tenants")
 		}
 	})

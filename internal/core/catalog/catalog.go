@@ -31,6 +31,7 @@ type Catalog struct {
 	deletions deletionIndex                        // See deletions_index.go.
 	led       map[ids.Address]map[ids.GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
 	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
+	archive   archive                              // The offsets of deleted tenants; see archive.go.
 	effort    int                                  // See Effort.
 	change    change                               // What the entry being applied has done so far.
 
@@ -197,5 +198,6 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		}
 	}
 	c.advanceTransfers()
+	c.archiveOffsets()
 	return c.finishChange()
 }

@@ -53,6 +53,7 @@ func (c *Catalog) cancelCreations(tenants []ids.TenantID) {
 	for _, tenant := range tenants {
 		delete(c.Creations, tenant)
 	}
+	c.mayArchive(tenants...)
 }
 
 // finishCreations makes the tenants whose offsets have come into use.
@@ -63,6 +64,7 @@ func (c *Catalog) finishCreations() {
 			continue
 		}
 		delete(c.Creations, tenant)
+		c.mayArchive(tenant) // In case it cannot be made.
 		if c.Owners.Of(tenant) == 0 {
 			ready[creation] = append(ready[creation], tenant)
 		}

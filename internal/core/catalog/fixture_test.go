@@ -217,7 +217,7 @@ func (s *fixture) isBusy(request RequestID) bool {
 
 // least returns the value that a tenant's next timestamp must exceed.
 func (s *fixture) least(tenant ids.TenantID) stamp.Timestamp {
-	offset, _ := s.OffsetOf(tenant)
+	offset, _ := s.View.OffsetOf(tenant)
 	return s.GroupOf(tenant).Floor + offset
 }
 

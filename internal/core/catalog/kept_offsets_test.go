@@ -26,9 +26,10 @@ func (s *fixture) restoredAfter(b *Backup) *fixture {
 	return next
 }
 
-// askForRoom tries to advance a new tenant. The command may be refused.
+// askForRoom advances a new tenant in the place of the departed one, and frees that place again.
 func (s *fixture) askForRoom() {
-	s.insist(Operation{Kind: Create, Tenants: []ids.TenantID{99}, To: s.now + hour})
+	s.do(Operation{Kind: Create, Tenants: []ids.TenantID{99}, To: s.now + hour})
+	s.do(remove(99))
 }
 
 // serveAgain creates the departed tenant, demands that it starts above its past, and returns the most that it may then be given.

@@ -39,12 +39,16 @@ func span[ID ids.TenantID | ids.GroupID](first ID, count int) []ID {
 	return ids
 }
 
-// large returns a catalog with MaxServers, and with room for so many more groups and tenants.
-func large(t testing.TB, spareGroups, spareTenants int) *fixture {
+func skipIfSlow(t testing.TB) {
 	build, _ := debug.ReadBuildInfo()
 	if testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("a long test, which takes minutes under the race detector; ./test.sh --long runs it without")
 	}
+}
+
+// large returns a catalog with MaxServers, and with room for so many more groups and tenants.
+func large(t testing.TB, spareGroups, spareTenants int) *fixture {
+	skipIfSlow(t)
 	s := formed(t)
 	s.apply, s.drawn, s.Applied.Revision = s.Apply, 1<<63, 1<<62
 	for n := range busyServers {
@@ -139,6 +143,7 @@ func Largest(t testing.TB) *Catalog {
 	for _, g := range s.Groups {
 		g.Epoch, g.SplitFrom = math.MaxUint64, math.MaxUint64 // No test can run for long enough to make these so long.
 	}
+	s.fillArchive(MaxArchived, stamp.Max)
 	s.keepPast(span(newTenant, maxDeletions), dawn)
 	for i := range s.Accepted {
 		s.Accepted[i].Unchanged = s.Accepted[i].Tenants

@@ -10,8 +10,10 @@ import "github.com/ledgerline/tso/internal/base/version"
 const (
 	MaxGroups  = 100_000
 	MaxTenants = 20_000_000
-	MaxOffsets = 100_000 // Tenants that have ever been advanced.
+	MaxOffsets = 100_000 // Advanced tenants, other than the archived ones.
 	MaxLimits  = 100_000 // Tenants that an operator has limited.
+
+	MaxArchived = 2_000_000 // Advanced tenants that have ever been deleted; see archive.go.
 
 	// The queue of transfers has room for queuedCommands of the largest commands. One that finds it full must wait.
 	queuedCommands     = 2

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // refuses demands that an operation is refused at once, and that no record or transfer comes of it.
@@ -41,7 +42,7 @@ func TestTenantsThatComeAndGoLeaveNothingBehind(t *testing.T) {
 }
 
 func TestAdvancedTenantsThatComeAndGoMeetALimit(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.ArchivedOffsets-1)
 	s.apply = s.Apply
 	above := func(tenants ...ids.TenantID) Operation {
 		return Operation{Kind: Create, Tenants: tenants, To: dawn + hour}

@@ -250,7 +250,7 @@ func (w *checker) offset(tenant ids.TenantID) stamp.Timestamp {
 
 func (w *checker) nothingGoesBack(before *Delta) {
 	for tenant, old := range before.Offsets {
-		now := w.Offsets[tenant]
+		now := w.OffsetRecord(tenant)
 		w.demand(now.InUse >= old.InUse && max(now.InUse, now.Announced) >= old.Announced, "the offset of tenant %d went back", tenant)
 	}
 	for _, old := range before.Groups {

@@ -12,7 +12,7 @@ func (b *Backup) Advance(targets map[ids.TenantID]stamp.Timestamp) *Error {
 		b.Offsets = map[ids.TenantID]stamp.Timestamp{}
 	}
 	for tenant, target := range targets {
-		if offset := offsetFor(target, b.Time); offset > max(b.Offsets[tenant], b.LeastOffset) {
+		if offset := offsetFor(target, b.Time); offset > max(b.Offsets[tenant], b.archive().offsetOf(tenant), b.LeastOffset) {
 			b.Offsets[tenant] = offset
 		}
 	}

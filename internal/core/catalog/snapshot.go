@@ -13,8 +13,9 @@ import (
 )
 
 type snapshot struct {
-	View   Delta   `cbor:"1,keyasint"`
-	Ledger *Ledger `cbor:"2,keyasint"`
+	View    Delta           `cbor:"1,keyasint"`
+	Ledger  *Ledger         `cbor:"2,keyasint"`
+	Archive *owners.Encoded `cbor:"3,keyasint,omitempty" since:"3"`
 }
 
 // These are the usual sizes in a snapshot: of a group, a server, a command or an event, of an offset or a deletion, and
@@ -34,9 +35,9 @@ func (c *Catalog) Snapshot() []byte {
 // Freeze returns a function that gives the catalog's present Snapshot, from any goroutine and however the catalog has changed
 // meanwhile. It also returns about how large that is. Freeze copies no tenant, so nearly all the work is the function's.
 func (c *Catalog) Freeze() (encode func() []byte, size int) {
-	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen()}
+	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen(), Archive: c.archive.encoded()}
 	l := s.Ledger
-	size = s.View.ApproximateBytes() + l.Staging.bytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
+	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
 	for _, events := range l.History.ByKind {
 		size += recordBytes * len(events)
 	}
@@ -63,7 +64,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone.Ledger = *c.Ledger.frozen()
 	clone.Follow(c.Whole())
 	clone.index(c.tenants)
-	clone.deletions = c.deletions.clone()
+	clone.deletions, clone.archive = c.deletions.clone(), c.archive
 	return clone
 }
 
@@ -78,6 +79,7 @@ func Load(data []byte) (*Catalog, error) {
 		return nil, err
 	}
 	c.Follow(&s.View)
+	c.archive = archive{s.Archive.Table()}
 	listed := s.View.Table.Table().Len()
 	for _, owned := range s.View.Owners {
 		listed += len(owned.Tenants)
@@ -104,6 +106,7 @@ func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
 			c.indexPrimary(g)
 		}
 	}
+	c.highestOffset = c.HighestArchived
 	for tenant, record := range c.Offsets {
 		c.highestOffset = max(c.highestOffset, record.InUse)
 		if record.Announced != 0 {
@@ -116,7 +119,7 @@ func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
 // ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths. Callers allow time by it,
 // so a tenant counts for no less than in a list: however well it is packed, a member that loads it must index it.
 func (c *Catalog) ApproximateBytes() int {
-	return max(c.Owners.Bytes(), listedBytes*c.Owners.Len()) + c.Staging.bytes() + recordBytes*(len(c.Groups)+len(c.Servers))
+	return max(c.Owners.Bytes(), listedBytes*c.Owners.Len()) + c.archive.Bytes() + c.Staging.bytes() + recordBytes*(len(c.Groups)+len(c.Servers))
 }
 
 // Verify checks the invariants that Apply keeps and relies on.
@@ -146,7 +149,8 @@ func (c *Catalog) verifyRecords() error {
 	if c.Boots == nil {
 		return errors.New("a table is missing")
 	}
-	if len(c.Groups) > MaxGroups || c.Owners.Len() > MaxTenants || len(c.Offsets) > MaxOffsets || len(c.Limits) > MaxLimits || len(c.Servers) > ids.MaxServers {
+	if len(c.Groups) > MaxGroups || c.Owners.Len() > MaxTenants || len(c.Offsets) > MaxOffsets || c.archive.Len() > MaxArchived ||
+		len(c.Limits) > MaxLimits || len(c.Servers) > ids.MaxServers {
 		return errors.New("a table is over its limit")
 	}
 	seals := map[ids.GroupID]ids.Revision{}

@@ -7,7 +7,8 @@ import (
 )
 
 // While a log entry of a hundred megabytes is sent and saved, members hear nothing else from their leader, and elect another. So the
-// tenants of a large backup go ahead of its Restore, in entries of their own. They are staged in the ledger, where nothing else reads them.
+// tenants of a large backup go ahead of its Restore, in entries of their own, and then its archive. They are staged in the ledger,
+// where nothing else reads them.
 
 // partBytes is about the size of one part.
 const partBytes = 512 << 10
@@ -22,18 +23,21 @@ type Staging struct {
 type Part struct {
 	Digest uint64 `cbor:"1,keyasint"` // Of the backup's file.
 	Before uint32 `cbor:"2,keyasint"`
+	// OfArchive says, in a Restore, how many of the last parts are of the archive.
+	OfArchive uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // InParts returns the operations that carry out a Restore, each of which must succeed before the next. The last is the Restore itself.
 func (op Operation) InParts(digest uint64) (ops []Operation) {
-	if op.Backup.Owners.Table().Bytes() <= partBytes {
+	if op.Backup.Owners == nil || op.Backup.Owners.Table().Bytes()+op.Backup.archive().Bytes() <= partBytes {
 		return []Operation{op}
 	}
-	for i, part := range op.Backup.Owners.Split(partBytes) {
+	ofArchive := op.Backup.archive().Encoded().Split(partBytes)
+	for i, part := range append(op.Backup.Owners.Split(partBytes), ofArchive...) {
 		ops = append(ops, Operation{Kind: Stage, Backup: &Backup{Version: op.Backup.Version, Owners: part}, Part: Part{Digest: digest, Before: uint32(i)}})
 	}
-	op.Backup, op.Part = new(*op.Backup), Part{Digest: digest, Before: uint32(len(ops))}
-	op.Backup.Owners = nil
+	op.Backup, op.Part = new(*op.Backup), Part{Digest: digest, Before: uint32(len(ops)), OfArchive: uint32(len(ofArchive))}
+	op.Backup.Owners, op.Backup.Archive = nil, nil
 	return append(ops, op)
 }
 
@@ -61,7 +65,7 @@ func (c *Catalog) checkStage(op Operation) *Error {
 	switch {
 	case int(op.Part.Before) > len(parts):
 		return partsLost()
-	case op.Backup.Owners.Table().Len() == 0 || tenants > MaxTenants:
+	case op.Backup.Owners.Table().Len() == 0 || tenants > MaxTenants+MaxArchived:
 		return senseless()
 	}
 	return nil
@@ -80,9 +84,13 @@ func (c *Catalog) stage(op Operation) {
 // assembled returns a Restore with its staged tenants in its backup, if they have all come. It returns any other operation as it is.
 func (c *Catalog) assembled(op Operation) Operation {
 	parts := c.staged(op.Part.Digest)
-	if op.Kind == Restore && op.Backup != nil && len(parts) > 0 && len(parts) == int(op.Part.Before) {
+	if op.Kind != Restore || op.Backup == nil || len(parts) == 0 || len(parts) != int(op.Part.Before) || op.Part.OfArchive > op.Part.Before {
+		return op
+	}
+	ofTenants := op.Part.Before - op.Part.OfArchive
+	if archived := owners.Join(parts[ofTenants:]); archived != nil {
 		op.Backup = new(*op.Backup)
-		op.Backup.Owners = owners.Join(parts)
+		op.Backup.Owners, op.Backup.Archive = owners.Join(parts[:ofTenants]), archived
 	}
 	return op
 }

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 )
@@ -63,5 +66,6 @@ func (c *Catalog) finalize(members MemberBuilds) {
 		}
 		// Members may have built their tables from different snapshots, and must now encode them alike.
 		c.Version, c.Owners, c.change.forceDelta = target, c.Owners.Repacked(), true
+		c.mayArchive(slices.Collect(maps.Keys(c.Offsets))...)
 	}
 }

@@ -26,6 +26,8 @@ type View struct {
 
 	Offsets     map[ids.TenantID]Offset // The tenants that have been advanced; see offsets.go.
 	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
+	// HighestArchived is the highest of the offsets that have left Offsets; see archive.go.
+	HighestArchived stamp.Timestamp
 
 	RevokedKeys KeyList
 	Limits      map[ids.TenantID]Rates // The tenants that an operator has limited; see tenant_limits.go.
@@ -92,6 +94,9 @@ type Delta struct {
 	LeastOffset stamp.Timestamp         `cbor:"13,keyasint,omitempty"`
 	Limits      map[ids.TenantID]Rates  `cbor:"20,keyasint,omitempty"` // Zero Rates remove a limit.
 
+	Archived        []ids.TenantID  `cbor:"18,keyasint,omitempty" since:"3"` // Sorted. Their records leave the view after Offsets is applied.
+	HighestArchived stamp.Timestamp `cbor:"19,keyasint,omitempty" since:"3"`
+
 	RevokedKeys *KeyList `cbor:"16,keyasint,omitempty"` // The whole list, if it has changed.
 
 	// In a restart every group loses its primary, and then gets it back. As complete records, that would be gigabytes
@@ -115,7 +120,7 @@ func (d *Delta) ApproximateBytes() int {
 	for _, owned := range d.Owners {
 		bytes += listedBytes * len(owned.Tenants)
 	}
-	return bytes
+	return bytes + listedBytes*len(d.Archived)
 }
 
 // ChangedGroups lists the groups that a delta names, other than those that it removes. A group may appear twice.
@@ -148,7 +153,7 @@ func (v *View) Follow(d *Delta) bool {
 		return false
 	}
 	v.Cluster, v.Changed, v.LeastOffset = d.Cluster, d.Position, d.LeastOffset
-	v.Version = d.Version
+	v.Version, v.HighestArchived = d.Version, d.HighestArchived
 	if d.Membership != nil {
 		v.Membership = *d.Membership
 	}
@@ -164,6 +169,9 @@ func (v *View) Follow(d *Delta) bool {
 	}
 	v.own(d.Owners)
 	maps.Copy(v.Offsets, d.Offsets)
+	for _, tenant := range d.Archived {
+		delete(v.Offsets, tenant)
+	}
 	for tenant, rates := range d.Limits {
 		v.setLimit(tenant, rates)
 	}

@@ -6,6 +6,7 @@
 package owners
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -90,10 +91,20 @@ func (b *branch) childFor(tenant ids.TenantID) (at int) {
 }
 
 // All yields each tenant and its group, in order of tenant.
-func (t Table) All() iter.Seq2[ids.TenantID, ids.GroupID] {
+func (t Table) All() iter.Seq2[ids.TenantID, ids.GroupID] { return t.Unshared(Table{}) }
+
+// Unshared is like All, but skips the leaves that another table has too. So it yields every row that the other lacks, and a few more.
+func (t Table) Unshared(other Table) iter.Seq2[ids.TenantID, ids.GroupID] {
 	return func(yield func(ids.TenantID, ids.GroupID) bool) {
 		var room [maxRows]Row
+		others := other.root.appendLeaves(nil)
 		for _, l := range t.root.appendLeaves(nil) {
+			for len(others) > 0 && others[0].first() < l.first() {
+				others = others[1:]
+			}
+			if len(others) > 0 && bytes.Equal(others[0], l) {
+				continue
+			}
 			for _, row := range l.unpack(room[:0]) {
 				if !yield(row.Tenant, row.Group) {
 					return

@@ -11,7 +11,7 @@ func (s *Server) rememberedMax() stamp.Timestamp { return s.memory.Mark.Limit + 
 
 // noteOffsets remembers the highest offset in a delta that the view has followed, for longer than the view or the process lasts.
 func (s *Server) noteOffsets(d *catalog.Delta) {
-	s.memory.Offset = max(s.memory.Offset, s.view.LeastOffset)
+	s.memory.Offset = max(s.memory.Offset, s.view.LeastOffset, s.view.HighestArchived)
 	for _, record := range d.Offsets {
 		s.memory.Offset = max(s.memory.Offset, record.InUse)
 	}

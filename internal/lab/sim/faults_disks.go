@@ -119,8 +119,8 @@ func (r *SeededRun) copyDisks(members []*Machine) (revert func()) {
 // holdsEveryOffset reports whether a restart from a copy would keep every offset that is in use.
 func (r *SeededRun) holdsEveryOffset(old DiskCopy) bool {
 	kept := (&drive{File: old.file}).Catalog()
-	for tenant, offset := range r.Catalog().Offsets {
-		if kept == nil || max(kept.Offsets[tenant].InUse, kept.Offsets[tenant].Announced) < offset.InUse {
+	for tenant, offset := range r.Catalog().OffsetsAbove(catalog.New()) {
+		if kept == nil || max(kept.OffsetRecord(tenant).InUse, kept.OffsetRecord(tenant).Announced) < offset {
 			return false
 		}
 	}

@@ -32,7 +32,7 @@ const (
 	flagCompressed = 1 << 31
 	flagFragment   = 1 << 30
 
-	MaxPayloadBytes = 320 << 20 // Room for the largest snapshot, and the entries after it.
+	MaxPayloadBytes = 348 << 20 // Room for the largest snapshot, and the entries after it.
 	MaxServerBytes  = 4 << 20   // Replaces that for a timestamp server. Room for a proposal that raises the ceiling of every possible group.
 	maxPieceBytes   = 1 << 20   // The most that a size field makes us allocate before its bytes arrive.
 )

@@ -89,6 +89,7 @@ func (s *Survey) CatchUp(c *catalog.Catalog) bool {
 		for _, owned := range d.Owners {
 			s.groups.reread(owned.Group)
 		}
+		s.offsets.reread(d.Archived...)
 		for tenant := range d.Offsets {
 			s.offsets.reread(tenant)
 		}
