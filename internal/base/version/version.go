@@ -82,6 +82,9 @@ const (
 	// ArchivedOffsets moves a deleted tenant's offset to a table of its own, so that it frees its place among the advanced tenants.
 	ArchivedOffsets = Third
 
+	// Successions makes a failover's delta say only what has changed in each group.
+	Successions = Third
+
 	// Homes makes servers report which zones their requests come from, so that primaries can follow their clients.
 	Homes = Third
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/owners"
@@ -38,6 +39,7 @@ func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
 		usable = func(s *Server) bool { return s != nil && s.State == Live }
 	}
 	spread, servers := NewSpread(&c.View, usable), c.ServersWhere(usable)
+	c.makeRoom(len(groups))
 	for i, saved := range groups {
 		members := []ids.Address{servers[i%len(servers)].Address}
 		if len(saved.Members) > 0 && usable(c.Servers[former[saved.Members[0]].Address]) {
@@ -56,10 +58,18 @@ func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
 	}
 }
 
+// makeRoom sizes the tables of a catalog that has no groups yet. Growing them would be much of the work of making thousands.
+func (c *Catalog) makeRoom(groups int) {
+	assert.That(len(c.Groups) == 0, "laid out groups twice")
+	c.Groups, c.tenants = make(map[ids.GroupID]*Group, groups), make(map[ids.GroupID]owners.List, groups)
+	c.bySize = sizeHeap{make([]sized, 0, groups), make(map[ids.GroupID]int, groups)}
+	c.inOrder, c.change.groups = make([]*Group, 0, groups), slices.Grow(c.change.groups, 2*groups)
+}
+
 // populate gives the groups that layOut has just made their tenants. The table and the lists must agree.
 func (c *Catalog) populate(table owners.Table, listOf func(ids.GroupID) owners.List) {
 	c.Owners, c.Staging = table, Staging{}
-	for _, g := range c.inOrder {
+	for _, g := range slices.Backward(c.inOrder) { // From the leaves of bySize to its root, so that few groups move in it.
 		c.setTenants(g.ID, listOf(g.ID))
 	}
 	if c.Version >= version.PackedOwners {

@@ -72,7 +72,7 @@ func sortedWhere[K comparable, V any](all map[K]V, match func(V) bool, order fun
 }
 
 // Delta is everything that one entry changed in the view. Applying deltas gives the same result as loading a whole
-// view. A delta carries complete records, except for the two changes that a restart of the store makes to every group.
+// view. A delta carries complete records, except for what a failover or a restart of the store does to many groups.
 type Delta struct {
 	Cluster  ids.ClusterID   `cbor:"1,keyasint"`
 	Previous ids.Position    `cbor:"2,keyasint"`
@@ -103,15 +103,8 @@ type Delta struct {
 	// for a fleet of hundreds of servers. Both fields are applied before Groups.
 	RestartFloor stamp.Timestamp `cbor:"14,keyasint,omitempty"` // If set, every group is left vacant, with this floor.
 	Resumed      []Resumed       `cbor:"15,keyasint,omitempty"`
-}
 
-// Resumed says that a vacant group's last primary has registered again, and leads the group in a new epoch.
-type Resumed struct {
-	_     struct{} `cbor:",toarray"`
-	Group ids.GroupID
-	Epoch ids.Epoch
-	// Both are zero if they equal those of the group before, as they nearly always do. They would be most of the delta.
-	Floor, Ceiling stamp.Timestamp
+	Successions []Succession `cbor:"21,keyasint,omitempty" since:"3"` // Of a failover. Applied before Groups too.
 }
 
 // ApproximateBytes is about the size of the delta's encoding, if IDs and names are of usual lengths.
@@ -119,6 +112,9 @@ func (d *Delta) ApproximateBytes() int {
 	bytes := d.Table.Table().Bytes() + recordBytes*(len(d.Groups)+len(d.Servers)) + offsetBytes*(len(d.Offsets)+len(d.Limits))
 	for _, owned := range d.Owners {
 		bytes += listedBytes * len(owned.Tenants)
+	}
+	for _, s := range d.Successions {
+		bytes += recordBytes/2 + 2*listedBytes*len(s.Groups)
 	}
 	return bytes + listedBytes*len(d.Archived)
 }
@@ -128,6 +124,11 @@ func (d *Delta) ChangedGroups() []ids.GroupID {
 	changed := make([]ids.GroupID, 0, len(d.Resumed)+len(d.Groups))
 	for _, r := range d.Resumed {
 		changed = append(changed, r.Group)
+	}
+	for _, s := range d.Successions {
+		for _, r := range s.Groups {
+			changed = append(changed, r.Group)
+		}
 	}
 	for i := range d.Groups {
 		changed = append(changed, d.Groups[i].ID)
@@ -192,15 +193,9 @@ func (v *View) followGroups(d *Delta) {
 			g.Floor, g.Ceiling = d.RestartFloor, d.RestartFloor+lastReserve
 		}
 	}
-	var floor, ceiling stamp.Timestamp
-	for _, r := range d.Resumed {
-		if r.Ceiling != 0 {
-			floor, ceiling = r.Floor, r.Ceiling
-		}
-		if g := v.Groups[r.Group]; g != nil && len(g.Members) > 0 {
-			g.Primary, g.Epoch, g.Promoted, g.Revision = g.Members[0], r.Epoch, revision, revision
-			g.Floor, g.Ceiling = floor, ceiling
-		}
+	v.followResumed(d.Resumed, nil)
+	for _, s := range d.Successions {
+		v.followResumed(s.Groups, s.Members)
 	}
 	for _, g := range d.Groups {
 		v.Groups[g.ID] = &g

@@ -100,7 +100,7 @@ var bugs = []bug{
 	plant("a follower keeps committed entries that a restart has lost", "core/store/replica/raft.go",
 		"(r.role.wantsLog || r.assumesCommitted(message))", "false").
 		caughtBy(simulator+"restarts", "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
-	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
+	plant("a server that resumes a group is not told its floor", "core/catalog/successions.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/replica/restart.go",
 		"walltime.Surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator+"recovery", lengthenedLease),

@@ -46,6 +46,11 @@ func ConcernedBy(d *catalog.Delta) map[ids.Address]bool {
 			concerned[member] = true
 		}
 	}
+	for _, s := range d.Successions {
+		for _, member := range s.Members {
+			concerned[member] = true
+		}
+	}
 	return concerned
 }
 

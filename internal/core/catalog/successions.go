@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// One entry can give thousands of groups a new primary, while their tenants wait. Its delta says only what has changed in them,
+// since encoding and decoding their complete records would take longer than the rest of a failover.
+
+// Succession says that some groups now have the same members, of which the first has just become their primary.
+type Succession struct {
+	_       struct{} `cbor:",toarray"`
+	Members []ids.Address
+	Groups  []Resumed
+}
+
+// Resumed says that a group's first member leads it in a new epoch.
+type Resumed struct {
+	_     struct{} `cbor:",toarray"`
+	Group ids.GroupID
+	Epoch ids.Epoch
+	// Both are zero if they equal those of the group before, as they nearly always do. They would be most of the delta.
+	Floor, Ceiling stamp.Timestamp
+}
+
+// resumed describes some groups that have just been given primaries.
+func resumed(groups []*Group) (list []Resumed) {
+	list = slices.Grow(list, len(groups))
+	for i, g := range groups {
+		r := Resumed{Group: g.ID, Epoch: g.Epoch}
+		if i == 0 || g.Floor != groups[i-1].Floor || g.Ceiling != groups[i-1].Ceiling {
+			r.Floor, r.Ceiling = g.Floor, g.Ceiling
+		}
+		list = append(list, r)
+	}
+	return list
+}
+
+// noteSuccessions puts in the delta some groups that have lost their primaries. Those that are still vacant go as complete records.
+func (c *Catalog) noteSuccessions(orphans []*Group) {
+	var alike [][]*Group
+	places := map[[ids.GroupSize]ids.Address]int{}
+	for _, g := range orphans {
+		if g.Primary == "" {
+			c.changedGroup(g)
+			continue
+		}
+		var members [ids.GroupSize]ids.Address
+		copy(members[:], g.Members)
+		at, found := places[members]
+		if !found {
+			at, alike = len(alike), append(alike, nil)
+			places[members] = at
+		}
+		alike[at] = append(alike[at], g)
+	}
+	for _, groups := range alike {
+		c.change.Successions = append(c.change.Successions, Succession{Members: groups[0].Members, Groups: resumed(groups)})
+	}
+}
+
+// followResumed applies a list that resumed has made. With no members, each group keeps its own.
+func (v *View) followResumed(list []Resumed, members []ids.Address) {
+	var floor, ceiling stamp.Timestamp
+	for _, r := range list {
+		if r.Ceiling != 0 {
+			floor, ceiling = r.Floor, r.Ceiling
+		}
+		g := v.Groups[r.Group]
+		if g == nil || len(g.Members) == 0 {
+			continue
+		}
+		if len(members) > 0 {
+			g.Members = members
+		}
+		g.Primary, g.Epoch, g.Promoted, g.Revision = g.Members[0], r.Epoch, v.Changed.Revision, v.Changed.Revision
+		g.Floor, g.Ceiling = floor, ceiling
+	}
+}
