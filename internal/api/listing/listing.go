@@ -9,6 +9,7 @@ import (
 	"iter"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -33,20 +34,20 @@ func Of(status report.Status) *Listing {
 	l := &Listing{Status: status, tenants: lists}
 	l.Groups = report.List(status.Groups, report.Group.WithoutTenants)
 	for _, g := range status.Groups {
-		if len(g.Tenants) > 0 {
-			lists[g.ID], l.Highest = g.Tenants, max(l.Highest, g.Tenants[len(g.Tenants)-1])
+		if list := g.List(); list.Len() > 0 {
+			lists[g.ID], l.Highest = list, max(l.Highest, list.At(list.Len()-1))
 		}
 	}
 	return l
 }
 
-type inMemory map[ids.GroupID][]ids.TenantID
+type inMemory map[ids.GroupID]owners.List
 
 func (m inMemory) open(group ids.GroupID) func() (ids.TenantID, error) {
-	rest := m[group]
-	return func() (tenant ids.TenantID, _ error) {
-		tenant, rest = rest[0], rest[1:]
-		return tenant, nil
+	list, given := m[group], 0
+	return func() (ids.TenantID, error) {
+		given++
+		return list.At(given - 1), nil
 	}
 }
 

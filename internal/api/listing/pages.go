@@ -37,14 +37,15 @@ func Send(status report.Status, withTenants bool, send func(*tsov1.ListResponse)
 	}
 	page := make([]uint64, 0, pageTenants)
 	for i := range groups {
-		for _, tenant := range groups[i].Tenants {
+		tenants := groups[i].List()
+		for at := range tenants.Len() {
 			if len(page) == pageTenants {
 				if err := send(&tsov1.ListResponse{Tenants: page}); err != nil {
 					return err
 				}
 				page = page[:0] // gRPC has encoded it.
 			}
-			page = append(page, uint64(tenant))
+			page = append(page, uint64(tenants.At(at)))
 		}
 	}
 	return send(&tsov1.ListResponse{Tenants: page})

@@ -1,7 +1,9 @@
 package owners
 
 import (
+	"cmp"
 	"math/bits"
+	"sort"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -24,6 +26,20 @@ func Spaced(first, step ids.TenantID, count int) List {
 // Len returns the number of tenants.
 func (l List) Len() int { return l.count }
 
+// At returns the tenant with an index below Len.
+func (l List) At(i int) ids.TenantID {
+	if l.listed != nil {
+		return l.listed[i]
+	}
+	return l.first + ids.TenantID(i)*l.step
+}
+
+// Has reports whether a tenant is in the list.
+func (l List) Has(tenant ids.TenantID) bool {
+	_, found := sort.Find(l.count, func(i int) int { return cmp.Compare(tenant, l.At(i)) })
+	return found
+}
+
 // Slice returns the tenants, or nil if there are none. The caller must not change the slice.
 func (l List) Slice() []ids.TenantID {
 	if l.count == 0 {
@@ -34,7 +50,7 @@ func (l List) Slice() []ids.TenantID {
 	}
 	tenants := make([]ids.TenantID, l.count)
 	for i := range tenants {
-		tenants[i] = l.first + ids.TenantID(i)*l.step
+		tenants[i] = l.At(i)
 	}
 	return tenants
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/owners"
 )
 
 // A whole Status lists every tenant, so most readers get a partial one, of two kinds:
@@ -150,18 +151,29 @@ func (r Status) transfersOf(server ids.Address) []Transfer {
 
 // WithoutTenants returns the group with the number of its tenants in place of their IDs.
 func (g Group) WithoutTenants() Group {
-	g.Tenants, g.Unlisted = []ids.TenantID{}, g.Size()
+	g.Tenants, g.Unlisted, g.Packed = []ids.TenantID{}, g.Size(), owners.List{}
 	return g
+}
+
+// Unpacked returns a group of a whole status with its tenants spelled out.
+func (g Group) Unpacked() Group {
+	g.Tenants, g.Unlisted, g.Packed = OrEmpty(g.List().Slice()), 0, owners.List{}
+	return g
+}
+
+// List returns the tenants of a group of a whole status, packed or not.
+func (g Group) List() owners.List {
+	if g.Packed.Len() > 0 {
+		return g.Packed
+	}
+	return owners.ListOf(g.Tenants)
 }
 
 // Size returns the number of the group's tenants.
 func (g Group) Size() int { return len(g.Tenants) + g.Unlisted }
 
 // Has reports whether the group lists a tenant.
-func (g Group) Has(tenant ids.TenantID) bool {
-	_, found := slices.BinarySearch(g.Tenants, tenant)
-	return found
-}
+func (g Group) Has(tenant ids.TenantID) bool { return g.List().Has(tenant) }
 
 // head returns the first items of a list, up to so many.
 func head[T any](items []T, most int) []T { return items[:min(len(items), most)] }

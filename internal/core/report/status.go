@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/owners"
 )
 
 // Status is the cluster as one store member sees it. A field marked "derived" is filled in by Diagnose.
@@ -118,6 +119,9 @@ type Group struct {
 	Rate     uint64          `json:"rate"`    // Requests a second, averaged over some seconds.
 	LeadMS   int64           `json:"lead_ms"` // Derived: how far the ceiling is ahead of real time.
 	Risks    []Risk          `json:"risks"`   // Derived.
+
+	// Packed has the Unlisted tenants, in the whole status that a member makes. Spelling out millions would cost more than all the rest.
+	Packed owners.List `json:"-"`
 }
 
 // Offset is an advanced tenant in a Status. The tenant's timestamps are its group's values plus the offset.

@@ -59,7 +59,8 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 			}
 			event(1)
 		})
-		if want := m.Status(runAtOnce); !reflect.DeepEqual(got, want) || got.Totals().Tenants != m.catalog.Owners.Len() {
+		want := m.Status(runAtOnce)
+		if !reflect.DeepEqual(got, want) || got.Totals().Tenants != m.catalog.Owners.Len() {
 			t.Fatalf("in round %d the status has %+v; want %+v, and %d tenants", round, got.Totals().Tenants, want.Totals().Tenants, m.catalog.Owners.Len())
 		}
 	}
@@ -73,6 +74,7 @@ func TestAnOutlineDescribesItsSubjectAsTheWholeStatusDoes(t *testing.T) {
 	complete(m, catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{7, 8, 9}, Rates: catalog.Rates{Requests: 5}})
 	m.catalog.Offsets[7] = catalog.Offset{InUse: stamp.Second}
 	whole := m.Status(runAtOnce)
+	whole.Groups = report.List(whole.Groups, report.Group.Unpacked)
 	for _, subject := range []report.Subject{{Tenant: 7}, {Tenant: 10}, {Tenant: 50_000}, {Group: 7}, {Group: 5000}} {
 		outline := m.Outline(runAtOnce, report.Focus{Tenant: subject.Tenant, Group: subject.Group})
 		got, gotErr := outline.Detail(subject)

@@ -55,7 +55,10 @@ func New(c *catalog.Catalog, rate func(ids.GroupID) uint64) *Survey {
 		if g == nil {
 			return report.Group{}, false
 		}
-		return report.Group{ID: id, Primary: g.Primary, Members: g.Members, Ceiling: g.Ceiling, Epoch: g.Epoch, Pinned: g.Pinned, Tenants: c.Tenants(id), Rate: rate(id)}, true
+		tenants := c.TenantList(id)
+		return report.Group{
+			ID: id, Primary: g.Primary, Members: g.Members, Ceiling: g.Ceiling, Epoch: g.Epoch, Pinned: g.Pinned, Unlisted: tenants.Len(), Packed: tenants, Rate: rate(id),
+		}, true
 	}
 	s.offsets.keyOf = func(o *report.Offset) ids.TenantID { return o.Tenant }
 	s.offsets.read = func(tenant ids.TenantID) (report.Offset, bool) {
@@ -103,6 +106,7 @@ func (s *Survey) CatchUp(c *catalog.Catalog) bool {
 // CopyOne copies one group and one tenant's offset, in place of CopyTables. It is called during an event.
 func (s *Survey) CopyOne(group ids.GroupID, tenant ids.TenantID) {
 	s.groups.copy(group)
+	s.groups.rows = report.List(s.groups.rows, report.Group.Unpacked)
 	s.offsets.copy(tenant)
 }
 
