@@ -15,7 +15,7 @@ func (s *Server) skipToRealTime() (passed stamp.Timestamp) {
 		return 0
 	}
 	passed, c.skippedBefore = stamp.Max, c.holder.Next()
-	for _, p := range c.primaries {
+	for _, p := range c.primariesInOrder() {
 		passed = min(passed, p.skipped)
 		p.SkipTo(s.realTime())
 		p.skipped = p.Last()
