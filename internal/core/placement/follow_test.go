@@ -115,6 +115,19 @@ func TestFollowingRespectsPinsSplitsAndAnOperatorsLatestChoice(t *testing.T) {
 	}
 }
 
+func TestTenantThatKeepsBeingAdvancedIsBroughtHome(t *testing.T) {
+	s := beginRegion(t, 6, 100, 2000, 100_000)
+	s.deal(zoneNames...)
+	for range 15 {
+		s.now += stamp.Millisecond
+		for _, g := range s.GroupsWhere(func(g *catalog.Group) bool { return len(s.Tenants(g.ID)) > 0 }) {
+			s.do(catalog.Operation{Kind: catalog.Advance, Tenants: s.Tenants(g.ID)[:1], To: s.now})
+		}
+		s.pass(1)
+	}
+	s.wantAtHome(0.9, "after 15 s of advances in every group")
+}
+
 func TestAMoveThatHasYetToStartUndoesNoLaterCommand(t *testing.T) {
 	for _, command := range []catalog.Operation{
 		{Kind: catalog.Pin, Groups: []ids.GroupID{1}}, {Kind: catalog.Pin, Groups: []ids.GroupID{2}},
