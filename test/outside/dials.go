@@ -2,9 +2,7 @@ package main
 
 import (
 	"os"
-	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -28,7 +26,6 @@ type dials struct {
 	slowPPM    atomic.Int64
 	wallAtZero atomic.Int64 // The wall clock less the monotonic clock.
 	syncDelay  atomic.Int64
-	synced     [64]struct{ inode, size atomic.Int64 }
 }
 
 func newDials(path string, wallAtZero time.Duration) *dials {
@@ -49,24 +46,4 @@ func (d *dials) adjust(miss time.Duration, slowPPM int64) {
 	d.behind.Add(int64(miss) + (at-d.since.Load())/1000*d.slowPPM.Load()/1000)
 	d.since.Store(at)
 	d.slowPPM.Store(slowPPM)
-}
-
-func (d *dials) slot(file os.FileInfo) (inode int64, i int) {
-	inode = int64(file.Sys().(*syscall.Stat_t).Ino)
-	return inode, int(inode) % len(d.synced)
-}
-
-func (d *dials) noteSynced(dir string, file os.FileInfo) {
-	inode, i := d.slot(file)
-	d.synced[i].inode.Store(inode)
-	d.synced[i].size.Store(usedSize(filepath.Join(dir, file.Name())))
-}
-
-// syncedSize is how much of a file would survive a power cut, apart from zeros at its end.
-func (d *dials) syncedSize(file os.FileInfo) int64 {
-	inode, i := d.slot(file)
-	if d.synced[i].inode.Load() != inode {
-		return 0
-	}
-	return min(d.synced[i].size.Load(), file.Size())
 }

@@ -17,8 +17,10 @@ type episode struct {
 	needsOlder bool // It begins with the build that -older names.
 	careful    bool // Its HTTP and gRPC callers name their cluster, and ask silent members last.
 	onlyUDP    bool // It has only the callers that can use UDP: Go clients by default, and agents.
+	behindNAT  bool // Every packet arrives from the router's address, and another port.
 	dialled    bool // It disturbs clocks or syncs.
 	noOperator bool // It gives commands of its own, and no others.
+	short      bool // It ends within half a minute.
 	extraSlots int  // It needs the CPU of further clusters.
 
 	servers, groups, spares, goClients, agents int // Zero for the usual. The last two are for each client machine.
@@ -155,6 +157,11 @@ func episodes() []episode {
 		{name: "admin-churn", about: "a program creates and deletes tenants, while each kind of fault hits the store's leader", script: programChurns, shows: changesOnce},
 		{name: "faulty-caller", about: "a caller leaks connections to an agent, and reads no answers; a primary dies", script: serverDies, shows: agentIsFair, extra: faultyCaller},
 		{name: "memory-store-bounds", about: "memory-store-behind, while servers are asked for the bounds far more often", script: storeResumesBehind, shows: haltsGoneBack, extra: manyBounds, noOperator: true, dialled: true},
+
+		{name: "compactions", about: "large commands fill the logs, and power fails as they are compacted, at last on full volumes", script: compactionsAreCut, shows: compactsSafely, dialled: true, extraSlots: 1},
+		{name: "thin-link", about: "a member with an empty disk and a restarted server fetch 60,000 tenants over a thin link", script: catchUpThinly, shows: thinLinkWorks},
+		{name: "nat", about: "the cluster forms behind a NAT; a primary dies; then everything restarts", script: func(c *cluster) { serverDies(c); c.blackout(c.nodes()...); hold() }, shows: formsBehindNAT, behindNAT: true},
+		{name: "client-lossy", about: "a client machine loses half of its packets each way, and a primary dies", script: clientLosesHalf, shows: bearsLoss, onlyUDP: true},
 	}))
 }
 
@@ -222,7 +229,7 @@ func plainEpisodes() (all []episode) {
 		{"store", "every member", func(c *cluster) []*machine { return c.members }},
 	} {
 		for _, f := range faults {
-			all = append(all, episode{name: f.name + "-" + victims.name, about: f.name + ": " + victims.about, routine: true, script: func(c *cluster) {
+			all = append(all, episode{name: f.name + "-" + victims.name, about: f.name + ": " + victims.about, routine: true, short: true, script: func(c *cluster) {
 				c.push(busyTenant)
 				f.begin(c, victims.choose(c))
 				hold()

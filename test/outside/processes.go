@@ -108,8 +108,8 @@ func (c *cluster) bootWith(store []*machine, machines ...*machine) {
 				args = append(args, "--lease", "3s")
 			}
 		}
-		for _, file := range filesOf(m) {
-			m.dials.noteSynced(m.data(), file)
+		if c.dialled {
+			syncAll(m)
 		}
 		if !c.TLS {
 			args = append(args, "--insecure")

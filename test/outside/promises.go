@@ -66,7 +66,11 @@ const (
 	agentIsFair    = "95"
 	asyncIsOrdered = "96"
 	changesOnce    = "99"
+	compactsSafely = "101"
+	bearsLoss      = "105"
 	gathersRounds  = "106"
+	formsBehindNAT = "109"
+	thinLinkWorks  = "110"
 	startsAbove    = "122"
 	failoverShift  = "123"
 	minIsTrue      = "124"
@@ -136,7 +140,11 @@ var promises = []struct{ number, text string }{
 	{agentIsFair, "A faulty caller keeps no other from its agent"},
 	{asyncIsOrdered, "An async call is ordered as of its asking"},
 	{changesOnce, "A program's change takes effect once"},
+	{compactsSafely, "A power cut during a compaction loses nothing"},
+	{bearsLoss, "A client is in time though half its packets are lost"},
 	{gathersRounds, "Gathered rounds are safe, though gatherers fail"},
+	{formsBehindNAT, "A cluster forms and serves behind a NAT"},
+	{thinLinkWorks, "A member or a server catches up over a thin link"},
 	{startsAbove, "A successor starts above all that was taken"},
 	{failoverShift, "A failover shifts time by 50 ms at most"},
 	{minIsTrue, "No later call gets the bounds' minimum or less"},

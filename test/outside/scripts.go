@@ -511,10 +511,12 @@ func disksFill(c *cluster) {
 	c.fillDisks(c.store()[:c.minority()]...)
 	sleep(3)
 	serverDies(c)
+	c.requireFailedSaves(c.minority())
 	c.fillDisks(c.members...)
 	sleep(6)
 	c.restart(c.members[0], c.primary())
 	sleep(4)
+	c.requireFailedSaves(c.minority() + 1) // The others may then be given nothing to save.
 }
 
 func powerCuts(c *cluster) {

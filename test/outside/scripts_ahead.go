@@ -110,7 +110,7 @@ func gatherersFail(c *cluster) {
 func linkSlows(c *cluster) {
 	sleep(5)
 	p := c.runAhead()
-	c.delay("from "+p.ip, func() time.Duration { return 80 * time.Millisecond }, false)
+	c.delay([]string{"from " + p.ip}, func([]byte) time.Duration { return 80 * time.Millisecond }, false)
 	for range 8 {
 		sleep(1)
 		if !c.Lease { // Which turns the rule off.

@@ -18,9 +18,7 @@ import (
 
 // Others fill every member's volume. Unlike in disk-full, that excuses nothing.
 func volumesFill(c *cluster) {
-	for _, m := range c.members { // A small volume takes less CPU to fill.
-		check(syscall.Mount("", m.disk(), "", syscall.MS_REMOUNT, "size=16m"))
-	}
+	shrinkVolumes("16m", c.members...)
 	for round, fail := range []func(){
 		func() { c.kill(c.primary()) },
 		func() { c.restart(c.store()[0], c.primary()) },

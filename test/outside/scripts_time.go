@@ -47,6 +47,7 @@ func plannedChanges(c *cluster) {
 }
 
 func leads(c *cluster) {
+	shared := c.keepNeighbours()
 	awaitRealTime()
 	c.within(leadIsBounded, 300*time.Millisecond, c.takeGreedily)
 	c.within(leadIsBounded, 3*time.Second, func() {
@@ -55,6 +56,7 @@ func leads(c *cluster) {
 		c.insist(c.leap(neighbour))
 		sleep(2)
 	})
+	c.insist(words("group unpin %d", shared))
 	failOver := func() {
 		p := c.primary()
 		c.kill(p)
@@ -70,6 +72,20 @@ func leads(c *cluster) {
 	})
 }
 
+// keepNeighbours pins the busy tenant's group, which the balancer would split within seconds, and returns its ID. It brings back
+// any of the tenant's first neighbours that the balancer has already parted from it.
+func (c *cluster) keepNeighbours() uint64 {
+	const first = busyTenant // At first tenant t is in group t.
+	c.insist(words("group pin %d", first))
+	groups := c.look().groups
+	for i := range tenantsPerGroup {
+		if tenant := uint64(busyTenant + i*c.groups); groups[tenant].ID != first {
+			c.insist(move(tenant, first))
+		}
+	}
+	return first
+}
+
 // takeGreedily has the busy tenant's neighbours take all that they can for 4 s. Their calls are not recorded.
 func (c *cluster) takeGreedily() {
 	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
@@ -78,7 +94,9 @@ func (c *cluster) takeGreedily() {
 	ask := l.goClient(ctx)
 	var taking sync.WaitGroup
 	var taken atomic.Uint64
-	for _, tenant := range c.look().groups[busyTenant].Tenants[1:] {
+	neighbours := c.look().groups[busyTenant].Tenants[1:]
+	require(len(neighbours) >= tenantsPerGroup-1, "the busy tenant has only the neighbours %v", neighbours)
+	for _, tenant := range neighbours {
 		for range 4 {
 			taking.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {

@@ -44,4 +44,5 @@ func tenantsGoHome(c *cluster) {
 	until(4*time.Second, allAreHome)
 	c.boot(lost...)
 	until(8*time.Second, allAreHome)
+	expectHome() // The balancer lets the operator's moves stand for 20 s, of which 8 are left at most.
 }

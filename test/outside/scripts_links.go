@@ -1,0 +1,28 @@
+package main
+
+import "time"
+
+// These scripts are about links that work, but poorly.
+
+// Only TCP is narrowed, since the renewals of the usual load would fill the link by themselves. The two share the link, and each
+// needs several times as long as any timeout for its copy of the catalog.
+func catchUpThinly(c *cluster) {
+	c.insist(words("tenant create %s --group 50", c.randomTenants(60_000)))
+	member, server := c.store()[1], c.primary()
+	c.push(busyTenant)
+	c.kill(member, server)
+	c.putDisk(member, nil)
+	logBytes := c.narrowTCP(100_000, member, server)
+	c.boot(member, server)
+	behind := c.await(40*time.Second, member, server)
+	c.expect(thinLinkWorks, len(behind) == 0, "after 40 s, %v have not caught up: %q", names(behind), each(behind, c.whyUnready))
+	logBytes()
+	sleep(3)
+}
+
+func clientLosesHalf(c *cluster) {
+	lossy := c.clients[:1]
+	c.drop(&rule{lossy, c.nodes(), byChance(50)}, &rule{c.nodes(), lossy, byChance(50)})
+	sleep(6)
+	serverDies(c)
+}
