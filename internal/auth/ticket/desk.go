@@ -24,8 +24,11 @@ const (
 	maxPings = 50_000
 	// pingBurst is how long both rates may be saved up for.
 	pingBurst = time.Second / 2
-	// maxOffers is how many offers may wait. One core answers them before their clients ask again.
-	maxOffers = 1024
+	// maxOffers is how many offers may wait, and maxOfferWait for how long. Its client has then made the offer again elsewhere.
+	maxOffers, maxOfferWait = 1024, time.Second
+	// busyOffers is how many offers must be waiting for a member to say that it is busy. Clients that were not told would repeat
+	// their offers, and then turn to handshakes, so a queue would multiply the work.
+	busyOffers = 16
 )
 
 var errUnknownForm = errors.New("not a ping or an offer that this build knows")
@@ -46,6 +49,7 @@ type Desk struct {
 // received is an offer whose sender has shown that it holds the pass.
 type received struct {
 	from                  netip.AddrPort
+	arrived               clock.Instant
 	size                  int
 	head, pass, publicKey []byte // The head is the answer's.
 }
@@ -125,8 +129,11 @@ func (d *Desk) receiveOffer(head, datagram []byte, from netip.AddrPort) error {
 	if err != nil || len(body) < publicKeyBytes {
 		return errForged
 	}
+	if len(d.offers) >= busyOffers {
+		d.send(append(slices.Clone(head), 0), from)
+	}
 	select {
-	case d.offers <- received{from, len(datagram), head, slices.Clone(pass), slices.Clone(body[:publicKeyBytes])}:
+	case d.offers <- received{from, clock.Now(), len(datagram), head, slices.Clone(pass), slices.Clone(body[:publicKeyBytes])}:
 	default: // A refusal would bring a handshake, which costs more.
 	}
 	return nil
@@ -154,6 +161,9 @@ func (d *Desk) Work(ctx context.Context) {
 }
 
 func (d *Desk) answer(o received) {
+	if !o.arrived.Within(maxOfferWait, clock.Now()) {
+		return
+	}
 	issued, taken := d.keyring.exchange(time.Now(), claimsOf(o.pass))
 	if !taken {
 		d.refuse(o.head, o.from)

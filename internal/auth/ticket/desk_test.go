@@ -8,6 +8,8 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"log/slog"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -46,6 +49,56 @@ func TestServerGivesNoPassToARevokedClientNorFromARetiredSecret(t *testing.T) {
 	x.servers.Revoke(time.Now(), revocationOfProcess(serverKey))
 	if _, err := x.servers.IssuePass(time.Now(), honest); err == nil {
 		t.Error("a server with only retired secrets gives a pass")
+	}
+}
+
+func TestMemberWithAQueueOfOffersSaysSoAndSignsNoneThatIsStale(t *testing.T) {
+	x := newExchanging(t)
+	o := x.newOffer()
+	for waiting := range busyOffers + 1 {
+		assert.NoError(x.desk.Receive(o.datagram(new(surveyed).head(formOffer)), netip.AddrPort{}))
+		if saysBusy := len(x.sent) == headBytes+1; saysBusy != (waiting == busyOffers) {
+			t.Fatalf("behind %d offers, the member answers %x", waiting, x.sent)
+		}
+	}
+	for _, waited := range []time.Duration{0, maxOfferWait} {
+		next := <-x.desk.offers
+		next.arrived, x.sent = clock.Now().Add(-waited), nil
+		x.desk.answer(next)
+		if signed := x.sent != nil; signed != (waited == 0) {
+			t.Errorf("after %v, the member answers %x", waited, x.sent)
+		}
+	}
+}
+
+// The member begins to work only after the client would have turned to a handshake, had it not been told of the queue.
+func TestClientWaitsForABusyMember(t *testing.T) {
+	x := newExchanging(t)
+	socket := assert.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer socket.Close()
+	pass := x.newOffer().pass
+	for range busyOffers {
+		assert.NoError(x.desk.Receive(newOffer(pass).datagram(new(surveyed).head(formOffer)), netip.AddrPort{}))
+	}
+	x.desk.send = func(datagram []byte, to netip.AddrPort) { _, _ = socket.WriteToUDPAddrPort(datagram, to) }
+	go func() {
+		for packet := make([]byte, wire.MaxDatagramBytes); ; {
+			n, from, err := socket.ReadFromUDPAddrPort(packet)
+			if err != nil {
+				return
+			}
+			_ = x.desk.Receive(packet[:n], from)
+		}
+	}()
+	time.AfterFunc(exchangePatience*3/2, func() { x.desk.Work(t.Context()) })
+
+	cache := NewCache(x.client)
+	cache.Address = func(string) (netip.AddrPort, bool) { return socket.LocalAddr().(*net.UDPAddr).AddrPort(), true }
+	s := cache.newSurvey(t.Context(), []ids.Address{memberAt})
+	defer s.close()
+	s.quickest(10*time.Second, "")
+	if tickets := s.exchange(pass, 1, exchangePatience); len(tickets) != 1 {
+		t.Errorf("the client has got %d tickets", len(tickets))
 	}
 }
 

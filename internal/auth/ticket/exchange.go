@@ -23,9 +23,10 @@ import (
 //	offer     head | pass | nonce (12) | the client's public key (65) and padding, encrypted under the pass | tag (16)
 //	  answer  head | length (1) | the member's address | terms, encrypted to that public key | the member's signature
 //	  refusal head
+//	  busy    head | 0
 //
-// The label is random, so only someone on the path can answer. The answer to a ping and a refusal are not authenticated, and
-// decide only with whom the client shakes hands, and whether it must.
+// The label is random, so only someone on the path can answer. Only the terms are authenticated. The other answers decide
+// with whom the client shakes hands, and whether it must.
 //
 // The terms are encrypted by HPKE (RFC 9180), to a key that the client has made for this exchange. The member's address, the
 // pass, that key, the digest of the revoked keys and the store's members are HPKE's info, and are signed together with the

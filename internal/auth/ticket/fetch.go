@@ -32,7 +32,9 @@ func (c *Cache) Keep(ctx context.Context, store func() []ids.Address, filled fun
 		defer c.fetching.Store(false)
 		c.queued.Lock()
 		began := time.Now()
+		c.inLine.Store(true)
 		done := dial.AwaitFirstTurn(ctx)
+		c.inLine.Store(false)
 		defer done()
 		c.turnWait.Store(int64(time.Since(began)))
 		c.queued.Unlock()
@@ -63,6 +65,8 @@ func (c *Cache) fetch(ctx context.Context, s *survey, pingFor time.Duration, fai
 	defer func() { c.failing.Store(t == nil) }()
 	first := s.quickest(pingFor, c.lastAsked)
 	if first != nil {
+		c.queued.Lock()
+		defer c.queued.Unlock()
 		c.lastAsked = first.address
 		if tickets := c.fetchByPass(ctx, s, first); tickets != nil {
 			tickets[0].Others = tickets[1:]

@@ -23,6 +23,8 @@ const (
 	startPatience = 3 * time.Second
 	// exchangePatience is how long a client goes on offering a pass before it turns to a handshake.
 	exchangePatience = time.Second
+	// busyPatience is the most by which members can lengthen that, by saying that they are busy. One may be a thief.
+	busyPatience = 5 * time.Second
 	// leastRead is the shortest wait for a datagram.
 	leastRead = time.Millisecond
 )
@@ -34,6 +36,7 @@ type survey struct {
 	close   func()
 	doubted *Held // If set, each ping comes with a revocation check under this ticket.
 
+	busyAt  time.Time // When a member last said that it was too busy for an offer.
 	members []*surveyed
 	current []*surveyed // Those that have said that they are, the quickest first.
 	packet  [wire.MaxDatagramBytes]byte
@@ -50,9 +53,9 @@ type surveyed struct {
 	server  ids.Address // The one that it has named.
 	accepts bool        // It has answered under the doubted ticket.
 
-	offered time.Time
-	answer  []byte // To an offer, and yet to be judged.
-	spent   bool   // It has given a ticket, or will give none.
+	awaited time.Time // Until when its answer to an offer is.
+	answer  []byte    // To an offer, and yet to be judged.
+	spent   bool      // It has given a ticket, or will give none.
 }
 
 func (m *surveyed) head(form byte) []byte { return append([]byte{Kind, form}, m.label[:]...) }
@@ -146,6 +149,8 @@ func (s *survey) receive(packet []byte) {
 	}
 	switch m := s.labelled(packet[prefixBytes:headBytes]); {
 	case m == nil || packet[0] != Kind:
+	case packet[1] == formOffer|answerFlag && len(packet) == headBytes+1:
+		s.busyAt, m.awaited = time.Now(), time.Now().Add(maxOfferWait)
 	case packet[1] == formOffer|answerFlag && !m.spent:
 		m.answer = slices.Clone(packet)
 	case packet[1] == formPing|answerFlag && len(packet) > headBytes && m.flags&flagCurrent == 0:
@@ -226,7 +231,7 @@ func (s *survey) exchange(pass *Held, wanted int, patience time.Duration) (ticke
 	}
 	s.read(0, func() bool { return len(s.exchangers()) >= wanted })
 	o := newOffer(pass)
-	for len(tickets) < wanted && time.Since(o.made) < patience && s.socket != nil {
+	for len(tickets) < wanted && s.isPatient(o, patience) && s.socket != nil {
 		if awaited := s.sendOffers(o, wanted-len(tickets)); awaited == 0 {
 			break
 		}
@@ -242,13 +247,18 @@ func (s *survey) exchange(pass *Held, wanted int, patience time.Duration) (ticke
 	return tickets
 }
 
+// isPatient reports whether an offer is still worth making.
+func (s *survey) isPatient(o offer, patience time.Duration) bool {
+	return time.Since(o.made) < patience || time.Since(s.busyAt) < 2*maxOfferWait && time.Since(o.made) < busyPatience
+}
+
 // sendOffers offers a pass to members in turn until so many answers are awaited, and returns how many are.
 func (s *survey) sendOffers(o offer, wanted int) (awaited int) {
 	members := s.exchangers()
-	idle := filter(members, func(m *surveyed) bool { return time.Since(m.offered) >= dial.HedgeDelay })
-	slices.SortStableFunc(idle, func(a, b *surveyed) int { return a.offered.Compare(b.offered) })
+	idle := filter(members, func(m *surveyed) bool { return time.Until(m.awaited) <= 0 })
+	slices.SortStableFunc(idle, func(a, b *surveyed) int { return a.awaited.Compare(b.awaited) })
 	for awaited = len(members) - len(idle); awaited < wanted && len(idle) > 0; awaited, idle = awaited+1, idle[1:] {
-		idle[0].offered = time.Now()
+		idle[0].awaited = time.Now().Add(dial.HedgeDelay)
 		s.send(idle[0], o.datagram(idle[0].head(formOffer)))
 	}
 	return awaited

@@ -40,13 +40,17 @@ func readPEM(path string) ([]byte, error) {
 	return []byte(boundaries.Replace(string(text))), err
 }
 
-// read reads a directory of credentials. It verifies nothing.
-func read(dir string) (*contents, error) {
+// read reads a directory of credentials, and returns the last contents if they are still right. It verifies nothing.
+func read(dir string, last *contents) (*contents, error) {
 	certificate, certificateErr := readPEM(filepath.Join(dir, CertificateFile))
 	key, keyErr := readPEM(filepath.Join(dir, KeyFile))
 	authorities, authoritiesErr := readPEM(filepath.Join(dir, AuthorityFile))
 	if err := errors.Join(certificateErr, keyErr, authoritiesErr); err != nil {
 		return nil, err
+	}
+	digest := sha256.Sum256(slices.Concat(certificate, key, authorities))
+	if last != nil && last.digest == digest {
+		return last, nil
 	}
 	own, err := keyPair(certificate, key)
 	if err != nil {
@@ -69,7 +73,7 @@ func read(dir string) (*contents, error) {
 	return &contents{
 		config:  &tls.Config{RootCAs: pool, Certificates: []tls.Certificate{own}, GetClientCertificate: show, Rand: entropy.Reader},
 		expires: sync.OnceValue(func() time.Time { return ownExpiry(certificatesIn(certificate), pool) }), authorityExpires: firstExpiry(roots),
-		self: self, digest: sha256.Sum256(slices.Concat(certificate, key, authorities)),
+		self: self, digest: digest,
 	}, nil
 }
 

@@ -33,11 +33,13 @@ func (c *Credentials) readAgain(done func()) {
 	defer done()
 	defer c.reading.Unlock()
 	old := c.current.Load()
-	files, err := read(c.dir)
-	if err == nil && files.digest != old.digest {
+	files, err := read(c.dir, old)
+	if err == nil && files != old {
 		err = c.checkRenewal(old, files)
 	}
 	switch {
+	case files == old:
+		c.warned = time.Time{}
 	case err == nil:
 		files.tenantsChanged = old.tenantsChanged || !slices.Equal(old.self.Tenants, files.self.Tenants)
 		c.current.Store(files)

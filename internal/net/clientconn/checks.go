@@ -152,7 +152,11 @@ func (c *Conn) judge(from Source) (believed, final bool) {
 	if from.Server != nil && list.covers(from.Server) {
 		return false, true
 	}
-	if !list.checked.Within(checkInterval, now) {
+	switch {
+	case list.checked.Within(checkInterval, now):
+	case from.Ticket != nil && c.expectsVouching(from.Ticket, now):
+		c.checks.needed.Store(int64(now)) // That is a check too. If it is late, askUntilVouched has one sent.
+	default:
 		c.checks.need(now)
 	}
 	believed = (from.Ticket == nil || c.isVouched(from.Ticket, now)) && list.checked.Within(ticket.CheckLife, now)
@@ -185,7 +189,10 @@ func (c *Conn) NotePutOff(by Source) {
 	if by == (Source{}) {
 		return
 	}
-	if !c.checks.list.Load().checked.Within(checkInterval+putOffInterval, clock.Now()) {
+	now := clock.Now()
+	// Any member's answer under a retired ticket says so. In an outage the core asks members anyway.
+	asking := by.Ticket != nil && c.checks.streamed.Load() == nil && clock.Instant(c.outage.asked.Load()).Within(checkInterval, now)
+	if !asking && !c.checks.list.Load().checked.Within(checkInterval+putOffInterval, now) {
 		c.checks.putOff.Raise()
 	}
 }

@@ -26,6 +26,7 @@ const (
 // outage is what a client knows of a silent store.
 type outage struct {
 	accepted  atomic.Int64 // When a server last answered under a ticket, if only to refuse.
+	asked     atomic.Int64 // When the core last sent a member a datagram.
 	nextDoubt atomic.Int64
 	spared    atomic.Pointer[sparing]
 }
@@ -64,10 +65,14 @@ func (c *Conn) awaitsTicket() bool {
 	return c.tickets.Fetching() || c.tickets.Failing() || c.tickets.Latest().Age() < doubtAfter
 }
 
-// silentMembers returns the members that need not be dialled, because a doubt has just reached none by UDP or by TCP.
+// silentMembers returns the members that need not be dialled, because a doubt has just reached none by UDP or by TCP. Nor need
+// any while a doubt waits for its turn: other dials would only lengthen the line, and connect when the store is busiest.
 func (c *Conn) silentMembers() []ids.Address {
 	if c.tickets == nil {
 		return nil
+	}
+	if c.tickets.InLine() && c.sparesStore(clock.Now()) {
+		return *c.store.Load()
 	}
 	return c.tickets.Silent(doubtInterval + turnWaits*c.tickets.TurnWait())
 }
