@@ -171,7 +171,7 @@ func (c *Conn) auditUntilSettled() {
 				others = append(others, speakers...)
 			}
 			for _, member := range without(others, spared) {
-				c.streams.SendCheck(member, now)
+				c.checkOnStream(member, now)
 			}
 		}
 		select {

@@ -27,8 +27,6 @@ const (
 	// answers, or for getting a new ticket.
 	checkInterval = 2 * time.Second
 
-	// The wait before the next member is asked in a datagram doubles between these limits.
-	firstCheckWait, longestCheckWait = 50 * time.Millisecond, 200 * time.Millisecond
 	// streamCheckWait is that wait on streams, where each member that is asked costs a handshake.
 	streamCheckWait = time.Second
 
@@ -219,12 +217,12 @@ func (c *Conn) checkDue(now clock.Instant) bool {
 
 // keepChecking sends the checks, until the Conn is closed. It stays with a member that answers.
 func (c *Conn) keepChecking() {
-	turn := rand.IntN(1 << 16)
+	turn, repeats := rand.IntN(1<<16), &pace{quick: quickChecks}
 	var putOffAt clock.Instant
 	for {
 		select {
 		case <-c.checks.due:
-			turn = c.checkUntilAnswered(turn)
+			turn = c.checkUntilAnswered(turn, repeats)
 		case <-c.checks.putOff:
 			now := clock.Now()
 			again := putOffAt.Within(checkInterval, now)
@@ -250,14 +248,15 @@ func (c *Conn) checkOnce(now clock.Instant, turn int, again bool) int {
 		member = *streamed
 	}
 	if c.tickets == nil || streamed != nil {
-		c.streams.SendCheck(member, now)
+		c.checkOnStream(member, now)
 	}
 	return turn
 }
 
 // checkUntilAnswered asks the members in turn for as long as a check is due, and returns whose turn came last.
-func (c *Conn) checkUntilAnswered(turn int) int {
-	began, wait, streamTurn := clock.Now(), firstCheckWait, rand.IntN(1<<16)
+func (c *Conn) checkUntilAnswered(turn int, repeats *pace) int {
+	repeats.begin()
+	began, streamTurn := clock.Now(), rand.IntN(1<<16)
 	var dialled clock.Instant
 	for now := began; c.checkDue(now) && c.life.Err() == nil; now = clock.Now() {
 		members, streamed := *c.store.Load(), c.checks.streamed.Load()
@@ -271,14 +270,21 @@ func (c *Conn) checkUntilAnswered(turn int) int {
 				streamTurn++
 				streamed = &members[streamTurn%len(members)]
 			}
-			c.streams.SendCheck(*streamed, now)
+			c.checkOnStream(*streamed, now)
 		}
-		if c.await(dial.Jitter(wait), c.checkDue) {
+		if c.await(repeats.next(now), c.checkDue) {
 			break
 		}
-		turn, wait = turn+1, min(2*wait, longestCheckWait)
+		turn++
 	}
 	return turn
+}
+
+// checkOnStream sends a check on a stream, unless that would take one dial too many.
+func (c *Conn) checkOnStream(member ids.Address, now clock.Instant) {
+	if c.mayStreamTo(member) {
+		c.streams.SendCheck(member, now)
+	}
 }
 
 // checkByDatagram sends a check under the latest ticket, if there is one. The members have answered none for some time.

@@ -1,0 +1,48 @@
+package clientconn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+)
+
+func TestUnansweredQuestionIsRepeatedQuicklyAndThenOnceASecond(t *testing.T) {
+	p, began := &pace{quick: quickChecks}, clock.Now()
+	var asked []time.Duration
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(p.next(now)) {
+		asked = append(asked, now.Sub(began))
+	}
+	if sixth := asked[5]; sixth > time.Second {
+		t.Errorf("the sixth member is asked after %v", sixth)
+	}
+	if n := len(asked); n < 60 || n > 61+quickChecks {
+		t.Errorf("%d questions in a minute", n)
+	}
+}
+
+func TestQuestionsThatAreAnsweredLateEarnNoMoreQuickRepeats(t *testing.T) {
+	p, began, repeats := &pace{quick: quickChecks}, clock.Now(), 0
+	for first := began; first.Sub(began) < time.Minute; first = first.Add(checkInterval) {
+		p.begin()
+		for now := first.Add(p.next(first)); now.Sub(first) < checkInterval; now = now.Add(p.next(now)) {
+			repeats++
+		}
+	}
+	if repeats < 30 || repeats > 60+quickChecks {
+		t.Errorf("%d repeats in a minute", repeats)
+	}
+}
+
+func TestDialsToSlowMembersAreFew(t *testing.T) {
+	var b dialBudget
+	began, dials := clock.Now(), 0
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(time.Millisecond) {
+		if b.take(now) {
+			dials++
+		}
+	}
+	if want := 11 + quickDials; dials != want {
+		t.Errorf("%d dials in a minute; want %d", dials, want)
+	}
+}
