@@ -491,6 +491,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server's routes could hang or fill a client](bugs/long-route.md)
 - [One forwarded request could shut a limited tenant out](bugs/combined-requests.md)
 - [An overload outlasted its cause](bugs/lasting-overload.md)
+- [A crowd of clients kept the members overloaded](bugs/crowd-at-the-members.md)
 - [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
 - [A burst of large calls waited behind a hidden primary](bugs/backlog-at-standby.md)
 - [Servers stayed overloaded beside servers with room](bugs/queues-outlast-a-lost-zone.md)

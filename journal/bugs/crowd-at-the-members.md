@@ -1,0 +1,31 @@
+# A crowd of clients kept the members overloaded
+
+Date: 2027-01-08
+
+- **Symptom.** [The first run of the target](../decisions/target.md) stopped serving before its first fault, and never
+  recovered. Each member dropped 27,000 to 86,000 datagrams a second, and the store changed its leader every few seconds.
+- **Cause.** A client that is served sends the members about one datagram a second. One that found them slow sent about
+  30, and began to dial them. Only datagrams to servers had a budget.
+- **Fix.** Every loop that asks the members now has a few quick repeats, and then slow ones.
+
+---
+
+## Why no test had shown it
+
+The loops are in the client's shell, which the simulator does not run. On one machine, 50,000 clients run out of CPU before
+the members do. And 8,000 clients that each send 30 datagrams a second are still within what six members take.
+
+`experiments/peak/narrow-store` shows it on two cores, by giving each member only so many packets a second. With 1,500
+clients and 1,000 packets, the usual load is a quarter of the limit. After a disturbance of 6 s, the members were still offered
+twice their limit 20 s later, and calls had waited 17 s. A pause of 1 s was not enough to start it.
+
+## What multiplied
+
+| loop | before | now |
+|---|---|---|
+| vouching | every member with a voucher, every 0.15 s | two members, three times quickly and then once a second |
+| revocation checks | one member every 0.15 s | five times quickly and then once a second |
+| streams and handshakes for those | up to five dials a second | two, and then one in 5 s, while servers answer datagrams |
+
+Pacing those three was not enough by itself. Counted by the place that sent them, most packets then came from doubts about the
+ticket, and from the tunnel: each slow connect began an examination of ten more dials.
