@@ -81,7 +81,7 @@ func (d *Desk) Receive(datagram []byte, from netip.AddrPort) error {
 	}
 	server, admitted := d.admitPing(clock.Now())
 	if admitted {
-		d.send(append(append(head, d.flags()), server...), from)
+		d.send(append(append(head, d.flags(datagram[headBytes:][:fixedBytes])), server...), from)
 	}
 	return nil
 }
@@ -102,17 +102,20 @@ func (d *Desk) admitPing(now clock.Instant) (server ids.Address, admitted bool) 
 	return server, true
 }
 
-func (d *Desk) flags() byte {
+func (d *Desk) flags(doubted []byte) (flags byte) {
 	r := d.keyring
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if _, serves := r.serves(time.Now(), claimsOf(doubted)); serves {
+		flags = flagServesTicket
+	}
 	switch {
 	case r.exchanges():
-		return flagCurrent | flagExchanges
+		flags |= flagCurrent | flagExchanges
 	case r.Current(CurrentFor):
-		return flagCurrent
+		flags |= flagCurrent
 	}
-	return 0
+	return flags
 }
 
 func (d *Desk) receiveOffer(head, datagram []byte, from netip.AddrPort) error {

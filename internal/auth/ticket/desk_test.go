@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,15 +72,10 @@ func TestMemberWithAQueueOfOffersSaysSoAndSignsNoneThatIsStale(t *testing.T) {
 	}
 }
 
-// The member begins to work only after the client would have turned to a handshake, had it not been told of the queue.
-func TestClientWaitsForABusyMember(t *testing.T) {
-	x := newExchanging(t)
-	socket := assert.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-	defer socket.Close()
-	pass := x.newOffer().pass
-	for range busyOffers {
-		assert.NoError(x.desk.Receive(newOffer(pass).datagram(new(surveyed).head(formOffer)), netip.AddrPort{}))
-	}
+// listen has the Desk answer a new Cache at every member's address, and counts the datagrams.
+func (x *exchanging) listen(t *testing.T) (_ *Cache, received *atomic.Int64) {
+	socket, received := assert.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})), new(atomic.Int64)
+	t.Cleanup(func() { socket.Close() })
 	x.desk.send = func(datagram []byte, to netip.AddrPort) { _, _ = socket.WriteToUDPAddrPort(datagram, to) }
 	go func() {
 		for packet := make([]byte, wire.MaxDatagramBytes); ; {
@@ -87,13 +83,24 @@ func TestClientWaitsForABusyMember(t *testing.T) {
 			if err != nil {
 				return
 			}
+			received.Add(1)
 			_ = x.desk.Receive(packet[:n], from)
 		}
 	}()
-	time.AfterFunc(exchangePatience*3/2, func() { x.desk.Work(t.Context()) })
-
 	cache := NewCache(x.client)
 	cache.Address = func(string) (netip.AddrPort, bool) { return socket.LocalAddr().(*net.UDPAddr).AddrPort(), true }
+	return cache, received
+}
+
+// The member begins to work only after the client would have turned to a handshake, had it not been told of the queue.
+func TestClientWaitsForABusyMember(t *testing.T) {
+	x := newExchanging(t)
+	pass := x.newOffer().pass
+	for range busyOffers {
+		assert.NoError(x.desk.Receive(newOffer(pass).datagram(new(surveyed).head(formOffer)), netip.AddrPort{}))
+	}
+	cache, _ := x.listen(t)
+	time.AfterFunc(exchangePatience*3/2, func() { x.desk.Work(t.Context()) })
 	s := cache.newSurvey(t.Context(), []ids.Address{memberAt})
 	defer s.close()
 	s.quickest(10*time.Second, "")

@@ -2,6 +2,7 @@ package ticket
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,16 +21,23 @@ const workingDoubtGap = 4 * time.Second
 // pingedDoubtGap is the same, once a member has answered a ping. UDP is then not blocked.
 const pingedDoubtGap = 6 * time.Second
 
+// slowestDoubtPace is the most that the time from one doubt's beginning to the next grows to.
+const slowestDoubtPace = 4 * time.Second
+
+// startPatience is how long members that have just started may take to restart the store, and so to know their secrets again.
+// A client sends startPings meanwhile.
+const startPatience, startPings = 3 * time.Second, 5
+
 // Doubt has Keep find out whether the members still take the ticket, and replace it otherwise, unless it has just done so. Call
 // it when the store answers no datagram. It reports whether it asked.
 func (c *Cache) Doubt() (asked bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.current.Load()
-	if t != nil && t.worked.Load() {
+	if t != nil && t.answered.Load() != 0 {
 		c.doubtGap = min(c.doubtGap, workingDoubtGap)
 	}
-	if t == nil || time.Since(t.got) < min(c.doubtGap, pingedDoubtGap) || time.Since(c.doubted) < minDoubtGap {
+	if t == nil || time.Since(t.got) < min(c.doubtGap, pingedDoubtGap) || time.Since(c.doubted) < minDoubtGap || time.Until(c.nextDoubt) > 0 {
 		return false
 	}
 	c.wanted.Raise()
@@ -51,26 +59,49 @@ func (c *Cache) endDoubt() {
 	c.doubted = time.Now()
 }
 
-// settleDoubt returns a new ticket, or nil if the old one will do or there is none to be had.
+// beginDoubt plans the next doubt, and returns how long this one waits for its pings. Both times grow while doubts follow each
+// other. The members may be overloaded, and every client of the fleet then doubts.
+func (c *Cache) beginDoubt() (patience time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.doubtPace = min(2*c.doubtPace, slowestDoubtPace)
+	if time.Since(c.doubted) > 2*slowestDoubtPace {
+		c.doubtPace = minDoubtGap
+	}
+	c.nextDoubt = time.Now().Add(c.doubtPace)
+	return c.doubtPace / 5
+}
+
+// settleDoubt returns a new ticket, or nil if the old one will do or there is none to be had. Lost and late answers bring no
+// handshake. That takes a current member that refuses the ticket, or some that UDP may not reach.
 func (c *Cache) settleDoubt(ctx context.Context, s *survey, old *Held, failed func(ids.Address, error)) *Held {
 	defer c.endDoubt()
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
-	good := s.confirms(old)
-	if !good && !s.heardAny() && !c.hasWaitedOutGap(old) {
+	s.doubted = [fixedBytes]byte(old.ticket)
+	s.pingOnce(s.members, c.beginDoubt(), func() bool { return s.confirms() || len(s.current) == len(s.members) })
+	onlySlow := !s.heardAny() && clock.Instant(old.answered.Load()).Within(slowestDoubtPace, clock.Now())
+	if onlySlow {
 		return nil
 	}
-	if !good && len(s.current) == 0 {
+	if !s.confirms() && len(s.current) == 0 {
+		if !s.heardAny() && !c.hasWaitedOutGap(old) {
+			return nil
+		}
 		quiet := &silence{members: s.addressesFrom(nil), abandon: abandon}
 		c.silence.Store(quiet)
 		defer func() { quiet.ended.Store(int64(clock.Now())) }()
-		good = s.heardAny() && s.confirmsOnceStarted(old)
+		s.awaitStart()
 	}
 	if len(s.current) > 0 {
 		c.silence.Store(nil)
 	}
-	if !good {
-		t := c.fetch(ctx, s, 0, failed)
+	switch {
+	case s.confirms() || len(s.current) > 0 && !slices.ContainsFunc(s.current, (*surveyed).refusesTicket):
+	case len(s.current) > 0:
+		return c.fetch(ctx, s, 0, failed)
+	default:
+		t := c.fetchFromUnheard(ctx, s, failed)
 		if t != nil || ctx.Err() == nil {
 			return t
 		}
@@ -78,6 +109,26 @@ func (c *Cache) settleDoubt(ctx context.Context, s *survey, old *Held, failed fu
 	old.confirmed.Store(int64(time.Since(old.got)))
 	c.failing.Store(false)
 	return nil
+}
+
+// fetchFromUnheard is fetch, without the members that have said that they are not current.
+func (c *Cache) fetchFromUnheard(ctx context.Context, s *survey, failed func(ids.Address, error)) *Held {
+	s.members = filter(s.members, func(m *surveyed) bool { return !m.heard })
+	return c.fetch(ctx, s, 0, failed)
+}
+
+func (m *surveyed) refusesTicket() bool { return m.flags&flagServesTicket == 0 }
+
+// confirms reports whether two members serve the doubted ticket. One could be a thief that has issued it.
+func (s *survey) confirms() bool { return len(s.members)-s.count((*surveyed).refusesTicket) >= 2 }
+
+// awaitStart gives the members that have answered time to become current, and asks them in turn.
+func (s *survey) awaitStart() {
+	heard := filter(s.members, func(m *surveyed) bool { return m.heard })
+	started := func() bool { return len(s.current) > 0 || s.confirms() }
+	for turn := 0; turn < startPings && len(heard) > 0 && !started(); turn++ {
+		s.pingOnce(heard[turn%len(heard):][:1], startPatience/startPings, started)
+	}
 }
 
 // silence is a doubt in which no member has answered under the ticket, or said that it is current.

@@ -18,7 +18,7 @@ import (
 // answerFlag. No answer is longer than its request.
 //
 //	head      Kind (1) | form (1) | label (8)
-//	ping      head | padding
+//	ping      head | a doubted ticket without its ranges, if any | zeros
 //	  answer  head | flags (1) | the address of a server to shake hands with, if any
 //	offer     head | pass | nonce (12) | the client's public key (65) and padding, encrypted under the pass | tag (16)
 //	  answer  head | length (1) | the member's address | terms, encrypted to that public key | the member's signature
@@ -41,7 +41,7 @@ const (
 	headBytes           = 10
 	pingBytes           = headBytes + 1 + ids.MaxNameBytes
 
-	flagCurrent, flagExchanges = 1, 2
+	flagCurrent, flagExchanges, flagServesTicket = 1, 2, 4
 
 	publicKeyBytes = 65
 	// The terms are: the ticket without its ranges | voucher | servers' key | store's key | voucher's key | life in ms (8).

@@ -96,8 +96,14 @@ func (r *Keyring) keyOfPass(now time.Time, pass []byte) []byte {
 
 // takes reports whether this member takes a pass, and returns its secret. The caller holds r.mu.
 func (r *Keyring) takes(now time.Time, pass claims) (_ Secret, taken bool) {
+	s, serves := r.serves(now, pass)
+	return s, serves && r.exchanges()
+}
+
+// serves reports whether this process has no reason to refuse a pass or a ticket, or to have it renewed. It returns its secret.
+func (r *Keyring) serves(now time.Time, pass claims) (_ Secret, serves bool) {
 	i := slices.IndexFunc(r.secrets, func(s Secret) bool { return s.ID == pass.secret && !s.retired() && now.Before(s.Expires) })
-	if i < 0 || !now.Before(pass.expires) || r.revoked.Has(pass.holder) || !r.exchanges() {
+	if i < 0 || !now.Before(pass.expires) || r.revoked.Has(pass.holder) {
 		return Secret{}, false
 	}
 	return r.secrets[i], true

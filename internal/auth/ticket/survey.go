@@ -19,8 +19,6 @@ const (
 	// A ping is repeated after firstPingWait, and then ever less often. If none is answered in dial.HedgeDelay, the client
 	// shakes hands all the same: UDP may be blocked, or the members' build may know no pings.
 	firstPingWait = dial.HedgeDelay / 3
-	// startPatience is how long members that have just started may take to restart the store, and so to know their secrets again.
-	startPatience = 3 * time.Second
 	// exchangePatience is how long a client goes on offering a pass before it turns to a handshake.
 	exchangePatience = time.Second
 	// busyPatience is the most by which members can lengthen that, by saying that they are busy. One may be a thief.
@@ -34,7 +32,7 @@ type survey struct {
 	cache   *Cache
 	socket  *net.UDPConn // Nil once it has failed. No member then answers.
 	close   func()
-	doubted *Held // If set, each ping comes with a revocation check under this ticket.
+	doubted [fixedBytes]byte // The ticket that pings ask about, or zeros.
 
 	busyAt  time.Time // When a member last said that it was too busy for an offer.
 	members []*surveyed
@@ -48,10 +46,9 @@ type surveyed struct {
 	label   [8]byte
 	due     bool // A ping waits for the address to be resolved.
 
-	heard   bool
-	flags   byte
-	server  ids.Address // The one that it has named.
-	accepts bool        // It has answered under the doubted ticket.
+	heard  bool
+	flags  byte
+	server ids.Address // The one that it has named.
 
 	awaited time.Time // Until when its answer to an offer is.
 	answer  []byte    // To an offer, and yet to be judged.
@@ -93,21 +90,26 @@ func (s *survey) send(to *surveyed, datagram []byte) (known bool) {
 func (s *survey) ping(limit time.Duration, enough func() bool) bool {
 	for wait := firstPingWait; limit >= leastRead && !enough(); limit, wait = limit-wait, 2*wait {
 		for _, m := range s.members {
-			m.due = m.flags&flagCurrent == 0 || s.doubted != nil && !m.accepts
+			m.due = m.flags&flagCurrent == 0
 		}
 		s.read(min(wait, limit), enough)
 	}
 	return enough()
 }
 
+// pingOnce asks some members, and waits until enough have answered or a limit has passed.
+func (s *survey) pingOnce(members []*surveyed, limit time.Duration, enough func() bool) {
+	for _, m := range members {
+		m.due = true
+	}
+	s.read(limit, enough)
+}
+
 // sendPings sends the pings that are due, and reports whether any is left.
 func (s *survey) sendPings() (left bool) {
 	for _, m := range s.members {
-		if m.due && s.send(m, append(m.head(formPing), make([]byte, pingBytes-headBytes)...)) {
+		if m.due && s.send(m, slices.Concat(m.head(formPing), s.doubted[:], make([]byte, pingBytes-headBytes-fixedBytes))) {
 			m.due = false
-			if s.doubted != nil {
-				s.send(m, s.doubted.seal(nil, m.label[:], true))
-			}
 		}
 		left = left || m.due
 	}
@@ -143,10 +145,6 @@ func (s *survey) receive(packet []byte) {
 	if len(packet) < headBytes {
 		return
 	}
-	if packet[0] == kindStoreReply {
-		s.receiveCheckAnswer(packet)
-		return
-	}
 	switch m := s.labelled(packet[prefixBytes:headBytes]); {
 	case m == nil || packet[0] != Kind:
 	case packet[1] == formOffer|answerFlag && len(packet) == headBytes+1:
@@ -161,19 +159,6 @@ func (s *survey) receive(packet []byte) {
 	}
 }
 
-func (s *survey) receiveCheckAnswer(envelope []byte) {
-	if s.doubted == nil || envelope[1] != version {
-		return
-	}
-	answer, err := decrypt(s.doubted.store, envelope, replyHeadBytes)
-	if err != nil || len(answer) != checkBytes+1 {
-		return
-	}
-	if m := s.labelled(answer[:checkBytes]); m != nil {
-		m.accepts = true
-	}
-}
-
 func (s *survey) labelled(label []byte) *surveyed {
 	if i := slices.IndexFunc(s.members, func(m *surveyed) bool { return m.label == [8]byte(label) }); i >= 0 {
 		return s.members[i]
@@ -185,23 +170,10 @@ func (s *survey) count(counts func(*surveyed) bool) int { return len(filter(s.me
 
 func (s *survey) heardAny() bool { return s.count(func(m *surveyed) bool { return m.heard }) > 0 }
 
-// confirms reports whether two members answer under a ticket. One could be a thief that has issued it.
-func (s *survey) confirms(t *Held) bool {
-	s.doubted = t
-	defer func() { s.doubted = nil }()
-	return s.ping(dial.HedgeDelay, func() bool { return s.count(func(m *surveyed) bool { return m.accepts }) >= 2 })
-}
-
-// confirmsOnceStarted is like confirms, but first gives the members time to become current.
-func (s *survey) confirmsOnceStarted(t *Held) bool {
-	s.quickest(startPatience, "")
-	return s.confirms(t)
-}
-
 // quickest returns the first member but one that says that it is current, or nil if none has within a limit.
 func (s *survey) quickest(limit time.Duration, but ids.Address) *surveyed {
 	index := func() int { return slices.IndexFunc(s.current, func(m *surveyed) bool { return m.address != but }) }
-	if !s.ping(limit, func() bool { return index() >= 0 || len(s.current) == len(s.members) }) {
+	if !s.ping(limit, func() bool { return index() >= 0 || len(s.current) == len(s.members) }) || len(s.current) == 0 {
 		return nil
 	}
 	return s.current[max(index(), 0)]
@@ -258,7 +230,7 @@ func (s *survey) sendOffers(o offer, wanted int) (awaited int) {
 	idle := filter(members, func(m *surveyed) bool { return time.Until(m.awaited) <= 0 })
 	slices.SortStableFunc(idle, func(a, b *surveyed) int { return a.awaited.Compare(b.awaited) })
 	for awaited = len(members) - len(idle); awaited < wanted && len(idle) > 0; awaited, idle = awaited+1, idle[1:] {
-		idle[0].awaited = time.Now().Add(dial.HedgeDelay)
+		idle[0].awaited = time.Now().Add(dial.HedgeDelay + min(time.Since(o.made), maxOfferWait/2))
 		s.send(idle[0], o.datagram(idle[0].head(formOffer)))
 	}
 	return awaited
