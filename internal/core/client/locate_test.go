@@ -100,6 +100,7 @@ func TestIdleClientWithoutUDPFollowsAChangeThoughItsMemberIsGone(t *testing.T) {
 			config := Config{Cluster: 7, Store: []ids.Address{"a", "b", "c", "d"}}
 			s := newFixture(t, config)
 			s.idleWithoutUDP(5*time.Minute, "a", 0, "a")
+			s.pass(time.Second) // A poll that follows an answer more closely is skipped.
 			s.core.Unreachable(s.at, "a")
 			if old := s.core; startsOver {
 				s = newFixture(t, config)
