@@ -32,8 +32,12 @@ func compactionsAreCut(c *cluster) {
 		}
 		name := []string{"raft.log.next", "raft.log"}[round%2]
 		c.expect(compactsSafely, c.awaitRewrite(name), "no member has begun %s anew in 30 s", name)
-		c.pause(c.members...) // It is quicker than the power cut, which must first change the network.
-		c.blackout(c.nodes()...)
+		c.kill(c.members...) // It is quicker than the power cut, which must first change the network.
+		logs := c.beginnings("raft.log")
+		c.powerOff(c.nodes()...)
+		c.expect(compactsSafely, slices.Equal(logs, c.beginnings("raft.log")), "a new log took the old one's place before it was synced")
+		sleep(0.5)
+		c.boot(c.nodes()...)
 		c.recuperate()
 		for _, m := range c.members {
 			_, err := os.Stat(m.data() + "/raft.log.damaged")
@@ -57,18 +61,22 @@ func (c *cluster) fillLogs() (stop func()) {
 
 // awaitRewrite reports whether the beginning of some member's file changes within 30 s.
 func (c *cluster) awaitRewrite(name string) bool {
-	beginning := func(m *machine) (first [256]byte) {
+	before := c.beginnings(name)
+	for began := now(); now()-began < 30*time.Second; time.Sleep(2 * time.Millisecond) {
+		if !slices.Equal(before, c.beginnings(name)) {
+			return true
+		}
+	}
+	return false
+}
+
+// beginnings returns the first bytes of each member's file, which tell one log from another.
+func (c *cluster) beginnings(name string) [][256]byte {
+	return each(c.members, func(m *machine) (first [256]byte) {
 		if file, err := os.Open(m.data() + "/" + name); err == nil {
 			file.Read(first[:])
 			file.Close()
 		}
 		return first
-	}
-	before := each(c.members, beginning)
-	for began := now(); now()-began < 30*time.Second; time.Sleep(2 * time.Millisecond) {
-		if !slices.Equal(before, each(c.members, beginning)) {
-			return true
-		}
-	}
-	return false
+	})
 }
