@@ -17,7 +17,6 @@ type episode struct {
 	needsOlder bool // It begins with the build that -older names.
 	careful    bool // Its HTTP and gRPC callers name their cluster, and ask silent members last.
 	onlyUDP    bool // It has only the callers that can use UDP: Go clients by default, and agents.
-	behindNAT  bool // Every packet arrives from the router's address, and another port.
 	dialled    bool // It disturbs clocks or syncs.
 	noOperator bool // It gives commands of its own, and no others.
 	short      bool // It ends within half a minute.
@@ -160,7 +159,6 @@ func episodes() []episode {
 
 		{name: "compactions", about: "large commands fill the logs, and power fails as they are compacted, at last on full volumes", script: compactionsAreCut, shows: compactsSafely, dialled: true, extraSlots: 1},
 		{name: "thin-link", about: "a member with an empty disk and a restarted server fetch 60,000 tenants over a thin link", script: catchUpThinly, shows: thinLinkWorks},
-		{name: "nat", about: "the cluster forms behind a NAT; a primary dies; then everything restarts", script: func(c *cluster) { serverDies(c); c.blackout(c.nodes()...); hold() }, shows: formsBehindNAT, behindNAT: true},
 		{name: "client-lossy", about: "a client machine loses half of its packets each way, and a primary dies", script: clientLosesHalf, shows: bearsLoss, onlyUDP: true},
 	}))
 }

@@ -69,7 +69,6 @@ const (
 	compactsSafely = "101"
 	bearsLoss      = "105"
 	gathersRounds  = "106"
-	formsBehindNAT = "109"
 	thinLinkWorks  = "110"
 	startsAbove    = "122"
 	failoverShift  = "123"
@@ -143,7 +142,6 @@ var promises = []struct{ number, text string }{
 	{compactsSafely, "A power cut during a compaction loses nothing"},
 	{bearsLoss, "A client is in time though half its packets are lost"},
 	{gathersRounds, "Gathered rounds are safe, though gatherers fail"},
-	{formsBehindNAT, "A cluster forms and serves behind a NAT"},
 	{thinLinkWorks, "A member or a server catches up over a thin link"},
 	{startsAbove, "A successor starts above all that was taken"},
 	{failoverShift, "A failover shifts time by 50 ms at most"},

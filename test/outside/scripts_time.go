@@ -80,7 +80,7 @@ func (c *cluster) keepNeighbours() uint64 {
 	groups := c.look().groups
 	for i := range tenantsPerGroup {
 		if tenant := uint64(busyTenant + i*c.groups); groups[tenant].ID != first {
-			c.insist(move(tenant, first))
+			c.insist(move(tenant, first).makes(tenant, "group", anything)) // It may go again once the pin is off.
 		}
 	}
 	return first
