@@ -447,6 +447,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The records of dead servers stalled a failover, or kept new servers out](bugs/dead-server-records.md)
 - [The balancer handed groups to and fro for ever](bugs/endless-rebalance.md)
 - [A server that failed within a round was given the same load again](bugs/failed-within-a-round.md)
+- [Advances kept the balancer from a group](bugs/advance-stopped-the-balancer.md)
 
 ### The Go client's retries
 

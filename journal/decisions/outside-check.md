@@ -22,6 +22,7 @@ Date: 2027-01-05
   [again](#the-whole-check-after-the-work-on-speed) at commit a472c20c, where it found one new way to be late.
   [Further episodes](#failovers-that-are-ahead-and-the-bounds) found a false bound.
   [Seed 31](#the-check-with-seed-31) found another at commit 34229a0b, and a new way to be late.
+  [Its mending](#mending-the-check-for-020) added three episodes, two of which fail.
 
 ---
 
@@ -857,3 +858,47 @@ judge has no new excuse, and the new callers have draws of their own. Damage and
 
 [The false maximum](bounds.md#a-store-that-has-gone-back) and [the late values](../bugs/lag-after-a-cut.md#a-primary-that-resumed-with-half-of-the-store)
 have since been traced and fixed. The second was not D19.
+
+## Mending the check for 0.2.0
+
+Date: 2027-01-08
+
+These were single runs with seed 31, on five cores of a busy machine. None had a duplicate or a step back.
+
+| what was weak | the change | how it was tried |
+|---|---|---|
+| `leads` had no greedy tenants, since the balancer now splits the busy one off within seconds. | Its group is pinned for the first two steps, with all 19 neighbours. The limits and waits are the same. | With no limit on a tenant's share, 5,351 answers broke 71. |
+| `disk-full` excused waits, and failed no save. | It takes away the room that members keep. It is invalid unless they log failed saves. | All four members did. |
+| A power cut spared unsynced writes over old records. | Each sync keeps a copy of its file, and a power cut puts that back. | With no sync in a compaction, `compactions` broke 101. |
+| `follow-clients` could hold [by luck](../bugs/advance-stopped-the-balancer.md). | The tenants must come home a second time. | Without the fix, both demands failed. |
+| Promises 106 and 107 had lost a clause each. | 107's is true again. 106's is in part C, as no longer true. | |
+
+Three episodes are new, for promises that no test of real processes showed. **Two of them find faults that are not fixed.**
+
+- **`thin-link` breaks 110** (O270). A member and a server need about 1.4 MB, at 100 KB a second. With four members they
+  took 28 to 38 s. With six under TLS, neither was ready after 40 s, in both runs. The members had by then sent them 2.9 MB,
+  each a part of a copy, and their links kept timing out. Other traffic took 1.1 MB. Probably a connection that loses a few
+  packets looks stopped, so the next member is asked while the first still sends.
+- **`client-lossy` breaks 4a and 105 at times** (P272). The longest waits of three runs were 7.1, 9.8 and 11.4 s. In the last,
+  seven of that machine's 19,661 calls were late. Agents, which are busier, waited 6.4 s at most. The cause is not traced.
+- **`compactions` holds.** Its first draft created and deleted the same 20,000 tenants, and full volumes then failed saves.
+  The catalog remembers such commands, so it grows by megabytes though the tenants do not. The episode now gives commands
+  that are refused.
+
+A fourth put the cluster behind a NAT. Release 0.1.0 passed that too, so it said nothing of the fix, and was dropped.
+
+**`ahead-slow-link` broke 126** in both of its runs, in the shape `6+tls` (O271). The slow primary was dismissed after 7.7 s and
+1.7 s. All calls had been slow as the load began, 9 s before the fault. By the code, that turns the quick rule off for 10 s
+(`troubledAlone`).
+
+### Three changes to tests
+
+These are judged from reading.
+
+- **The older build of `test/upgrades` keeps an import** (319a12e9). It is as strict. A rule of version 3 now uses that
+  import, and a build that stops at version 1 never applies it. The rule of version 2 is still cut out.
+- **44 tests get four cores** (3f4bf433). No limit or script changed, and none of them is about a lack of CPU. They are as
+  strict in what they assert. They no longer meet a nearly starved machine by chance, and their members may now use three
+  lanes and not one.
+- **`expectLooks` calls `keepHedge`** (e30da73c). It is as strict. It runs the product's code in place of a copy, and no
+  expected number changed.
