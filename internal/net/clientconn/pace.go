@@ -37,14 +37,17 @@ type pace struct {
 // begin says that the next question is no repeat.
 func (p *pace) begin() { p.wait = 0 }
 
-// next records a question, and returns how long to wait for its answer.
-func (p *pace) next(now clock.Instant) time.Duration {
+// next records a question, and returns how long to wait for its answer, given the latest round trip to a member.
+func (p *pace) next(now clock.Instant, roundTrip time.Duration) time.Duration {
 	if p.wait > 0 {
 		p.repeats.Spend(now, slowRepeat)
 	}
 	p.wait = min(max(2*p.wait, firstCheckWait), longestCheckWait)
-	return dial.Jitter(p.wait) + max(p.repeats.Debt(now)-time.Duration(p.quick-1)*slowRepeat, 0)
+	return max(dial.Jitter(p.wait), min(roundTrip*3/2, slowRepeat)) + max(p.repeats.Debt(now)-time.Duration(p.quick-1)*slowRepeat, 0)
 }
+
+// slow reports whether more than one repeat has lately been needed.
+func (p *pace) slow(now clock.Instant) bool { return p.repeats.Debt(now) > slowRepeat }
 
 // dialBudget bounds the connections to which a client turns when its datagrams to members go unanswered.
 type dialBudget struct {

@@ -10,7 +10,7 @@ import (
 func TestUnansweredQuestionIsRepeatedQuicklyAndThenOnceASecond(t *testing.T) {
 	p, began := &pace{quick: quickChecks}, clock.Now()
 	var asked []time.Duration
-	for now := began; now.Sub(began) < time.Minute; now = now.Add(p.next(now)) {
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(p.next(now, 0)) {
 		asked = append(asked, now.Sub(began))
 	}
 	if sixth := asked[5]; sixth > time.Second {
@@ -25,7 +25,7 @@ func TestQuestionsThatAreAnsweredLateEarnNoMoreQuickRepeats(t *testing.T) {
 	p, began, repeats := &pace{quick: quickChecks}, clock.Now(), 0
 	for first := began; first.Sub(began) < time.Minute; first = first.Add(checkInterval) {
 		p.begin()
-		for now := first.Add(p.next(first)); now.Sub(first) < checkInterval; now = now.Add(p.next(now)) {
+		for now := first.Add(p.next(first, 0)); now.Sub(first) < checkInterval; now = now.Add(p.next(now, 0)) {
 			repeats++
 		}
 	}
@@ -44,5 +44,15 @@ func TestDialsToSlowMembersAreFew(t *testing.T) {
 	}
 	if want := 11 + quickDials; dials != want {
 		t.Errorf("%d dials in a minute; want %d", dials, want)
+	}
+}
+
+func TestQuestionIsNotRepeatedWhileItStandsInTheMembersQueue(t *testing.T) {
+	const queue = 300 * time.Millisecond
+	if wait := (&pace{quick: quickChecks}).next(clock.Now(), queue); wait <= queue {
+		t.Errorf("behind a queue of %v, the wait is %v", queue, wait)
+	}
+	if wait := (&pace{quick: quickChecks}).next(clock.Now(), time.Hour); wait > slowRepeat {
+		t.Errorf("after a member's long pause, the wait is %v", wait)
 	}
 }
