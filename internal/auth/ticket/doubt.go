@@ -80,7 +80,7 @@ func (c *Cache) settleDoubt(ctx context.Context, s *survey, old *Held, failed fu
 	defer abandon()
 	s.doubted = [fixedBytes]byte(old.ticket)
 	s.pingOnce(s.members, c.beginDoubt(), func() bool { return s.confirms() || len(s.current) == len(s.members) })
-	onlySlow := !s.heardAny() && clock.Instant(old.answered.Load()).Within(slowestDoubtPace, clock.Now())
+	onlySlow := !s.heardAny() && clock.Instant(max(old.answered.Load(), c.vouched.Load())).Within(slowestDoubtPace, clock.Now())
 	if onlySlow {
 		return nil
 	}
@@ -114,6 +114,9 @@ func (c *Cache) settleDoubt(ctx context.Context, s *survey, old *Held, failed fu
 // fetchFromUnheard is fetch, without the members that have said that they are not current.
 func (c *Cache) fetchFromUnheard(ctx context.Context, s *survey, failed func(ids.Address, error)) *Held {
 	s.members = filter(s.members, func(m *surveyed) bool { return !m.heard })
+	if len(c.Latest().chains) > 0 { // An older cluster answers no ping.
+		ctx = WithoutTunnels(ctx)
+	}
 	return c.fetch(ctx, s, 0, failed)
 }
 
@@ -145,6 +148,12 @@ func (c *Cache) Silent(within time.Duration) []ids.Address {
 		return nil
 	}
 	return quiet.members
+}
+
+// NoteVouched says that a member has vouched for the latest ticket in a datagram, and so that UDP reaches the store.
+func (c *Cache) NoteVouched() {
+	c.vouched.Store(int64(clock.Now()))
+	c.endSilence()
 }
 
 func (c *Cache) endSilence() {

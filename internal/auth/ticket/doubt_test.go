@@ -44,7 +44,7 @@ func TestDoubtCostsAPingForEachMemberAndDialsOnlyWhereThatCanHelp(t *testing.T) 
 			}
 			cache, pings := x.listen(t)
 			var dialled atomic.Bool
-			cache.Connect = func(context.Context, net.Dialer, string) (net.Conn, error) {
+			cache.Locate = func(context.Context, string) ([]string, error) {
 				dialled.Store(true)
 				return nil, net.ErrClosed
 			}

@@ -107,18 +107,27 @@ func (c *Cache) canOffer(pass *Held) bool {
 	return len(pass.chains) > 0 && !c.credentials.NeedsHandshakes()
 }
 
-// Exchange is like Fetch, but offers the latest ticket and does no handshake. It reports no failures.
-func (c *Cache) Exchange(ctx context.Context, members []ids.Address) *Held {
+// Exchange is like Fetch, but offers the latest ticket and does no handshake. It waits for its pings for some time. It
+// reports no failures, but says whether only silence has left it without a ticket.
+func (c *Cache) Exchange(ctx context.Context, members []ids.Address, pingFor time.Duration) (_ *Held, unanswered bool) {
 	if !c.HasTicket() || !c.canOffer(c.Latest()) {
-		return nil
+		return nil, false
 	}
 	s := c.newSurvey(ctx, members)
 	defer s.close()
-	s.quickest(dial.HedgeDelay, "")
+	s.pingOnce(s.members, pingFor, func() bool { return len(s.current) > 0 })
 	if tickets := s.exchange(c.Latest(), 1, exchangePatience); tickets != nil {
-		return tickets[0]
+		return tickets[0], false
 	}
-	return nil
+	return nil, len(s.exchangers()) == len(s.current)
+}
+
+// WithoutTunnels returns the context for a fetch from members that have left datagrams unanswered. A tunnel would not reach
+// them either, and its trials would add many dials to a load that may be the cause.
+func WithoutTunnels(ctx context.Context) context.Context {
+	return dial.WithConnect(ctx, func(ctx context.Context, tcp net.Dialer, address string) (net.Conn, error) {
+		return tcp.DialContext(ctx, "tcp", address)
+	})
 }
 
 // Fetch returns a ticket from the first of some members that completes a handshake, or nil. The Cache does not keep it.
@@ -140,6 +149,9 @@ func (c *Cache) shakeHands(ctx context.Context, processes []ids.Address, role tr
 		return config
 	}}
 	dialer.LocalAddr = c.Source
+	if connect := dial.ConnectOf(ctx); connect != nil {
+		dialer.Connect = connect
+	}
 	conn, process, err := dialer.Dial(ctx, addresses...)
 	if err != nil {
 		return nil

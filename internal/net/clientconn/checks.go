@@ -268,6 +268,7 @@ func (c *Conn) checkUntilAnswered(turn int, repeats *pace) int {
 		silence := now.Sub(max(began, clock.Instant(c.checks.heard.Load())))
 		c.checkByDatagram(members[turn%len(members)], now, silence)
 		stuck := silence >= stuckAfter || now.Sub(began) >= stuckAfter && c.checks.waiting.Load() > 0 && c.checks.list.Load().checked < began
+		stuck = stuck && !clock.Instant(c.vouching.heard.Load()).Within(stuckAfter, now) // Then datagrams are only being lost.
 		useStream := c.tickets == nil || streamed != nil && now == began ||
 			(streamed != nil || stuck) && !c.tickets.Fetching() // A new stream would only slow the fetch, which is a check too.
 		if useStream && dialled.TryReset(streamCheckWait, now) {
