@@ -57,7 +57,7 @@ type checks struct {
 	needed      atomic.Int64                // When a reply last needed a check.
 	waiting     atomic.Int64                // Calls in Believes.
 	heard       atomic.Int64                // When a member last answered a check in a datagram.
-	roundTrip   atomic.Int64                // Of the latest check or vouching in a datagram.
+	answered    atomic.Pointer[answer]      // The latest to a check or a vouching.
 	streamed    atomic.Pointer[ids.Address] // The member that last answered on a stream. Nil if one has since in a datagram.
 
 	mu   sync.Mutex    // Held to record a check.
@@ -168,9 +168,7 @@ func (k *checks) need(now clock.Instant) {
 	k.due.Raise()
 }
 
-func (k *checks) noteRoundTrip(asked clock.Instant) { k.roundTrip.Store(int64(clock.Now().Sub(asked))) }
-
-func (k *checks) lastRoundTrip() time.Duration { return time.Duration(k.roundTrip.Load()) }
+func (k *checks) noteAnswer(asked clock.Instant) { k.answered.Store(&answer{clock.Now().Sub(asked)}) }
 
 // passes reports whether a ticket is from a secret that no listed key knows.
 func (l *revokedList) passes(t *ticket.Held) bool {
@@ -278,7 +276,7 @@ func (c *Conn) checkUntilAnswered(turn int, repeats *pace) int {
 			}
 			c.checkOnStream(*streamed, now)
 		}
-		if c.await(repeats.next(now, c.checks.lastRoundTrip()), c.checkDue) {
+		if c.await(repeats.next(now, c.checks.answered.Load()), c.checkDue) {
 			break
 		}
 		turn++
@@ -336,7 +334,7 @@ func (c *Conn) receiveCheckAnswer(t *ticket.Held, datagram []byte) bool {
 	if isAnswer {
 		c.checks.heard.Store(int64(clock.Now()))
 		c.checks.streamed.Store(nil)
-		c.checks.noteRoundTrip(asked)
+		c.checks.noteAnswer(asked)
 	}
 	if passed {
 		c.checks.record(asked, t.Revoked)

@@ -32,18 +32,26 @@ type pace struct {
 	quick   int // How many repeats in a row can be quick.
 	repeats rate.Bucket
 	wait    time.Duration
+	latest  *answer
 }
+
+// answer is a member's answer in a datagram.
+type answer struct{ roundTrip time.Duration }
 
 // begin says that the next question is no repeat.
 func (p *pace) begin() { p.wait = 0 }
 
-// next records a question, and returns how long to wait for its answer, given the latest round trip to a member.
-func (p *pace) next(now clock.Instant, roundTrip time.Duration) time.Duration {
+// next records a question, and returns how long to wait for its answer.
+func (p *pace) next(now clock.Instant, latest *answer) time.Duration {
+	if latest != p.latest && latest.roundTrip < firstCheckWait { // The members have no queue, so the rest were lost on the way.
+		p.repeats.Forgive(now)
+	}
+	p.latest = latest
 	if p.wait > 0 {
 		p.repeats.Spend(now, slowRepeat)
 	}
 	p.wait = min(max(2*p.wait, firstCheckWait), longestCheckWait)
-	return max(dial.Jitter(p.wait), min(roundTrip*3/2, slowRepeat)) + max(p.repeats.Debt(now)-time.Duration(p.quick-1)*slowRepeat, 0)
+	return max(dial.Jitter(p.wait), min(latest.roundTrip*3/2, slowRepeat)) + max(p.repeats.Debt(now)-time.Duration(p.quick-1)*slowRepeat, 0)
 }
 
 // slow reports whether more than one repeat has lately been needed.

@@ -7,10 +7,12 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 )
 
+var unanswered = new(answer)
+
 func TestUnansweredQuestionIsRepeatedQuicklyAndThenOnceASecond(t *testing.T) {
 	p, began := &pace{quick: quickChecks}, clock.Now()
 	var asked []time.Duration
-	for now := began; now.Sub(began) < time.Minute; now = now.Add(p.next(now, 0)) {
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(p.next(now, unanswered)) {
 		asked = append(asked, now.Sub(began))
 	}
 	if sixth := asked[5]; sixth > time.Second {
@@ -25,7 +27,7 @@ func TestQuestionsThatAreAnsweredLateEarnNoMoreQuickRepeats(t *testing.T) {
 	p, began, repeats := &pace{quick: quickChecks}, clock.Now(), 0
 	for first := began; first.Sub(began) < time.Minute; first = first.Add(checkInterval) {
 		p.begin()
-		for now := first.Add(p.next(first, 0)); now.Sub(first) < checkInterval; now = now.Add(p.next(now, 0)) {
+		for now := first.Add(p.next(first, unanswered)); now.Sub(first) < checkInterval; now = now.Add(p.next(now, unanswered)) {
 			repeats++
 		}
 	}
@@ -49,10 +51,24 @@ func TestDialsToSlowMembersAreFew(t *testing.T) {
 
 func TestQuestionIsNotRepeatedWhileItStandsInTheMembersQueue(t *testing.T) {
 	const queue = 300 * time.Millisecond
-	if wait := (&pace{quick: quickChecks}).next(clock.Now(), queue); wait <= queue {
+	if wait := (&pace{quick: quickChecks}).next(clock.Now(), &answer{queue}); wait <= queue {
 		t.Errorf("behind a queue of %v, the wait is %v", queue, wait)
 	}
-	if wait := (&pace{quick: quickChecks}).next(clock.Now(), time.Hour); wait > slowRepeat {
+	if wait := (&pace{quick: quickChecks}).next(clock.Now(), &answer{time.Hour}); wait > slowRepeat {
 		t.Errorf("after a member's long pause, the wait is %v", wait)
+	}
+}
+
+func TestRepeatsStayQuickOnALossyPathWithNoQueue(t *testing.T) {
+	p, now, latest := &pace{quick: quickChecks}, clock.Now(), unanswered
+	for question := range 100 {
+		if question%4 == 0 {
+			latest = &answer{time.Millisecond}
+		}
+		wait := p.next(now, latest)
+		if wait > longestCheckWait {
+			t.Fatalf("question %d waits %v", question, wait)
+		}
+		now = now.Add(wait)
 	}
 }
