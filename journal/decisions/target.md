@@ -16,3 +16,9 @@ a call. So one machine offers a thirtieth of the peak, and its loopback neither 
    million requests a second. On 32 cores, 100 servers behind the zones' relay kept 27 cores busy, and none of three
    runs finished in 100 s. Raw clients would need fewer machines than whole ones, but have no streams, which are what a
    crowd turns to in a blackout. So it takes 100 servers and 72 generators, each as busy as at the peak.
+
+The first run for question 3 [collapsed](../bugs/crowd-at-the-members.md), which adds one:
+
+4. **Do the fixes hold against 50,000 real clients?** One machine shows that only for a few hundred, behind a made-up limit.
+   The members' load depends on the clients and not on their rate, so try a fifth of the rate first, with 20 servers and 24
+   generators. Repeat the whole target only if that holds.
