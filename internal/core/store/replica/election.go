@@ -87,9 +87,13 @@ func (r *Replica) turnCycle(timeout time.Duration) time.Duration {
 // HandOverLead asks Raft to make the member that is furthest along the leader. This member must be leading.
 func (r *Replica) HandOverLead() {
 	var successor *peers.Peer
-	progress := r.node.Status().Progress
+	status := r.node.Status()
 	for _, p := range r.peers.Members {
-		if p != r.peers.Self && r.peers.Voter(p) && (successor == nil || progress[p.ID].Match > progress[successor.ID].Match) {
+		switch {
+		case p == r.peers.Self || !r.peers.Voter(p):
+		case p.ID == status.LeadTransferee:
+			return // It may have been told to campaign already, and a second candidate could split the vote.
+		case successor == nil || status.Progress[p.ID].Match > status.Progress[successor.ID].Match:
 			successor = p
 		}
 	}
