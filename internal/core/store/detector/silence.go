@@ -24,10 +24,13 @@ func (j Judge) silentAt(c *Server, s *catalog.Server, fleet fleetHealth) clock.I
 		length := j.LeaseOf(c, s)
 		return j.now.Add(lease.Interval(length) + lease.RetryInterval(length)/2 - silence)
 	}
-	patient := fleet.patient && !slices.Contains(fleet.restarted, c.Address)
+	borne := silenceBorne(j.leaseBorne(c, s, fleet.patient), fleet.Distance)
+	if slices.Contains(fleet.restarted, c.Address) { // Patience and long leases are for a process that may yet wake.
+		borne = min(j.LeaseOf(c, s), lease.AdaptiveCap)
+	}
 	// A server cannot renew while it applies a large change. The limit keeps a stream of changes from hiding a dead one.
 	applying := min(fleet.DeliveredBy, c.Heard.Add(feed.MaxTransit))
-	return max(j.now.Add(silenceBorne(j.leaseBorne(c, s, patient), fleet.Distance)-silence), applying)
+	return max(j.now.Add(borne-silence), applying)
 }
 
 // silenceOf returns how much of a server's silence counts against it.
