@@ -55,18 +55,20 @@ func (j Judge) newlyOverloaded(s *catalog.Server) bool {
 	return c.recentRate(j.now) > j.surveyFleet().bearableFor(c, j.now)
 }
 
-// holdsUpClaim reports whether a server cannot confirm the seal of a standby's claim: its view is stuck before the seal, or it
-// completes no round of renewals. Its clients and that standby have been waiting for a second already, so it is not compared
-// with the other servers first.
+// holdsUpClaim reports whether a server cannot confirm the seal that a standby's claim waits for, be it the claim's own or an
+// earlier transfer's: its view is stuck before the seal, or it completes no round of renewals. Its clients and that standby
+// have been waiting for a second already, so it is not compared with the other servers first.
 func (j Judge) holdsUpClaim(c *Server) bool {
 	behind := c.behind() > claimedBehindLimit
 	// Load may be a busy server's trouble, and under a short lease the usual comparison is quick enough.
 	quietUnderLongLease := c.Length > lease.AdaptiveCap && c.recentRate(j.now) <= harmlessRate
 	unready := quietUnderLongLease && !c.Ready && c.Heard.Sub(c.readinessSince) > claimedBehindLimit
 	return (behind || unready) && slices.ContainsFunc(j.catalog.Transfers, func(t *catalog.Transfer) bool {
-		claim := t.Kind == catalog.Handover && t.Automatic && t.Force
-		stuck := behind && t.Sealed > c.View.Revision || unready && t.Sealed > c.Confirmed
-		return claim && stuck && j.catalog.Groups[t.Source].Primary == c.Address
+		claim, g := t.Kind == catalog.Handover && t.Automatic && t.Force, j.catalog.Groups[t.Source]
+		if !claim || g == nil || g.Primary != c.Address {
+			return false
+		}
+		return behind && g.Seal.Revision > c.View.Revision || unready && g.Seal.Revision > c.Confirmed
 	})
 }
 

@@ -8,7 +8,7 @@
 //	--------------  -------------------------------------------------    --------------------------------------
 //	silent          no renewal for its lease, counted while              suspect
 //	                some other server is ready, or a new process is
-//	                ready at its address
+//	                ready at its address; then for 250 ms at most
 //	hung up         its side has closed its connection, and one renewal  suspect, whatever the allowance
 //	                is missing; only under an adaptive lease
 //	failing         far more of its renewals are bad than of any other   suspect
@@ -36,7 +36,7 @@
 //	together        silence, and at least as many servers are calm       together.go
 //	holds up        for 500 ms its view has been behind, or it has been  suspect
 //	a claim         quiet and unable to serve under a long lease; and
-//	                it has not confirmed the seal of a standby's claim
+//	                it has not confirmed the seal that a claim awaits
 //	degraded        its renewal is overdue; or it cannot serve; or       give it no groups; for a lease more,
 //	                more of its renewals are bad than of the best        choose it last as a successor
 //	                server's. Every incarnation begins so.

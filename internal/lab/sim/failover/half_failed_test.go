@@ -39,9 +39,18 @@ func TestLeaseThatIsTooShortForEveryServerCausesNoFailover(t *testing.T) {
 	s.Undisturbed(20*time.Second, sim.RecoveryLimit)
 }
 
-// The other servers lose grants too, so that no comparison with them condemns the primary.
 // See journal/bugs/claim-waits-for-a-leaseless-primary.md.
 func TestPrimaryThatCompletesNoRoundHoldsUpNoClaim(t *testing.T) {
+	claimFromLeaselessPrimary(t, func(scene.Scenario) {})
+}
+
+func TestPrimaryThatCompletesNoRoundHoldsUpNoClaimThatIsQueuedBehindAMove(t *testing.T) {
+	claimFromLeaselessPrimary(t, func(s scene.Scenario) { s.Begin(scene.Move(2, 4)) })
+}
+
+// claimFromLeaselessPrimary hides tenant 1's primary, which loses all grants once its group is sealed. The other servers lose
+// some too, so that no comparison with them condemns the primary.
+func claimFromLeaselessPrimary(t *testing.T, beforeClaim func(scene.Scenario)) {
 	s := scene.NewScenario(t, scene.WithLease(time.Second))
 	primary := s.Primary(1)
 	grants := func(m *msg.Message) bool { return m != nil && m.Grant != nil }
@@ -52,7 +61,8 @@ func TestPrimaryThatCompletesNoRoundHoldsUpNoClaim(t *testing.T) {
 	s.Run(3 * time.Second)
 	s.Expect(s.Primary(1) == primary, "the group has moved, so the scenario has missed its point")
 	s.Cut([]*sim.Machine{primary}, slices.Concat(s.Clients, s.Servers))
-	s.Until("a claim seals the group", func() bool { return len(s.Catalog().Transfers) > 0 })
+	beforeClaim(s)
+	s.Until("a transfer seals the group", func() bool { return len(s.Catalog().Transfers) > 0 })
 	s.Disturb(s.Members, []*sim.Machine{primary}, sim.Noise{Loss: 1, Only: grants})
 	replaced := func() bool { return s.Primary(1) != nil && s.Primary(1) != primary }
 	s.Expect(s.Await(3*time.Second, replaced), "the claim still waits for the primary")
