@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// A queue keeps its order, so it is the network that has held this reply back.
+func TestVeryLateReplyThatALaterOneHasOvertakenShowsNoQueue(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.know(1, "primary", "standby")
+	s.call(1)
+	delayed := s.sentTo("primary")
+	s.live(replyLife+time.Second, func(to ids.Address, r wire.Request) {
+		if to == "primary" {
+			s.reply(r, s.values(200))
+		}
+	})
+	s.expectAllServed()
+	s.reply(delayed, s.values(100))
+	if patience := s.core.patience(); patience != 0 {
+		t.Errorf("the client has a patience of %v", patience)
+	}
+}
