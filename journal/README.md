@@ -216,6 +216,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A group never reached its one healthy server while other primaries failed in turn](bugs/primaries-fail-in-turn.md)
 - [A woken server's replies made quiet clients wait out the next failover](bugs/stall-taken-for-a-queue.md) (**open**)
 - [A few milliseconds of patience held up a backlog for seconds](bugs/patience-held-up-a-backlog.md)
+- [One reply that the network had held back was taken for a queue](bugs/overtaken-reply-taken-for-a-queue.md)
+- [A server that restarted at once still cost a whole long lease](bugs/restarted-server-cost-a-long-lease.md)
 - [A group stayed without a primary for as long as other servers kept starting](bugs/vacant-while-the-fleet-starts.md)
 - [A failover was late while starved members moved groups](bugs/failover-amid-moves.md)
 - [A lost era with a higher number stopped every failover](bugs/lost-era-stopped-failovers.md)
@@ -554,6 +556,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 ### Tests and the lab
 
 - [Three scenarios held only under lucky seeds](bugs/scenarios-under-other-seeds.md) (**open** in part)
+- [A leader that was being removed told two members to take over](bugs/two-successors-split-the-vote.md)
 - [Six seeds missed the 10 s, for five causes](bugs/seeds-that-miss.md) (**open**)
 - [Tests that invented a failure, or hid one](bugs/tests-that-hid-or-invented-failures.md)
 - [A test's free port was still in use](bugs/probed-port-in-use.md)

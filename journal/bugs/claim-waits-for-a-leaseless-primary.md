@@ -17,3 +17,12 @@ Date: 2027-01-06. Found by a sweep of the simulator: seed 512021502544196, at 31
 - **Cost.** Such a primary loses all its groups, and not only the claimed one. That can befall a healthy primary, if a
   claim is under way when the whole store stops granting for 500 ms.
 - **Test.** `TestPrimaryThatCompletesNoRoundHoldsUpNoClaim`. Its handover took 4.5 s, and now takes 1.6 s.
+
+## Behind another transfer
+
+Date: 2027-01-08. Found by seed 60, with a draft that had reshuffled its run.
+
+A group is the source of one transfer at a time. A deletion had sealed this one, so the claim was only queued, and the
+rule looked at the claim's own seal alone. The primary lost 78% of its packets, and still had the group 3.5 s later. The
+rule now looks at the group's seal, whichever transfer made it. Test:
+`TestPrimaryThatCompletesNoRoundHoldsUpNoClaimThatIsQueuedBehindAMove`.
