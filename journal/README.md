@@ -156,6 +156,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)
 - [A deleted tenant's offset never expires](decisions/expiry.md)
 - [A deleted tenant's offset is archived, and frees its place](decisions/archived-offsets.md)
+- [What thousands of groups on a server cost](decisions/many-groups.md)
 - [What limits a backlog at the peak](decisions/backlog.md) †
 - [The peak, with leased forwarding](decisions/peak-again.md) †
 - [The peak and the target, on many machines](decisions/target.md)
