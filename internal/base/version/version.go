@@ -23,7 +23,7 @@ const (
 	// InheritedPin pins a group that is split off from a pinned group. In the first version the new group was never
 	// pinned, so the balancer could move tenants that an operator had told it to leave alone.
 	InheritedPin Cluster = 2
-	// Third is the version of release 0.2.0, and may change until then. Each of its rules has a name below.
+	// Third is the version of release 0.2.0. Each of its rules has a name below.
 	Third Cluster = 3
 
 	// Newest is the highest version that this build can run.
