@@ -71,3 +71,13 @@ as false alarms, three seeds took 104 ms.
 
 With real processes on six shared cores, the command above gave 983 and 1,025 ms before, and 58 and 54 after. In the
 episode, with seeds 31 and 32, Go clients waited 11.8 and 8.0 s before, and 3.2 s after, as all other callers did.
+
+## Two more false queues
+
+- **A lossy stream (P272).** At a loss of half the packets each way, a starved tenant dials. TCP's retransmissions made that
+  reply seconds late, and the client then repeated no datagram for 2 s. On lossy paths, a stream's delay now counts for
+  nothing. Under 18 seeds, longest waits of 5.7 to 11.6 s became 3.5 to 6.3. In the episode `client-lossy`, Go clients'
+  8.3 s became 4.6, and under TLS 8.2 became 6.6, in one run each.
+  Test: `TestQuietClientsAreServedThoughHalfOfTheirPacketsAreLostAndStreamsAreLate`.
+- **A stall in an outage** is still taken for a queue, since nobody serves. If UDP was then blocked, the search took a step
+  in 2.5 s. It now has its usual pace once servers have been silent for 3 s.
