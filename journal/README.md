@@ -85,6 +85,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One retry budget, and one search](decisions/retry-budget.md) †
 - [A slow path is not a queue](decisions/slow-paths.md) †
 - [A client with no token is patient](decisions/patience.md)
+- [A quiet client dozes in a long outage, and paces its questions to the store](decisions/doze.md)
 - [A client hurries only while its timeouts prove right](decisions/false-alarms.md)
 - [One round trip for each hop of a forwarded call](decisions/end-to-end.md) (**superseded**)
 - [A reply must be fresh](decisions/fresh-replies.md) (**superseded**)
@@ -215,7 +216,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A primary that was deaf to the store was never replaced, if all servers were far](bugs/deaf-far-primary.md)
 - [Servers that were a second from the store forwarded nothing](bugs/servers-a-second-away.md)
 - [A group never reached its one healthy server while other primaries failed in turn](bugs/primaries-fail-in-turn.md)
-- [A woken server's replies made quiet clients wait out the next failover](bugs/stall-taken-for-a-queue.md) (**open**)
+- [A woken server's replies made quiet clients wait out the next failover](bugs/stall-taken-for-a-queue.md)
 - [A few milliseconds of patience held up a backlog for seconds](bugs/patience-held-up-a-backlog.md)
 - [One reply that the network had held back was taken for a queue](bugs/overtaken-reply-taken-for-a-queue.md)
 - [A server that restarted at once still cost a whole long lease](bugs/restarted-server-cost-a-long-lease.md)
