@@ -87,7 +87,7 @@ func (c *Core) noteOnlyServerInReach(d *destination, t *tenant) {
 	if !needed || d.named == byNobody || c.streams.keeps(d.address) || c.relayStreams() {
 		return
 	}
-	if c.streams.revived.Within(probeRound, c.now) {
+	if c.streams.revivalsBegan.Within(probeRound, c.now) {
 		return // An outage is ending, and this server may only be the first to answer.
 	}
 	switch r, relay := &c.relaying, c.relay(); {
