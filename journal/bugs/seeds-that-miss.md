@@ -44,8 +44,35 @@ lost a command. Three missed the 10 s, and in one a process exited.
 | 914512058764644 | 979942b | [A client kept a second store's route](route-from-a-second-store.md) |
 | 519386701332024 | 45d684b | [A removed member exited](removed-member-exits-beside-another-cluster.md) |
 
-## Not yet traced
+## The sweep before 0.2.0
 
-At ec7aa052, one of 3,500 fresh seeds gave no service: 62959383179250. A caller with only streams has deadlines of 111 ms, while
-handovers keep moving its group from the one healthy server, which is draining, to servers that then fail. Seeds
-494341931318058 and 62959383180679 took 9.3 and 9.6 s.
+Date: 2027-01-08
+
+125,000 fresh seeds ran in batches of 5,000, each on the newest build, from 0d375532 to dd251a32. None gave a wrong answer,
+lost a command or panicked. In five a call missed the 10 s, and in one a command did. Nearly all ran before the last of
+the fixes, so this does not show what those gain.
+
+| Seed | Build | Cause |
+|---|---|---|
+| 251682249204021 | 0d375532 | [Patience held up a backlog](patience-held-up-a-backlog.md); fixed |
+| 543973175717438 | 35246fcb | The same |
+| 452793063679582 | 35246fcb | [An overtaken reply was taken for a queue](overtaken-reply-taken-for-a-queue.md); fixed |
+| 452793063683069 | 35246fcb | [Handovers to failing servers, under a long lease](restarted-server-cost-a-long-lease.md); partly fixed |
+| 543973175716009 | 35246fcb | The command: [two successors split the vote](two-successors-split-the-vote.md); fixed |
+| 180593878084709 | dd251a32 | A client dialled no member; **open** |
+
+- **180593878084709.** The call was for a tenant that did not exist, which only the store can say. No member answered
+  the client's datagrams, and one server that kept pausing did. In 10 s the client dialled once, and that was this server.
+  Its late replies gave the client a patience of over 1 s for half of that time. Most likely its returns also made the
+  client [spare its dials](flapping-server-stops-dials.md), but that is not confirmed. There is no scenario yet.
+- **62959383179250,** the one miss in an earlier sweep of 3,500, has the cause of 452793063683069.
+- **What is worse than in 0.1.0,** which missed in one run of 40,000. The two counts are too small to show a difference.
+  But [patience](../decisions/patience.md) is new, and had a part in four of the five late calls.
+
+### Near misses
+
+44 more runs had a wait of over 8 s. We looked at the first 29. In 18 of them the client had a patience of 0.5 to 2 s
+for seconds. Where we followed that up, it came from the late replies of a server that woke or a link that healed, mostly
+just after an outage. It slows the search, so it costs most where UDP is blocked. In most of the others, a restart of the
+store had taken the first 3 to 4 s. None of these is traced further. Nor are seeds 494341931318058 and 62959383180679,
+which took 9.3 and 9.6 s at 0d375532: each had a restart on slow disks, and then primaries that failed.
