@@ -218,6 +218,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A group never reached its one healthy server while other primaries failed in turn](bugs/primaries-fail-in-turn.md)
 - [A woken server's replies made quiet clients wait out the next failover](bugs/stall-taken-for-a-queue.md)
 - [A few milliseconds of patience held up a backlog for seconds](bugs/patience-held-up-a-backlog.md)
+- [A client's own dials kept its one server from becoming its relay](bugs/own-dials-kept-a-relay-away.md)
 - [One reply that the network had held back was taken for a queue](bugs/overtaken-reply-taken-for-a-queue.md)
 - [A server that restarted at once still cost a whole long lease](bugs/restarted-server-cost-a-long-lease.md)
 - [A group stayed without a primary for as long as other servers kept starting](bugs/vacant-while-the-fleet-starts.md)
