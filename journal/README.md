@@ -134,6 +134,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Fair shares of a group's counter](decisions/fairness.md)
 - [Renewals before crowds of connections](decisions/admission.md) †
 - [Servers shake a crowd's hands, and secrets outlast a restart](decisions/cold-start.md)
+- [A crowd waits for busy members, and adds less work](decisions/crowds.md)
 - [A fleet that starts at once](decisions/crowds.md) †
 - [A storm of TLS handshakes](decisions/handshakes.md) †
 - [Clients that slow down](decisions/pace.md) (**superseded**)

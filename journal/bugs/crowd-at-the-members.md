@@ -29,3 +29,15 @@ twice their limit 20 s later, and calls had waited 17 s. A pause of 1 s was not 
 
 Pacing those three was not enough by itself. Counted by the place that sent them, most packets then came from doubts about the
 ticket, and from the tunnel: each slow connect began an examination of ten more dials.
+
+| also changed | offered, in times the limit, 12 s after the repair: narrowed; paused |
+|---|---|
+| a doubt is one ping for each member, and only a refusal or a long silence brings a handshake | 3.1; 2.7 |
+| no tunnel to a silent member, paced exchanges, and no stream for a check while a member vouches | 1.2; 1.1 |
+| a repeat waits for the last round trip | 0.4; 0.3 |
+
+Each row includes those above, and is one run. With all three, the offer is below the limit 6 s after the repair. Waits of
+a fixed 50 to 200 ms had been enough to sustain the overload, since the queue was 300 ms long.
+
+It was a wrong guess that Raft shared a socket with the clients. The members had CPU to spare, and the queue was probably
+in their machines' network, where a member can give nothing precedence.
