@@ -71,7 +71,7 @@ the fixes, so this does not show what those gain.
 
 ### Near misses
 
-44 more runs had a wait of over 8 s. We looked at the first 29. In 18 of them the client had a patience of 0.5 to 2 s
+44 more runs had a wait of over 8 s. We looked at the first 28. In 19 of them the client had a patience of 0.5 to 2 s
 for seconds. Where we followed that up, it came from the late replies of a server that woke or a link that healed, mostly
 just after an outage. It slows the search, so it costs most where UDP is blocked. In most of the others, a restart of the
 store had taken the first 3 to 4 s. None of these is traced further. Nor are seeds 494341931318058 and 62959383180679,
