@@ -10,10 +10,10 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
-// A Verifier's cache of sessions is set-associative. It holds 65,536 sessions of about a kilobyte each, which is
-// eight for each client of the largest supported fleet.
+// A Verifier's cache of sessions is set-associative. It holds 131,072 sessions of about a kilobyte each, which is
+// enough that few sets overflow with 50,000 clients.
 const (
-	cacheSets = 1 << 13
+	cacheSets = 1 << 14
 	cacheWays = 8
 )
 
