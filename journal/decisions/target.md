@@ -22,3 +22,10 @@ The first run for question 3 [collapsed](../bugs/crowd-at-the-members.md), which
 4. **Do the fixes hold against 50,000 real clients?** One machine shows that only for a few hundred, behind a made-up limit.
    The members' load depends on the clients and not on their rate, so try a fifth of the rate first, with 20 servers and 24
    generators. Repeat the whole target only if that holds.
+
+That run did not hold either. It showed a second limit, a member's one reader, which is now mended. Its 20 servers were
+also overloaded, since each had five times the target's clients. So the smaller fleet cannot answer question 3.
+
+5. **With those fixes, does the target run with no fault, and at what rate does it come through the faults?** The members get
+   eight cores, since the network's tunnel takes over one. Run 5 million a second with no fault, and half of it with faults.
+   Go on to the faults at the full rate only if both hold.
