@@ -42,6 +42,10 @@ Offers that were turned away came back up to 15,000 times a second. All rows but
 slow first ticket, which showed no clear gain, and was dropped. None of this ends K22: behind one overloaded server, clients
 still turn to the members' handshakes.
 
+On 32 cores these changes showed no gain. With 4,000 new clients a second at one server, 1 of 6 runs collapsed before, and
+4 of 6 after. So did 1 of 3 with the retries put back, and 0 of 3 with one reader at each member. Members with two cores
+should have only one anyway, so the runs are too few to tell a loss from chance.
+
 ## Passes and saved secrets
 
 - A pass's members are now in the signed info. A server with another list costs its client a handshake at a member.
