@@ -6,7 +6,8 @@
 #   TSO=../older/tso RUNS=1 experiments/figures.sh steady crash
 #
 # It wants a quiet Linux machine with 16 cores or more. The rows "blocked" and "recovery" also need root, ip, nft and jq.
-# Every build since 75a00e0 can run "steady" and "crash". experiments/agent/run.sh prints the table of other languages.
+# Every build since 75a00e0 can run "steady" and "crash", the oldest with MEMBERS=5.
+# experiments/agent/run.sh prints the table of other languages.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
@@ -27,7 +28,7 @@ figure() { awk -v name="$1" -v format="${2:-%.0f}" '$1 == name { printf format, 
 # row LABEL VALUE adds this run's value to a row.
 row() { printf '%s\t%s\n' "$1" "$2" | tee -a "$work/rows" >&2; }
 
-fleet=(--members 6 --servers 20 --server-procs 1)
+fleet=(--members "${MEMBERS:-6}" --servers 20 --server-procs 1)
 
 failover() {
 	bench "${fleet[@]}" --clients 2000 --victim-primaries 120 --warmup 1s --duration 2s --fault-for 1s --trials 10 --fault "$2" --rate "$3"
