@@ -101,7 +101,7 @@ func (c *Cache) settleDoubt(ctx context.Context, s *survey, old *Held, failed fu
 	case len(s.current) > 0:
 		return c.fetch(ctx, s, 0, failed)
 	default:
-		t := c.fetchFromUnheard(ctx, s, failed)
+		t := c.fetchUnguided(ctx, s, failed)
 		if t != nil || ctx.Err() == nil {
 			return t
 		}
@@ -111,9 +111,12 @@ func (c *Cache) settleDoubt(ctx context.Context, s *survey, old *Held, failed fu
 	return nil
 }
 
-// fetchFromUnheard is fetch, without the members that have said that they are not current.
-func (c *Cache) fetchFromUnheard(ctx context.Context, s *survey, failed func(ids.Address, error)) *Held {
-	s.members = filter(s.members, func(m *surveyed) bool { return !m.heard })
+// fetchUnguided is fetch when no member has said that it is current. It dials nobody if all have said otherwise. If some are
+// silent it dials the others too: dead members take seconds to try, and the others may be current by then.
+func (c *Cache) fetchUnguided(ctx context.Context, s *survey, failed func(ids.Address, error)) *Held {
+	if !slices.ContainsFunc(s.members, func(m *surveyed) bool { return !m.heard }) {
+		s.members = nil
+	}
 	if len(c.Latest().chains) > 0 { // An older cluster answers no ping.
 		ctx = WithoutTunnels(ctx)
 	}
@@ -151,10 +154,8 @@ func (c *Cache) Silent(within time.Duration) []ids.Address {
 }
 
 // NoteVouched says that a member has vouched for the latest ticket in a datagram, and so that UDP reaches the store.
-func (c *Cache) NoteVouched() {
-	c.vouched.Store(int64(clock.Now()))
-	c.endSilence()
-}
+// That ends no doubt, since a member that has lost the ticket's secret still vouches.
+func (c *Cache) NoteVouched() { c.vouched.Store(int64(clock.Now())) }
 
 func (c *Cache) endSilence() {
 	if quiet := c.silence.Load(); quiet != nil {

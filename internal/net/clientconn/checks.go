@@ -168,7 +168,10 @@ func (k *checks) need(now clock.Instant) {
 	k.due.Raise()
 }
 
-func (k *checks) noteAnswer(asked clock.Instant) { k.answered.Store(&answer{clock.Now().Sub(asked)}) }
+func (k *checks) noteAnswer(asked clock.Instant) {
+	now := clock.Now()
+	k.answered.Store(&answer{now, now.Sub(asked)})
+}
 
 // passes reports whether a ticket is from a secret that no listed key knows.
 func (l *revokedList) passes(t *ticket.Held) bool {

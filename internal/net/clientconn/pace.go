@@ -36,7 +36,10 @@ type pace struct {
 }
 
 // answer is a member's answer in a datagram.
-type answer struct{ roundTrip time.Duration }
+type answer struct {
+	at        clock.Instant
+	roundTrip time.Duration
+}
 
 // begin says that the next question is no repeat.
 func (p *pace) begin() { p.wait = 0 }
@@ -74,11 +77,11 @@ func (b *dialBudget) take(now clock.Instant) bool {
 	return true
 }
 
-// mayDial reports whether to dial a member now, and if so counts that. A client whose datagrams no server answers may have
-// no other way, so it has no budget to keep to.
+// mayDial reports whether to dial a member now, and if so counts that. A client whose datagrams no server answers, or no
+// member, may have no other way. So it has no budget to keep to, which dead members would use up.
 func (c *Conn) mayDial() bool {
 	now := clock.Now()
-	return c.tickets == nil || !c.sparesStore(now) || c.dials.take(now)
+	return c.tickets == nil || !c.sparesStore(now) || !c.checks.answered.Load().at.Within(dialInterval, now) || c.dials.take(now)
 }
 
 // mayStreamTo is like mayDial, but a stream that exists costs nothing.

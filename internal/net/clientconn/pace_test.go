@@ -51,10 +51,10 @@ func TestDialsToSlowMembersAreFew(t *testing.T) {
 
 func TestQuestionIsNotRepeatedWhileItStandsInTheMembersQueue(t *testing.T) {
 	const queue = 300 * time.Millisecond
-	if wait := (&pace{quick: quickChecks}).next(clock.Now(), &answer{queue}); wait <= queue {
+	if wait := (&pace{quick: quickChecks}).next(clock.Now(), &answer{roundTrip: queue}); wait <= queue {
 		t.Errorf("behind a queue of %v, the wait is %v", queue, wait)
 	}
-	if wait := (&pace{quick: quickChecks}).next(clock.Now(), &answer{time.Hour}); wait > slowRepeat {
+	if wait := (&pace{quick: quickChecks}).next(clock.Now(), &answer{roundTrip: time.Hour}); wait > slowRepeat {
 		t.Errorf("after a member's long pause, the wait is %v", wait)
 	}
 }
@@ -63,7 +63,7 @@ func TestRepeatsStayQuickOnALossyPathWithNoQueue(t *testing.T) {
 	p, now, latest := &pace{quick: quickChecks}, clock.Now(), unanswered
 	for question := range 100 {
 		if question%4 == 0 {
-			latest = &answer{time.Millisecond}
+			latest = &answer{roundTrip: time.Millisecond}
 		}
 		wait := p.next(now, latest)
 		if wait > longestCheckWait {
