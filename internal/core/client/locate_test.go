@@ -114,6 +114,20 @@ func TestIdleClientWithoutUDPFollowsAChangeThoughItsMemberIsGone(t *testing.T) {
 	}
 }
 
+func TestIdleClientWithoutUDPFollowsAChangeWheneverItsMemberGoes(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*pollInterval; phase += pollInterval / 20 {
+		for _, left := range []ids.Address{"b", "c", "d"} {
+			s := newFixture(t, Config{Cluster: 7, Store: []ids.Address{"a", "b", "c", "d"}})
+			s.idleWithoutUDP(5*time.Minute+phase, "a", 0, "a")
+			s.core.Unreachable(s.at, "a")
+			s.idleWithoutUDP(4*time.Second, left, 1, "new")
+			if !slices.Equal(s.core.Store(), []ids.Address{"new"}) {
+				t.Errorf("at %v, with %s left, the client looks for the store at %v", phase, left, s.core.Store())
+			}
+		}
+	}
+}
+
 // A restart of the store voids a client's ticket, which to the core is the same as UDP that has just been blocked.
 func TestIdleClientFollowsAChangeJustAfterItsDatagramsHaveStoppedWorking(t *testing.T) {
 	if knownbug.Expect(t, `still looks for the store`) {
