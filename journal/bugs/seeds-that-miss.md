@@ -48,9 +48,9 @@ lost a command. Three missed the 10 s, and in one a process exited.
 
 Date: 2027-01-08
 
-125,000 fresh seeds ran in batches of 5,000, each on the newest build, from 0d375532 to dd251a32. None gave a wrong answer,
-lost a command or panicked. In five a call missed the 10 s, and in one a command did. Nearly all ran before the last of
-the fixes, so this does not show what those gain.
+200,000 fresh seeds ran in batches of 5,000, each on the newest build, from 0d375532 to e6645868. None gave a wrong answer,
+lost a command or panicked. In seven a call missed the 10 s, and in one a command did. Six of the eight came in the first
+125,000, nearly all of which ran before the last of the fixes. That is too few to show what those gain.
 
 | Seed | Build | Cause |
 |---|---|---|
@@ -60,6 +60,8 @@ the fixes, so this does not show what those gain.
 | 452793063683069 | 35246fcb | [Handovers to failing servers, under a long lease](restarted-server-cost-a-long-lease.md); partly fixed |
 | 543973175716009 | 35246fcb | The command: [two successors split the vote](two-successors-split-the-vote.md); fixed |
 | 180593878084709 | dd251a32 | A client dialled no member; **open** |
+| 617371528337906 | e6645868 | [A lossy standby took a healthy primary's group](#a-lossy-standby-took-a-healthy-primarys-group); **open** |
+| 617371528338248 | e6645868 | [A backlog drained slowly through lossy primaries](#a-backlog-drained-slowly-through-lossy-primaries); **open** |
 
 - **180593878084709.** The call was for a tenant that did not exist, which only the store can say. No member answered
   the client's datagrams, and one server that kept pausing did. In 10 s the client dialled once, and that was this server.
@@ -67,11 +69,53 @@ the fixes, so this does not show what those gain.
   client [spare its dials](flapping-server-stops-dials.md), but that is not confirmed. There is no scenario yet.
 - **62959383179250,** the one miss in an earlier sweep of 3,500, has the cause of 452793063683069.
 - **What is worse than in 0.1.0,** which missed in one run of 40,000. The two counts are too small to show a difference.
-  But [patience](../decisions/patience.md) is new, and had a part in four of the five late calls.
+  But [patience](../decisions/patience.md) is new, and had a part in four of the first five late calls.
+
+### A lossy standby took a healthy primary's group
+
+Seed 617371528337906 has two servers, slow disks and `--lease 3s`. From 11.4 s on, server2 loses 31% of its packets each way.
+A *variant*, here and below, is the same run with its random draws reshuffled from a given moment on.
+
+- **Confirmed by the trace.** The healthy server1 served from 13.4 s. Server2 claimed the group at 15.0 s, after six of its
+  forwarded datagrams had no reply, and was dismissed for its link at 17.0 s. At 17.43 s, the very moment that it held a lease
+  again, it claimed once more. That was by the rule for impatient callers, `tooSlow` in `core/server/claim.go`, which took
+  three unanswered datagrams for a slow primary. The store granted the claim, and service then came only in bursts.
+- **The late call waited 3.4 s.** It began at 18.0 s. The judge counts such a call from the last fault, since service must
+  return to stay. The run's longest wait was 5.5 s.
+- **Confirmed by variants,** 40 from 17.42 s. 25 are late. None is if server2 makes no claim, or without `tooSlow`.
+- **Inferred.** Loss alone explains the missing replies. The store did not dismiss server2 again because it spares a
+  claimant that was on trial, for 10 s: see `spared` in `core/store/detector/suspects.go`.
+- **What failed.** Leaving the standby's time without a lease out of the request's age still left 18 of 40 late.
+- **The fix to try.** A standby makes no `tooSlow` claim for some seconds after its own dismissal or lapse. A claim against
+  a silent primary must remain, since that standby may be the only server that a client reaches. There is no scenario yet.
+
+### A backlog drained slowly through lossy primaries
+
+Seed 617371528338248 has four servers and `--lease 3s`. From 16.8 s on, server1 loses 44% of its packets each way. Server4
+loses 13%, and delays most by up to 192 ms. A new client has 134 callers, each of whom gives up after 554 ms and tries again.
+
+- **Confirmed by the trace.** The store restarted, and server1 took both groups back, and could serve after 4.2 s.
+  Server4 then claimed them, though it was in neither and both standbys were healthy. It led the late tenant's group from
+  6.0 s on, and the balancer planned nothing. The client had few tokens, and in the last 4 s it sent the standbys five copies,
+  for one tenant each. Values for the late tenant came twice, each time after the caller had given up.
+- **Confirmed by variants,** 40 from 22.8 s. One is late, so the miss also took bad luck. The table gives each run's longest wait.
+
+  | Trial | Median | Longest |
+  |---|---|---|
+  | No change | 8.1 s | 9.3 s |
+  | No patience | 7.7 s | 9.0 s |
+  | A tenant bypasses its primary after 3 s, unless there is an overload | 7.6 s | 8.8 s |
+  | Every tenant bypasses its primary | 7.1 s | 8.0 s |
+
+- **A wrong guess.** Server4's claims are not the cause. Without them, 20 variants from 21.5 s had a median of 8.0 s, not 8.1 s.
+- **Inferred.** Server4 answered too often to be bypassed, or for this group to be claimed. The store kept it because
+  server1 was in trouble too, and it served more than any healthy server, so load might have been its trouble.
+- **The fix to try.** The bypass after 3 s, which gains only 0.5 s. Copies feed overloads, and it has not met those
+  scenarios. Next, let the balancer relieve a degraded primary whose standbys are healthy and idle. There is no scenario yet.
 
 ### Near misses
 
-44 more runs had a wait of over 8 s. We looked at the first 28. In 19 of them the client had a patience of 0.5 to 2 s
+68 more runs had a wait of over 8 s. We looked at the first 28. In 19 of them the client had a patience of 0.5 to 2 s
 for seconds. Where we followed that up, it came from the late replies of a server that woke or a link that healed, mostly
 just after an outage. It slows the search, so it costs most where UDP is blocked. In most of the others, a restart of the
 store had taken the first 3 to 4 s. None of these is traced further. Nor are seeds 494341931318058 and 62959383180679,
