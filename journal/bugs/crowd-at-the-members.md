@@ -39,5 +39,21 @@ ticket, and from the tunnel: each slow connect began an examination of ten more 
 Each row includes those above, and is one run. With all three, the offer is below the limit 6 s after the repair. Waits of
 a fixed 50 to 200 ms had been enough to sustain the overload, since the queue was 300 ms long.
 
-It was a wrong guess that Raft shared a socket with the clients. The members had CPU to spare, and the queue was probably
-in their machines' network, where a member can give nothing precedence.
+It was a wrong guess that Raft shared a socket with the clients.
+
+## At full size
+
+With all of that, 50,000 real clients still stopped the store, at 64b02248. A member read at most 35,000 to 50,000
+datagrams a second, and half of that once handshakes took its CPU. It had one goroutine for all clients. At d2152258 it had
+up to four, a cache of twice as many sessions, and eight cores in place of four, and quiet clients dozed in outages. No
+member then dropped a datagram while there was no fault, and the target ran. We did not measure those changes apart.
+
+## What the pacing broke
+
+| found by an outside check | cause | fix | longest wait before; after |
+|---|---|---|---|
+| half of a client's packets are lost | slow repeats, and a false queue in the core | a prompt answer makes repeats quick again | 11.4; 8.0 to 9.4 s, before the core's fix |
+| a blackout, two dead members, and no UDP to the rest | dead members used up the dials | no budget unless a member answers datagrams | 15.6; 5.7 to 8.1 s |
+| the same with UDP, but the members lost their secrets | a vouching ended the doubt, which dialled only the dead | it goes on, and dials all | 13.7; 5.5 to 6.8 s |
+
+`narrow-store` still recovers with the last two fixes, in 4 and 8 s. They have not run on many machines.
