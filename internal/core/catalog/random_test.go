@@ -249,11 +249,11 @@ func (w *checker) offset(tenant ids.TenantID) stamp.Timestamp {
 }
 
 func (w *checker) nothingGoesBack(before *Delta) {
-	for tenant := range w.past {
-		w.demand(w.Owners.Of(tenant) == 0 || w.Offsets[tenant] == w.OffsetRecord(tenant), "servers lack the offset of tenant %d", tenant)
-	}
 	for tenant, old := range before.Offsets {
-		now := w.OffsetRecord(tenant)
+		now := w.Offsets[tenant]
+		if w.Owners.Of(tenant) == 0 { // Only a deleted tenant's may be archived.
+			now = w.OffsetRecord(tenant)
+		}
 		w.demand(now.InUse >= old.InUse && max(now.InUse, now.Announced) >= old.Announced, "the offset of tenant %d went back", tenant)
 	}
 	for _, old := range before.Groups {
