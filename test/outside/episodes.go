@@ -160,6 +160,9 @@ func episodes() []episode {
 		{name: "compactions", about: "large commands fill the logs, and power fails as they are compacted, at last on full volumes", script: compactionsAreCut, shows: compactsSafely, dialled: true, extraSlots: 1},
 		{name: "thin-link", about: "a member with an empty disk and a restarted server fetch 60,000 tenants over a thin link", script: catchUpThinly, shows: thinLinkWorks},
 		{name: "client-lossy", about: "a client machine loses half of its packets each way, and a primary dies", script: clientLosesHalf, shows: bearsLoss, onlyUDP: true},
+
+		{name: "secrets-lost-no-udp", about: "after 20 s a bare majority returns without its secrets; no UDP passes between clients and members", script: secretsAreLostWithoutUDP, extra: quietCallers, needsTLS: true, onlyUDP: true, goClients: 12, memberCores: 4},
+		{name: "secrets-lost-slow-links", about: "the same with UDP, but each packet to a client takes 20 to 150 ms", script: secretsAreLostOnSlowLinks, extra: quietCallers, needsTLS: true, onlyUDP: true, goClients: 12, memberCores: 4},
 	}))
 }
 

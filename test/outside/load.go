@@ -41,6 +41,7 @@ const (
 	manyBounds   extra = "many bounds"  // So that servers hold some such requests at every moment of an outage.
 	localCalls   extra = "local calls"
 	faultyCaller extra = "faulty caller" // See neglect.
+	quietCallers extra = "quiet callers" // See callQuietly.
 )
 
 // loadConfig describes a client machine's load.
@@ -93,6 +94,9 @@ func runLoad(config loadConfig) {
 	fmt.Println("ready")
 
 	var calls sync.WaitGroup
+	if l.Extra == quietCallers {
+		calls.Go(func() { l.callQuietly(ctx, generating, &calls) })
+	}
 	calls.Go(func() { l.generate(ctx, generating, further, rand.New(rand.NewPCG(config.Seed, 1)), &calls) })
 	l.generate(ctx, generating, sources, l.random, &calls)
 	time.AfterFunc(promisedWait+time.Second, cancel)
@@ -107,22 +111,29 @@ func (l *load) generate(ctx, generating context.Context, sources []source, rando
 	for _, s := range sources {
 		total += s.rate
 	}
+	rate := total
+	if l.Extra == quietCallers {
+		rate /= quietSlowdown
+	}
 	for due := l.now(); generating.Err() == nil; {
-		due += time.Duration(random.ExpFloat64() / total * float64(time.Second))
+		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
 		time.Sleep(due - l.now())
 		c, ask := l.draw(sources, total, random)
 		c.Due = due
-		calls.Go(func() {
-			c.Began = l.now()
-			c.Asked = c.Began
-			ask(ctx, c)
-			c.Done = l.now()
-			l.write(c)
-		})
+		calls.Go(func() { l.perform(ctx, c, ask) })
 		if l.now()-due > starved { // The machine was paused or starved, as that call shows the judge.
 			due = l.now() - 100*time.Millisecond // It wakes to a burst of calls, as a database would.
 		}
 	}
+}
+
+// perform makes a call, and records it.
+func (l *load) perform(ctx context.Context, c *call, ask caller) {
+	c.Began = l.now()
+	c.Asked = c.Began
+	ask(ctx, c)
+	c.Done = l.now()
+	l.write(c)
 }
 
 func (l *load) now() time.Duration { return now() - l.Origin }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync"
@@ -130,4 +131,31 @@ func ticketsOutlast(c *cluster) {
 	c.putDisk(reverted, disk)
 	c.blackout(c.nodes()...)
 	hold()
+}
+
+// Every member loses power and its secrets, so every client needs a new ticket. After 20 s only a bare majority returns,
+// without the leader. The servers stay up.
+func (c *cluster) loseSecrets(onceOff func()) {
+	sleep(4)
+	dead := c.store()[:c.minority()]
+	c.powerOff(c.members...)
+	onceOff()
+	for _, m := range c.members {
+		check(os.Remove(m.data() + "/secrets"))
+	}
+	sleep(20)
+	c.boot(except(c.members, dead...)...)
+	sleep(14)
+}
+
+func secretsAreLostWithoutUDP(c *cluster) {
+	c.blockUDP(c.clients, c.members)
+	c.loseSecrets(func() {})
+}
+
+func secretsAreLostOnSlowLinks(c *cluster) {
+	c.loseSecrets(func() {
+		toClients := each(c.clients, func(m *machine) string { return "to " + m.ip })
+		c.delay(toClients, func([]byte) time.Duration { return 20*time.Millisecond + rand.N(130*time.Millisecond) }, false)
+	})
 }
