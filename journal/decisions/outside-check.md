@@ -902,3 +902,43 @@ These are judged from reading.
   lanes and not one.
 - **`expectLooks` calls `keepHedge`** (e30da73c). It is as strict. It runs the product's code in place of a copy, and no
   expected number changed.
+
+## The check with seed 47
+
+Date: 2027-01-08
+
+An independent check ran commit 83d62919 once, with `-seed 47`, and release 0.1.0 as `-older`. It took 27 minutes on 32
+cores. **Of all 445 runs, 436 held and nine broke a promise.** They had 35,112,299 answers and 66,561 confirmed commands.
+Five runs were starved at first, and held when the check made them again. No other was repeated.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `mixture-wild` | 6 | 4e: one call, 10.01 s | **New** (C290). See below. |
+| `old-membership-forgotten` | 4, 6+tls | 1, 2, 9, 10, 18, 94, 96, 124, 125. There were 12 and 10 duplicates, and 6,382 and 5,744 steps back. | Several old disks start a second store (R5). No other run had a wrong answer. |
+| `strict-restart` | 4, 6+tls | 4a to 4e: to 16.8 s | A strict store waits for every member (M66). |
+| `clock-one-wrong` | 6, 6+tls | 4d, and so 16: five calls, to 12.8 s | A caller spends its time at silent members (C77). |
+| `thin-link` | 4+tls, 6+lease | 110: a member was ready after 42 and 44 s | Several members send their copies at once (O270). |
+
+**A late call of TiKV's client.** Its server was cut off at 23.2 s, and its member at 26.6 s, just before its lookup. Its
+poll failed only at about 32 s, so three lookups went to the silent member. That member returned at 33.0 s; otherwise the
+call would have taken 12 s. C78 takes two silent members, and this took one. Since commit 10f83da6 a member holds no
+[poll](pd-slack.md#nine-seconds-become-six) for 3 s after a server's loss. A held poll would have failed 3 s sooner, so
+release 0.1.0 was probably in time. This is read from the record and the code, and has not been reproduced.
+
+**Two new episodes** cover the fixes of commit 941c9503. These are the longest waits of Go clients, in the shape `6+tls`
+with seed 47. After the fixes both held in `4+tls` too.
+
+| episode | before the fixes | after |
+|---|---|---|
+| `secrets-lost-no-udp` | 13.8 s, and 10.6 s through an agent | 6.2 s |
+| `secrets-lost-slow-links` | 9.2 s | 6.8 s |
+
+**So the second does not confirm its fix.** Its draft had shown up to 13.7 s on a busy machine. On an idle one, and before
+the fixes, four runs of the draft and six more of the episode all held, with 6.7 to 8.5 s.
+
+### Changes to tests
+
+- **`pace_test.go` names a field** (941c9503). It is as strict, since no value or limit changed.
+- **An idle client's member goes at every phase of its polls** (83d62919). This only adds a test.
+- **The random logs' checker takes an archived offset only for a deleted tenant** (a1970c2d). That is stricter than before
+  83d62919. It drops that commit's check of a tenant that returns from the archive. A count in one run found no such return.
