@@ -25,9 +25,11 @@ const (
 	InheritedPin Cluster = 2
 	// Third is the version of release 0.2.0. Each of its rules has a name below.
 	Third Cluster = 3
+	// Fourth is the version of release 0.3.0. Each of its rules has a name below.
+	Fourth Cluster = 4
 
 	// Newest is the highest version that this build can run.
-	Newest = Third
+	Newest = Fourth
 )
 
 // The rules that begin at the third version.
