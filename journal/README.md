@@ -394,6 +394,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Late heartbeats of an earlier cluster stopped a member](bugs/late-foreign-heartbeat.md)
 - [A removed member exits if most of its old `--peers` have passed to another cluster](bugs/removed-member-exits-beside-another-cluster.md)
 - [Another cluster's refusal stopped an HTTP caller for good](bugs/final-refusal-from-another-cluster.md) (**open** in part)
+- [A library's client that asked only for bounds changed cluster unawares](bugs/bounds-bound-no-library.md)
 
 ### Keys, tickets and revocation
 

@@ -115,7 +115,7 @@ func TestAnImpossibleFrameGivesNoTimestampAndEndsTheConnection(t *testing.T) {
 		d, m := l.startWithMock(t)
 		for _, welcome := range [][]byte{
 			[]byte("HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\n\r\n"),
-			frame.Welcome{}.Append(nil), frame.Welcome{Version: 2}.Append(nil), make([]byte, frame.Size),
+			frame.Welcome{}.Append(nil), frame.Welcome{Version: frame.Version + 1}.Append(nil), make([]byte, frame.Size),
 		} {
 			reply := d.Call(drivers.Blocking, 1, 10, ample)
 			p := m.acceptSilently()
@@ -167,5 +167,38 @@ func TestAClientKeepsToOneCluster(t *testing.T) {
 			after.answer(a)
 			wantError(t, reply, "wrong_cluster", final, "another cluster")
 		}
+	})
+}
+
+func TestAClientThatAsksOnlyForBoundsKeepsToOneCluster(t *testing.T) {
+	each(t, all, func(t *testing.T, l library) {
+		d, m := l.startWithMock(t)
+		reply := d.Call(drivers.Min, 0, 0, ample)
+		before := m.accept()
+		before.send(issued(before.call(), 5).Append(frame.Notice{Cluster: mockCluster}.Append(nil)))
+		wantValue(t, reply, 5)
+		reply = d.Call(drivers.Min, 0, 0, ample)
+		before.call()
+		before.Close()
+		wantError(t, reply, "disconnected", retryable, "")
+
+		reply = d.Call(drivers.Min, 0, 0, ample)
+		after := m.accept()
+		if after.hello.Cluster != mockCluster {
+			t.Errorf("after bounds of cluster %x, the client said hello with %x", mockCluster, after.hello.Cluster)
+		}
+		after.send(issued(after.call(), 5).Append(frame.Notice{Cluster: mockCluster + 2}.Append(nil)))
+		wantError(t, reply, "protocol", final, "protocol")
+	})
+}
+
+func TestAnAgentOfTheFirstVersionIsUnderstood(t *testing.T) {
+	each(t, all, func(t *testing.T, l library) {
+		d, m := l.startWithMock(t)
+		reply := d.Call(drivers.Min, 0, 0, ample)
+		p := m.acceptSilently()
+		p.send(issued(p.call(), 5).Append(frame.Hello{Version: 1}.Welcome().Append(nil)))
+		wantValue(t, reply, 5)
+		p.serve(d.Call(drivers.Blocking, 1, 1, ample), 1)
 	})
 }

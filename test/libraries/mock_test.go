@@ -54,7 +54,7 @@ func (m mock) acceptSilently() peer {
 	p := peer{t: m.t, Conn: conn}
 	f := p.read()
 	p.hello, _ = frame.ParseHello(f)
-	if want := (frame.Hello{Version: 1, Cluster: p.hello.Cluster}).Append(nil); string(f[:]) != string(want) {
+	if want := (frame.Hello{Version: 2, Cluster: p.hello.Cluster}).Append(nil); string(f[:]) != string(want) {
 		m.t.Fatalf("the hello is %x; want %x", *f, want)
 	}
 	return p

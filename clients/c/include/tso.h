@@ -63,7 +63,7 @@ typedef void (*tso_callback)(void *argument, tso_result result);
 /* Returns a client, or NULL with errno set. The agent need not be running yet: a call waits for it.
  *
  * `cluster` is the ID that `tso status` prints in hexadecimal. If it is 0, the client keeps to the cluster that gives
- * it its first timestamp. */
+ * it its first timestamp or bounds. */
 tso_client *tso_open(const char *socket_path, uint64_t cluster);
 
 /* Ends the calls that are under way with TSO_CLOSED, waits for their callbacks, and frees the client. No other thread

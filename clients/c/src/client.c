@@ -226,6 +226,12 @@ static void disconnect(tso_client *c, tso_status why) {
     end_calls_up_to(c, c->last_written, why);
 }
 
+/* Binds the client to a cluster, unless it is bound to another, and returns whether it is bound to this one. */
+static bool keep_to(tso_client *c, uint64_t cluster) {
+    if (c->cluster == 0) c->cluster = cluster;
+    return c->cluster == cluster;
+}
+
 /* Returns false if the answer cannot have come from a working agent. */
 static bool take_answer(tso_client *c, struct answer answer) {
     if (!answer.well_formed || answer.id == 0 || answer.id > c->last_written) return false;
@@ -234,8 +240,7 @@ static bool take_answer(tso_client *c, struct answer answer) {
     if (answer.count != call->count) return false;
     if (answer.result.status == TSO_OK && call->count > 0) {
         if (answer.result.first == 0 || answer.result.first > UINT64_MAX - (call->count - 1)) return false;
-        if (c->cluster == 0) c->cluster = answer.cluster;
-        if (c->cluster != answer.cluster) answer.result = failure(TSO_WRONG_CLUSTER);
+        if (!keep_to(c, answer.cluster)) answer.result = failure(TSO_WRONG_CLUSTER);
     }
     if (answer.result.status == TSO_TIMED_OUT && call->deadline_ns - now_ns() <= REASON_MARGIN_NS) {
         call->reason = answer.result.reason; /* No call times out before its deadline. */
@@ -243,6 +248,12 @@ static bool take_answer(tso_client *c, struct answer answer) {
         end_call(c, call, answer.result);
     }
     return true;
+}
+
+/* Returns false if the frame cannot have come from a working agent. */
+static bool take_frame(tso_client *c, const uint8_t *frame) {
+    if (!c->welcomed) return frame_is_welcome(frame);
+    return frame_has_magic(frame) ? keep_to(c, frame_notice_cluster(frame)) : take_answer(c, frame_answer(frame));
 }
 
 static void read_answers(tso_client *c) {
@@ -255,7 +266,7 @@ static void read_answers(tso_client *c) {
 
     const uint8_t *frame = c->input;
     for (c->input_size += (size_t)got; c->input_size >= FRAME_SIZE; c->input_size -= FRAME_SIZE, frame += FRAME_SIZE) {
-        if (!(c->welcomed ? take_answer(c, frame_answer(frame)) : frame_is_welcome(frame))) {
+        if (!take_frame(c, frame)) {
             disconnect(c, TSO_PROTOCOL);
             return;
         }

@@ -7,7 +7,7 @@
 #include "tso.h"
 
 #define FRAME_MAGIC "\x89TSO\r\n\r\n"
-enum { FRAME_SIZE = 32, FRAME_MAGIC_SIZE = 8, FRAME_VERSION = 1, FRAME_RESERVE = 1, FRAME_BOUNDS = 2 };
+enum { FRAME_SIZE = 32, FRAME_MAGIC_SIZE = 8, FRAME_VERSION = 2, FRAME_RESERVE = 1, FRAME_BOUNDS = 2 };
 
 /* A call for no values is one for bounds. */
 static inline uint8_t frame_kind(uint32_t count) { return count == 0 ? FRAME_BOUNDS : FRAME_RESERVE; }
@@ -36,9 +36,14 @@ static inline void frame_hello(uint8_t *frame, uint64_t cluster) {
     frame_put(frame + 16, 8, cluster);
 }
 
+static inline bool frame_has_magic(const uint8_t *frame) { return memcmp(frame, FRAME_MAGIC, FRAME_MAGIC_SIZE) == 0; }
+
 static inline bool frame_is_welcome(const uint8_t *frame) {
-    return memcmp(frame, FRAME_MAGIC, FRAME_MAGIC_SIZE) == 0 && frame_get(frame + 8, 2) == FRAME_VERSION;
+    uint64_t version = frame_get(frame + 8, 2);
+    return frame_has_magic(frame) && version >= 1 && version <= FRAME_VERSION;
 }
+
+static inline uint64_t frame_notice_cluster(const uint8_t *frame) { return frame_get(frame + 16, 8); }
 
 static inline void frame_call(uint8_t *frame, uint64_t id, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
     memset(frame, 0, FRAME_SIZE);

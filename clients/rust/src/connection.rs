@@ -144,10 +144,12 @@ impl<'a> Connection<'a> {
         let whole = size - size % frame::SIZE;
         for at in (0..whole).step_by(frame::SIZE) {
             let frame = &self.input[at..at + frame::SIZE];
-            let valid = if self.welcomed {
-                frame::answer(frame).and_then(|answer| self.take_answer(state, answer)).is_some()
-            } else {
+            let valid = if !self.welcomed {
                 frame::is_welcome(frame)
+            } else if let Some(cluster) = frame::notice(frame) {
+                self.keep_to(cluster)
+            } else {
+                frame::answer(frame).and_then(|answer| self.take_answer(state, answer)).is_some()
             };
             if !valid {
                 return self.disconnect(state, ErrorKind::Protocol);
@@ -156,6 +158,14 @@ impl<'a> Connection<'a> {
         }
         self.input.copy_within(whole..size, 0);
         self.input_size = size - whole;
+    }
+
+    /// Binds the client to a cluster, unless it is bound to another, and returns whether it is bound to this one.
+    fn keep_to(&mut self, cluster: u64) -> bool {
+        if self.cluster == 0 {
+            self.cluster = cluster;
+        }
+        self.cluster == cluster
     }
 
     /// Returns `None` if the answer cannot have come from a working agent.
@@ -170,10 +180,7 @@ impl<'a> Connection<'a> {
             Ok(_) if call.request == Request::Bounds => {}
             Ok(values) => {
                 values.first.0.checked_sub(1)?.checked_add(answer.count.into())?; // They must be from 1 to u64::MAX.
-                if self.cluster == 0 {
-                    self.cluster = answer.cluster;
-                }
-                if self.cluster != answer.cluster {
+                if !self.keep_to(answer.cluster) {
                     answer.outcome = Err(ErrorKind::WrongCluster.into());
                 }
             }

@@ -5,7 +5,7 @@ use crate::{Error, ErrorKind, Timestamp};
 
 pub(crate) const SIZE: usize = 32;
 const MAGIC: &[u8; 8] = b"\x89TSO\r\n\r\n";
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const RESERVE: u8 = 1;
 const BOUNDS: u8 = 2;
 
@@ -39,7 +39,12 @@ pub(crate) fn hello(cluster: u64) -> [u8; SIZE] {
 }
 
 pub(crate) fn is_welcome(frame: &[u8]) -> bool {
-    frame.starts_with(MAGIC) && u16::from_le_bytes(field(frame, 8)) == VERSION
+    frame.starts_with(MAGIC) && (1..=VERSION).contains(&u16::from_le_bytes(field(frame, 8)))
+}
+
+/// Returns the cluster that a frame names, if it is a notice.
+pub(crate) fn notice(frame: &[u8]) -> Option<u64> {
+    frame.starts_with(MAGIC).then(|| u64::from_le_bytes(field(frame, 16)))
 }
 
 pub(crate) fn call(id: u64, request: Request, timeout_ms: u32) -> [u8; SIZE] {

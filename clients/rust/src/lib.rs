@@ -66,8 +66,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// Returns a client that keeps to the cluster which gives it its first timestamp. The agent need not be running
-    /// yet: a call waits for it.
+    /// Returns a client that keeps to the cluster which gives it its first timestamp or bounds. The agent need not be
+    /// running yet: a call waits for it.
     pub fn new(socket: impl AsRef<Path>) -> io::Result<Self> {
         Self::with_cluster(socket, 0)
     }

@@ -122,7 +122,7 @@ func (c *localConnection) read(conn net.Conn) {
 	var f frame.Frame
 	in, left := bufio.NewReaderSize(conn, frame.MaxCalls*frame.Size/8), frame.Unavailable
 	_, err := io.ReadFull(in, f[:])
-	if welcome, isWelcome := frame.ParseWelcome(&f); err == nil && (!isWelcome || welcome.Version != frame.Version) {
+	if welcome, isWelcome := frame.ParseWelcome(&f); err == nil && (!isWelcome || welcome.Version == 0) {
 		err, left = errors.ErrUnsupported, frame.Unsupported
 	}
 	for err == nil {

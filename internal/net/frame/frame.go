@@ -19,7 +19,9 @@ const (
 	// that knows only HTTP refuse it at once.
 	Magic = "\x89TSO\r\n\r\n"
 	// Version is the newest version of the protocol.
-	Version = 1
+	Version = 2
+	// FirstWithNotice is the version that added the Notice.
+	FirstWithNotice = 2
 
 	// MaxCalls is the most calls in flight on one connection.
 	MaxCalls = 4096
@@ -80,6 +82,12 @@ func (w Welcome) Append(b []byte) []byte {
 func ParseWelcome(f *Frame) (Welcome, bool) {
 	return Welcome{order.Uint16(f[8:]), order.Uint32(f[12:]), order.Uint32(f[16:]), order.Uint32(f[20:])}, string(f[:len(Magic)]) == Magic
 }
+
+// Notice names the agent's cluster before a connection's first bounds, whose answer has no room for it.
+type Notice struct{ Cluster ids.ClusterID }
+
+// Append appends the frame to b. It has a hello's layout.
+func (n Notice) Append(b []byte) []byte { return Hello{FirstWithNotice, n.Cluster}.Append(b) }
 
 // Kind says what a call asks for.
 type Kind uint8

@@ -36,6 +36,9 @@ func describe(name string, f *Frame) (string, []byte) {
 		w, _ := ParseWelcome(f)
 		return fmt.Sprintf("welcome version=%d calls=%d count=%d timeout=%d", w.Version, w.MaxCalls, w.MaxCount, w.MaxTimeoutMillis),
 			Hello{Version: w.Version}.Welcome().Append(nil)
+	case "notice":
+		h, _ := ParseHello(f)
+		return fmt.Sprint("notice cluster=", uint64(h.Cluster)), Notice{h.Cluster}.Append(nil)
 	case "call":
 		c, _ := ParseCall(f)
 		return fmt.Sprintf("call kind=%d count=%d id=%d tenant=%d timeout=%d", c.Kind, c.Count, c.ID, uint64(c.Tenant), c.TimeoutMillis), c.Append(nil)

@@ -223,6 +223,23 @@ func TestCallerThatNamesAnotherClusterGetsNoValue(t *testing.T) {
 	f.expectServed(f.open(testCluster))
 }
 
+func TestCallerLearnsTheClusterBeforeItsFirstBounds(t *testing.T) {
+	f := newFixture(t)
+	call, answer := frame.Call{Kind: frame.Bounds, ID: 1}, frame.Answer{Kind: frame.Bounds, Status: frame.OK, ID: 1}
+	for hello, notice := range map[frame.Hello][]byte{
+		{Version: 2}: frame.Notice{Cluster: testCluster}.Append(nil), {Version: 2, Cluster: testCluster}: nil, {Version: 1}: nil,
+	} {
+		conn := f.connect()
+		assert.Must(conn.Write(call.Append(call.Append(hello.Append(nil)))))
+		f.next(conn)
+		for want := range slices.Chunk(answer.Append(answer.Append(notice)), frame.Size) {
+			if got := f.next(conn); *got != frame.Frame(want) {
+				t.Fatalf("after the hello %+v came %x; want %x", hello, *got, want)
+			}
+		}
+	}
+}
+
 func TestEachCallKeepsItsOwnTimeout(t *testing.T) {
 	f := newFixture(t)
 	conn, short := f.open(0), reserve(2, firstKept)
@@ -348,7 +365,7 @@ func FuzzSession(fuzz *testing.F) {
 	fuzz.Add([]byte("POST /v1/tenants/1/timestamps HTTP/1.1\r\nHost: localhost\r\n\r\n"), uint8(255))
 	fuzz.Fuzz(func(t *testing.T, stream []byte, cut uint8) {
 		f := newFixture(t)
-		conn, want := f.open(0), map[frame.Answer]int{}
+		conn, want := f.open(testCluster), map[frame.Answer]int{}
 		for i := 0; i+frame.Size <= len(stream); i += frame.Size {
 			call, status := frame.ParseCall((*frame.Frame)(stream[i:]))
 			answer := frame.Answer{Kind: call.Kind, Status: status, Count: call.Count, ID: call.ID}

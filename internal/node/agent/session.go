@@ -52,10 +52,13 @@ type session struct {
 	failures rate.Bucket
 	sweeper  *time.Timer
 	sweepAt  clock.Instant // When sweeper will fire, or clock.Never.
+
+	owesNotice bool // A frame.Notice must precede the next bounds.
 }
 
-func newSession(server *frameServer, stream socket.Stream, cluster ids.ClusterID) *session {
-	s := &session{server: server, stream: stream, cluster: cluster, sweepAt: clock.Never}
+func newSession(server *frameServer, stream socket.Stream, hello frame.Hello) *session {
+	s := &session{server: server, stream: stream, cluster: hello.Cluster, sweepAt: clock.Never}
+	s.owesNotice = hello.Cluster == 0 && hello.Version >= frame.FirstWithNotice
 	s.life, s.end = context.WithCancel(context.Background())
 	s.sweeper = time.AfterFunc(frame.MaxTimeout, s.sweep)
 	return s
@@ -192,11 +195,16 @@ func (s *session) finish(c *call, answer frame.Answer) async.Flusher {
 	last := len(s.waiting) - 1
 	s.waiting[c.index], s.waiting[last].index = s.waiting[last], c.index
 	s.waiting[last], s.waiting = nil, s.waiting[:last]
+	queued := len(s.out) > 0
+	if s.owesNotice && answer.Kind == frame.Bounds && answer.Status == frame.OK {
+		s.owesNotice, s.out = false, frame.Notice{Cluster: c.call.Cluster}.Append(s.out)
+		s.inFlight++ // noteWritten takes every frame for an answer.
+	}
 	s.out = answer.Append(s.out)
 	if answer.Status != frame.OK {
 		s.failures.Spend(c.arrived(), rate.Cost(1, failureRate))
 	}
-	if len(s.out) > frame.Size {
+	if queued {
 		return nil
 	}
 	return s

@@ -34,8 +34,8 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * {@return a client that keeps to the cluster which gives it its first timestamp} The agent need not be running
-     * yet: a call waits for it.
+     * {@return a client that keeps to the cluster which gives it its first timestamp or bounds} The agent need not be
+     * running yet: a call waits for it.
      *
      * @param socket the agent's socket
      * @throws IOException if the path is empty or too long, or the process is out of file descriptors

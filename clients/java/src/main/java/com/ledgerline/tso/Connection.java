@@ -314,8 +314,7 @@ final class Connection {
         }
         input.flip();
         while (input.remaining() >= Frame.SIZE) {
-            boolean valid = link.welcomed ? takeAnswer(Frame.takeAnswer(input)) : Frame.takeWelcome(input);
-            if (!valid) {
+            if (!takeFrame(input)) {
                 disconnect(Kind.PROTOCOL);
                 return;
             }
@@ -333,6 +332,20 @@ final class Connection {
         } finally {
             acquire();
         }
+    }
+
+    /** Returns false if the frame cannot have come from a working agent. */
+    private boolean takeFrame(ByteBuffer input) {
+        if (!link.welcomed) {
+            return Frame.takeWelcome(input);
+        }
+        return Frame.isNotice(input) ? keepTo(Frame.takeNotice(input)) : takeAnswer(Frame.takeAnswer(input));
+    }
+
+    /** Binds the client to a cluster, unless it is bound to another, and returns whether it is bound to this one. */
+    private boolean keepTo(long named) {
+        cluster = cluster == 0 ? named : cluster;
+        return cluster == named;
     }
 
     /** Returns false if the answer cannot have come from a working agent. */
@@ -354,9 +367,8 @@ final class Connection {
             if (answer.first() == 0 || Long.compareUnsigned(answer.first() + call.count - 1, answer.first()) < 0) {
                 return false;
             }
-            cluster = cluster == 0 ? answer.cluster() : cluster;
             call.first = answer.first();
-            call.failure = cluster == answer.cluster() ? null : new TsoException(Kind.WRONG_CLUSTER);
+            call.failure = keepTo(answer.cluster()) ? null : new TsoException(Kind.WRONG_CLUSTER);
         } else if (answer.failure() == Kind.TIMED_OUT && call.deadlineNanos - now() <= REASON_MARGIN) {
             call.reason = answer.reason(); // No call times out before its deadline.
             return true;

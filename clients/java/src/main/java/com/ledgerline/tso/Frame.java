@@ -9,7 +9,7 @@ final class Frame {
     static final int SIZE = 32;
     private static final int FRAMES_PER_BUFFER = 512;
     private static final long MAGIC = 0x0a0d0a0d4f535489L;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int RESERVE = 1;
     private static final int BOUNDS = 2;
 
@@ -34,7 +34,17 @@ final class Frame {
 
     static boolean takeWelcome(ByteBuffer in) {
         int at = skip(in);
-        return in.getLong(at) == MAGIC && in.getShort(at + 8) == VERSION;
+        int version = in.getShort(at + 8);
+        return in.getLong(at) == MAGIC && version >= 1 && version <= VERSION;
+    }
+
+    static boolean isNotice(ByteBuffer in) {
+        return in.getLong(in.position()) == MAGIC;
+    }
+
+    /** Returns the cluster that the notice names. */
+    static long takeNotice(ByteBuffer in) {
+        return in.getLong(skip(in) + 16);
     }
 
     static void putCall(ByteBuffer out, long id, long tenant, int count, int timeoutMillis) {
