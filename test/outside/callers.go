@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/pingcap/log"
 	pd "github.com/tikv/pd/client"
 	"go.uber.org/zap"
@@ -147,10 +148,10 @@ func dialPD(ctx context.Context, tenant uint64, addresses []string, certificates
 		in := func(name string) string { return filepath.Join(certificates, name) }
 		security = pd.SecurityOption{CAPath: in("ca.crt"), CertPath: in("tls.crt"), KeyPath: in("tls.key")}
 	}
-	return must(pd.NewClientWithKeyspace(ctx, uint32(tenant), slices.Clone(addresses), security))
+	return safepd.Wrap(ctx, must(pd.NewClientWithKeyspace(ctx, uint32(tenant), slices.Clone(addresses), security)))
 }
 
-// pdClient is TiKV's client with its default options. Its caller repeats a failed call at once, as api.md asks.
+// pdClient is TiKV's client with its default options. It is wrapped, and its caller repeats a failed call at once, as api.md asks.
 func (l *load) pdClient(ctx context.Context, tenant uint64, addresses []string, certificates string) caller {
 	client := dialPD(ctx, tenant, addresses, certificates)
 	var waiting atomic.Int64

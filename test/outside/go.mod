@@ -3,10 +3,14 @@ module github.com/ledgerline/tso/test/outside
 
 go 1.26.0
 
-replace github.com/ledgerline/tso => ../..
+replace (
+	github.com/ledgerline/tso => ../..
+	github.com/ledgerline/tso/clients/safepd => ../../clients/safepd
+)
 
 require (
 	github.com/ledgerline/tso v0.0.0
+	github.com/ledgerline/tso/clients/safepd v0.0.0
 	github.com/pingcap/log v1.1.1-0.20221110025148-ca232912c9f3
 	github.com/tikv/pd/client v0.0.0-20260609141937-b01426f6b08b
 	go.uber.org/zap v1.26.0

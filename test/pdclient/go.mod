@@ -3,10 +3,14 @@ module github.com/ledgerline/tso/test/pdclient
 
 go 1.26.0
 
-replace github.com/ledgerline/tso => ../..
+replace (
+	github.com/ledgerline/tso => ../..
+	github.com/ledgerline/tso/clients/safepd => ../../clients/safepd
+)
 
 require (
 	github.com/ledgerline/tso v0.0.0
+	github.com/ledgerline/tso/clients/safepd v0.0.0
 	github.com/pingcap/log v1.1.1-0.20221110025148-ca232912c9f3
 	github.com/tikv/client-go/v2 v2.0.8-0.20260803075849-c3b50791b9fb
 	github.com/tikv/pd/client v0.0.0-20260609141937-b01426f6b08b

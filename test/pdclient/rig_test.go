@@ -1,4 +1,4 @@
-// Package pdclient drives real processes with TiKV's unmodified PD client. That client
+// Package pdclient drives real processes with TiKV's unmodified PD client, wrapped as docs/api.md says. That client
 // panics if its own timestamps go back; the history holds all clients to one order.
 package pdclient
 
@@ -17,6 +17,7 @@ import (
 	pd "github.com/tikv/pd/client"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -142,8 +143,10 @@ func (r *rig) dial(tenant uint32) pd.Client {
 	if r.agent == nil && r.Credentials() != nil {
 		security = securityIn(r.Credentials().Dir())
 	}
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, addresses, security)
+	life := r.within(time.Hour)
+	bare, err := pd.NewClientWithKeyspace(life, tenant, addresses, security)
 	r.must(err)
+	client := safepd.Wrap(life, bare)
 	r.t.Cleanup(client.Close)
 	return client
 }

@@ -1,0 +1,107 @@
+// Package safepd makes TiKV's PD client safe to call with a context that can end.
+//
+// That client keeps its requests in a pool. If a context ends while a request is being queued, the request goes back to the
+// pool though it is still queued, and a later call, whoever makes it, returns timestamp 0 or an old one with no error
+// (https://github.com/tikv/pd/issues/11274). No server can prevent that. The client that Wrap returns passes on no
+// context that can end, and keeps each caller's deadline by itself.
+package safepd
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/clients/tso"
+)
+
+// maxCalls bounds the calls that are inside TiKV's client, since those whose callers have given up stay until it ends them.
+// It is the most that TiKV's client puts in one request. Further calls wait for a place.
+const maxCalls = 10_000
+
+// ErrClosed ends the calls of a client that has been closed, or whose own context has ended.
+var ErrClosed = errors.New("safepd: the client is closed")
+
+type client struct {
+	pd.Client
+	life   context.Context
+	closed atomic.Bool
+	places chan struct{}
+}
+
+// Wrap returns a client to use in place of bare, for every call and for Close. Give it the context that bare was made with.
+func Wrap(ctx context.Context, bare pd.Client) pd.Client {
+	return &client{Client: bare, life: ctx, places: make(chan struct{}, maxCalls)}
+}
+
+func (c *client) GetTS(ctx context.Context) (physical, logical int64, err error) {
+	return c.GetTSAsync(ctx).Wait()
+}
+
+func (c *client) GetTSAsync(ctx context.Context) tso.TSFuture { return c.begin(ctx, c.Client.GetTS) }
+
+// TiKV's client ignores the location too.
+func (c *client) GetLocalTS(ctx context.Context, _ string) (physical, logical int64, err error) {
+	return c.GetTS(ctx)
+}
+
+func (c *client) GetLocalTSAsync(ctx context.Context, _ string) tso.TSFuture {
+	return c.GetTSAsync(ctx)
+}
+
+// TiKV's client may answer GetMinTS by calling its own GetTS.
+func (c *client) GetMinTS(ctx context.Context) (physical, logical int64, err error) {
+	return c.begin(ctx, c.Client.GetMinTS).Wait()
+}
+
+func (c *client) Close() {
+	c.closed.Store(true)
+	c.Client.Close()
+}
+
+func (c *client) begin(ctx context.Context, get func(context.Context) (int64, int64, error)) *call {
+	begun := &call{ctx: ctx, ended: make(chan struct{})}
+	go func() {
+		defer close(begun.ended)
+		begun.err = c.awaitPlace(ctx)
+		if begun.err != nil {
+			return
+		}
+		defer func() { <-c.places }()
+		begun.physical, begun.logical, begun.err = get(context.WithoutCancel(ctx))
+		// The end of the client spoils its pool just as the end of a call does, so nothing that comes later is believed.
+		if c.closed.Load() || c.life.Err() != nil {
+			begun.physical, begun.logical, begun.err = 0, 0, errors.Join(ErrClosed, begun.err)
+		}
+	}()
+	return begun
+}
+
+func (c *client) awaitPlace(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	select {
+	case c.places <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// call is a call that has begun. Its results may be read once ended is closed.
+type call struct {
+	ctx               context.Context
+	ended             chan struct{}
+	physical, logical int64
+	err               error
+}
+
+func (c *call) Wait() (physical, logical int64, err error) {
+	select {
+	case <-c.ended:
+		return c.physical, c.logical, c.err
+	case <-c.ctx.Done():
+		return 0, 0, c.ctx.Err()
+	}
+}
