@@ -95,6 +95,18 @@ const (
 	ColdStarts = Third
 )
 
+// The rules that begin at the fourth version.
+const (
+	// CarriedCommands makes the catalog carry a command to its end once it has accepted it, and tell a retry only how it went.
+	CarriedCommands = Fourth
+
+	// RecordedReplacements puts a replacement of a member in the membership, so that any leader can finish it.
+	RecordedReplacements = Fourth
+
+	// SplitGroupsApart keeps new tenants out of the groups that splits have made, while other groups have room.
+	SplitGroupsApart = Fourth
+)
+
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
 const MaxNameBytes = 64
 
