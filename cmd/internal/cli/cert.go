@@ -26,6 +26,7 @@ type certOptions struct {
 	dir                                                    string
 	members, aliases, servers, clients, operators, viewers []string
 	life                                                   time.Duration
+	newAuthority                                           bool
 }
 
 func init() {
@@ -55,6 +56,9 @@ the cluster's machines. docs/security.md says how to use another authority.`,
 	flags.StringArrayVar(&o.operators, "operator", nil, "an operator's `NAME`; may be repeated")
 	flags.StringArrayVar(&o.viewers, "viewer", nil, "the `NAME` of someone who may read the status, its page and the metrics, and change nothing; may be repeated")
 	flags.DurationVar(&o.life, "life", trust.DefaultLife, "how long the certificates last")
+	// --new-authority begins to replace an authority; there is nothing to measure. It is off because nobody trusts the new one
+	// yet. Turn it on if the old one is lost or stolen. See journal/bugs/second-authority.md.
+	flags.BoolVar(&o.newAuthority, "new-authority", false, "make an authority, though the directory has had another")
 	cmd.MarkFlagsOneRequired("members", "servers", "client", "operator", "viewer")
 	cmd.AddCommand(certList(), certRevoke())
 	root.AddCommand(cmd)
@@ -146,9 +150,16 @@ func (o certOptions) run(cmd *cobra.Command) error {
 }
 
 func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) error {
-	authority, err := trust.OpenAuthority(o.dir)
+	open, had := trust.OpenAuthority, trust.HasAuthority(o.dir)
+	if o.newAuthority {
+		open = trust.NewAuthority
+	}
+	authority, err := open(o.dir)
 	if err != nil {
 		return err
+	}
+	if !had {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Made a new authority.")
 	}
 	requests := make([]trust.Request, len(identities))
 	for i, id := range identities {

@@ -37,28 +37,59 @@ type Authority struct {
 	root     tls.Certificate
 }
 
-// OpenAuthority returns the authority in dir, and creates one if there is none.
-func OpenAuthority(dir string) (a *Authority, err error) {
-	home := filepath.Join(dir, AuthorityDir)
-	if _, err := os.Stat(filepath.Join(home, CertificateFile)); errors.Is(err, fs.ErrNotExist) {
-		template := &x509.Certificate{
-			Subject: pkix.Name{CommonName: "tso authority " + rand.Text()[:8]}, NotAfter: time.Now().Add(authorityLife),
-			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
-		}
-		certificate, secret, err := certify(template, template, nil)
-		if err == nil {
-			err = install(home, certificate, secret)
-		}
-		if err != nil {
-			return nil, err
-		}
+// OpenAuthority returns the authority in dir. It creates one only if the directory has no trace of an earlier one, since
+// running processes would take up the new certificates, and nobody would trust those.
+func OpenAuthority(dir string) (*Authority, error) {
+	if HasAuthority(dir) {
+		return readAuthority(dir)
 	}
+	if trace := Register(dir).traceOfAuthority(); trace != "" {
+		return nil, fmt.Errorf("the authority's key, %s, is missing, though %s shows that there was one\n"+
+			"put the authority back, or give --new-authority to replace it as docs/security.md says", keyOfAuthority(dir), trace)
+	}
+	return NewAuthority(dir)
+}
+
+// HasAuthority reports whether dir holds an authority's key, or a link to one.
+func HasAuthority(dir string) bool {
+	_, err := os.Lstat(keyOfAuthority(dir))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func keyOfAuthority(dir string) string { return filepath.Join(dir, AuthorityDir, KeyFile) }
+
+// NewAuthority creates an authority in dir. It never replaces another's key.
+func NewAuthority(dir string) (*Authority, error) {
+	home := filepath.Join(dir, AuthorityDir)
+	if HasAuthority(dir) {
+		return nil, fmt.Errorf("%s holds an authority's key\nmove that directory to a safe place, or give another --dir", home)
+	}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "tso authority " + rand.Text()[:8]}, NotAfter: time.Now().Add(authorityLife),
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	certificate, secret, err := certify(template, template, nil)
+	if err := cmp.Or(err, durable.MkdirAll(home)); err != nil {
+		return nil, err
+	}
+	// The key comes last, so that a command that is killed leaves a whole authority, or nothing that must be kept.
+	if err := writeCertificate(home, certificate); err != nil {
+		return nil, err
+	}
+	if err := writeKey(home, secret); err != nil {
+		return nil, err
+	}
+	return readAuthority(dir)
+}
+
+func readAuthority(dir string) (a *Authority, err error) {
+	home := filepath.Join(dir, AuthorityDir)
 	a = &Authority{register: Register(dir)}
 	certificate, certificateErr := readPEM(filepath.Join(home, CertificateFile))
 	key, keyErr := readPEM(filepath.Join(home, KeyFile))
 	a.root, err = keyPair(certificate, key)
 	if err := cmp.Or(certificateErr, keyErr, err); err != nil {
-		return nil, fmt.Errorf("cannot read the authority in %s: %w", home, err)
+		return nil, fmt.Errorf("cannot read the authority in %s: %w\nif only its %s is lost, any holder's %s has a copy", home, err, CertificateFile, AuthorityFile)
 	}
 	return a, nil
 }
@@ -153,9 +184,17 @@ func install(dir string, certificate, secret []byte) error {
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(filepath.Join(dir, KeyFile), encode("PRIVATE KEY", secret), 0o600); err != nil {
+	if err := writeKey(dir, secret); err != nil {
 		return err
 	}
+	return writeCertificate(dir, certificate)
+}
+
+func writeKey(dir string, secret []byte) error {
+	return durable.WriteFile(filepath.Join(dir, KeyFile), encode("PRIVATE KEY", secret), 0o600)
+}
+
+func writeCertificate(dir string, certificate []byte) error {
 	return durable.WriteFile(filepath.Join(dir, CertificateFile), encode("CERTIFICATE", certificate), 0o644)
 }
 
