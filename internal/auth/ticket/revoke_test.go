@@ -101,3 +101,34 @@ func TestARevokedMemberPlantsNothingOverAnOpenConnection(t *testing.T) {
 		t.Error("the server let a revoked member revoke a client")
 	}
 }
+
+func TestTicketsKeepTheirGraceHoweverManyKeysWereRevokedBefore(t *testing.T) {
+	s := newFixture()
+	for key := range ids.KeyID(2 * maxSecrets) {
+		asked := s.newClient().Seal(nil, request, false)
+		s.revoke(s.member, 100+key)
+		s.share(s.member, s.server)
+		if _, err := s.answer(s.server, asked); err != nil {
+			t.Fatalf("just after revocation %d, a ticket that was in use: %v", key+1, err)
+		}
+		s.now = s.now.Add(2 * RetirementGrace)
+	}
+}
+
+func TestAKeyOfAnotherClusterIsRefusedAndWithholdsNoSecret(t *testing.T) {
+	s := newFixture()
+	server := NewVerifier(NewKeyring(trust.Server, 0, new(trust.Revocations)))
+	server.keyring.Refuse(s.now, []ids.RevokedKey{{Key: serverKey, Until: s.now.Add(time.Hour).UnixMilli(), KnewSecrets: true}})
+	s.share(s.member, server)
+	asked := s.client.Seal(nil, request, false)
+	if _, err := s.answer(server, asked); err != nil || !server.keyring.revoked.Has(serverKey) {
+		t.Errorf("a good ticket: %v; the key is refused: %t", err, server.keyring.revoked.Has(serverKey))
+	}
+
+	s.revoke(s.member, serverKey) // It is this cluster's after all.
+	s.share(s.member, server)
+	s.now = s.now.Add(RetirementGrace)
+	if _, _, err := server.Open(s.now, asked); err != ErrRetired {
+		t.Errorf("a ticket that the key could have made: %v; want %v", err, ErrRetired)
+	}
+}

@@ -18,8 +18,9 @@ const (
 )
 
 var (
-	errUnknownSecret = errors.New("the ticket comes from a secret that this process lacks")
-	errExpired       = errors.New("the ticket has expired; if that is common, compare the machines' clocks")
+	errUnknownSecret = errors.New("the ticket comes from a secret that this process lacks; " +
+		"if that lasts, give `tso cert revoke` each key in this process's revoked.crt, which the store may not know of")
+	errExpired = errors.New("the ticket has expired; if that is common, compare the machines' clocks")
 
 	// ErrRetired comes with a Session. The caller should seal an empty reply with it, which makes the client renew.
 	ErrRetired = errors.New("the ticket comes from a secret that has been retired")
