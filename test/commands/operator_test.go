@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -124,11 +125,35 @@ func TestEveryViewSaysWhenNoLeaderHasConfirmedIt(t *testing.T) {
 	absent := rig.Without(r.Members(), r.Leader())
 	rig.KillAll(absent)
 	r.Await("the store has no leader", func(s cluster.Status) bool { return s.Store.Leader == "" })
-	for _, view := range []string{"upgrade status", "member list", "tenant show 1", "events", "top"} {
-		printed, err := exec.Command(rig.Binary, rig.Words("%s --store %s", view, r.StoreFlag())...).CombinedOutput()
-		if err != nil || !strings.Contains(string(printed), "leader did not answer") {
-			t.Errorf("tso %s: %v; it printed:\n%s", view, err, printed)
-		}
+	run := func(command string) (output, diagnostics string, _ error) {
+		var stderr strings.Builder
+		cmd := exec.Command(rig.Binary, rig.Words("%s --store %s", command, r.StoreFlag())...)
+		cmd.Stderr = &stderr
+		stdout, err := cmd.Output()
+		return string(stdout), stderr.String(), err
+	}
+	var views sync.WaitGroup
+	for _, view := range []string{
+		"upgrade status", "member list", "server list", "group list", "tenant list", "tenant show 1", "group show 1",
+		"server show " + r.Servers()[0].Address, "events", "top",
+	} {
+		views.Go(func() {
+			if output, said, err := run(view + " --timeout 10s"); err == nil || output != "" || !strings.Contains(said, "--stale-ok") {
+				t.Errorf("tso %s: %v; want a failure that names --stale-ok. It printed:\n%s%s", view, err, output, said)
+			}
+			if _, said, err := run(view + " --stale-ok"); err != nil || !strings.Contains(said, "leader did not answer") {
+				t.Errorf("tso %s --stale-ok: %v; it printed:\n%s", view, err, said)
+			}
+			var fields map[string]any
+			output, said, err := run(view + " --stale-ok --json")
+			if err != nil || json.Unmarshal([]byte(output), &fields) != nil || fields["unconfirmed"] != true || len(fields) < 2 {
+				t.Errorf("tso %s --stale-ok --json: %v; it printed:\n%s%s", view, err, output, said)
+			}
+		})
+	}
+	views.Wait()
+	if _, said, err := run("status"); err != nil {
+		t.Errorf("tso status: %v; it printed:\n%s", err, said)
 	}
 	r.Restart(absent...)
 }

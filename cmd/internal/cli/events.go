@@ -37,7 +37,7 @@ events of each kind, through changes of leader and restarts.
 	// --all keeps like events apart; there is nothing to measure. It is off because one failure can then fill the
 	// screen. Turn it on to follow single events. journal/decisions/activity.md describes the history.
 	all := cmd.Flags().Bool("all", false, "print every event on a line of its own, as --json does")
-	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+	root.AddCommand(read(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		for _, kind := range *kinds {
 			if !slices.Contains(catalog.EventKinds[:], kind) {
 				return result{}, fmt.Errorf("--kind is %q; it takes %s", kind, strings.Join(catalog.EventKinds[:], ", "))
@@ -47,9 +47,6 @@ events of each kind, through changes of leader and restarts.
 			return result{}, err
 		}
 		activity, err := store.Activity(ctx, *subject)
-		if activity.Unconfirmed {
-			fmt.Fprintln(cmd.ErrOrStderr(), activity.Caveat())
-		}
 		events := report.OfKinds(activity.Events, *kinds...)
 		runs := report.Runs(events, !*all && len(*kinds) == 0)
 		slices.Reverse(events)

@@ -20,11 +20,11 @@ func tenantList() *cobra.Command {
   tso tenant list --server 127.0.0.1:7101 --json | jq '.tenants[].id'`,
 	}
 	subject := subjectFlags(cmd, "group", "server")
-	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+	return read(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		if err := respell(ctx, store, subject); err != nil {
 			return result{}, err
 		}
-		l, _, err := listGroups(ctx, cmd, store, *subject, true)
+		l, _, err := listGroups(ctx, store, *subject, true)
 		if wantsJSON(cmd) {
 			return result{json: long{l, l.WriteTenantsJSON}}, err
 		}
@@ -41,11 +41,11 @@ func groupList() *cobra.Command {
   tso group list --json | jq '.groups[] | select(.pinned) | .id'`,
 	}
 	subject := subjectFlags(cmd, "server")
-	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+	return read(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		if err := respell(ctx, store, subject); err != nil {
 			return result{}, err
 		}
-		l, _, err := listGroups(ctx, cmd, store, *subject, wantsJSON(cmd))
+		l, _, err := listGroups(ctx, store, *subject, wantsJSON(cmd))
 		switch {
 		case err != nil:
 			return result{}, err
@@ -58,30 +58,27 @@ func groupList() *cobra.Command {
 
 func serverList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List timestamp servers, with their states and loads", Example: `  tso server list`}
-	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+	return read(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		summary, err := store.Summary(ctx, "")
 		if err != nil {
 			return result{}, err
 		}
-		return shortList(cmd, summary, "servers", summary.Servers), nil
+		return shortList("servers", summary.Servers), nil
 	})
 }
 
 func memberList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the store's members, with their states", Example: `  tso member list`}
-	return view(cmd, func(status report.Status) (result, error) {
-		return shortList(cmd, status, "members", status.Store.Members), nil
-	})
+	return view(cmd, func(status report.Status) result { return shortList("members", status.Store.Members) })
 }
 
 // shortList returns the output for one list of a status.
-func shortList[R report.Row](cmd *cobra.Command, status report.Status, plural string, rows []R) result {
-	warnIfUnconfirmed(cmd, status)
+func shortList[R report.Row](plural string, rows []R) result {
 	return result{report.Table(plural, rows), map[string]any{plural: rows}}
 }
 
 // listGroups returns all the groups of a subject, and its description. It fails if there is no such subject.
-func listGroups(ctx context.Context, cmd *cobra.Command, store admin.Client, of report.Subject, withTenants bool) (*listing.Listing, report.Detail, error) {
+func listGroups(ctx context.Context, store admin.Client, of report.Subject, withTenants bool) (*listing.Listing, report.Detail, error) {
 	l, err := store.List(ctx, of, withTenants)
 	if err != nil {
 		return nil, report.Detail{}, err
@@ -89,7 +86,6 @@ func listGroups(ctx context.Context, cmd *cobra.Command, store admin.Client, of 
 	if l.Unconfirmed && of == (report.Subject{}) && len(l.Groups) == 0 {
 		return nil, report.Detail{}, fmt.Errorf("%s knows of no groups, but no leader answered, so it may be behind\n`tso status` says what is wrong", l.Store.Reporter)
 	}
-	warnIfUnconfirmed(cmd, l.Status)
 	detail, err := l.Detail(of)
 	return l, detail, err
 }

@@ -59,6 +59,8 @@ func advise(err error, timeout time.Duration) error {
 	switch {
 	case errors.Is(err, admin.ErrUnreachable):
 		return fmt.Errorf("%w\nname the store with --store or TSO_STORE, or start a cluster with `tso dev`", err)
+	case errors.Is(err, admin.ErrUnconfirmed):
+		return fmt.Errorf("%w\n`tso status` says what is wrong, and --stale-ok gives what one member last knew", err)
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return fmt.Errorf("gave up waiting (--timeout is %v): %w\n`tso status` says what is wrong", timeout, err)
 	}
@@ -113,17 +115,6 @@ func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobr
 		return err
 	}
 	return cmd
-}
-
-// view makes cmd a command that prints something about the store or the servers.
-func view(cmd *cobra.Command, format func(report.Status) (result, error)) *cobra.Command {
-	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		status, err := store.Outline(ctx, report.Focus{})
-		if err != nil {
-			return result{}, err
-		}
-		return format(status)
-	})
 }
 
 // warnIfUnconfirmed says that what a command prints may be out of date, if so. It does not disturb JSON.

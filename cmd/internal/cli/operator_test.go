@@ -103,7 +103,7 @@ func TestAMemberThatKnowsNothingYetGivesNoEmptyList(t *testing.T) {
 	address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: recoveringStore{elected: time.Now().Add(time.Hour)}})
 	for _, cmd := range []*cobra.Command{tenantList(), groupList()} {
 		var printed strings.Builder
-		assert.NoError(cmd.ParseFlags([]string{"--json", "--store", address}))
+		assert.NoError(cmd.ParseFlags([]string{"--json", "--stale-ok", "--store", address}))
 		cmd.SetContext(t.Context())
 		cmd.SetOut(&printed)
 		cmd.SetErr(io.Discard)

@@ -41,7 +41,7 @@ func show(cmd *cobra.Command) *cobra.Command {
 	// --all shows whole lists; there is nothing to measure. It is off because a list can have thousands of entries.
 	// Turn it on when the one that you want was cut off. No journal entry covers it.
 	all := cmd.Flags().Bool("all", false, "cut no list short")
-	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+	return read(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		subject, err := report.ParseSubject(cmd.Parent().Name(), args[0])
 		if err == nil {
 			err = respell(ctx, store, &subject)
@@ -52,9 +52,9 @@ func show(cmd *cobra.Command) *cobra.Command {
 		var leads *listing.Listing
 		var detail report.Detail
 		if subject.Server != "" && (*all || wantsJSON(cmd)) {
-			leads, detail, err = listGroups(ctx, cmd, store, subject, wantsJSON(cmd))
+			leads, detail, err = listGroups(ctx, store, subject, wantsJSON(cmd))
 		} else {
-			detail, err = findDetail(ctx, cmd, store, subject)
+			detail, err = findDetail(ctx, store, subject)
 		}
 		if err != nil {
 			return result{}, err
@@ -69,7 +69,7 @@ func show(cmd *cobra.Command) *cobra.Command {
 }
 
 // findDetail describes a subject. Of a server's groups, the result has only the first.
-func findDetail(ctx context.Context, cmd *cobra.Command, store admin.Client, subject report.Subject) (_ report.Detail, err error) {
+func findDetail(ctx context.Context, store admin.Client, subject report.Subject) (_ report.Detail, err error) {
 	var status report.Status
 	if subject.HasGroups() {
 		status, err = store.Summary(ctx, subject.Server)
@@ -79,6 +79,5 @@ func findDetail(ctx context.Context, cmd *cobra.Command, store admin.Client, sub
 	if err != nil {
 		return report.Detail{}, err
 	}
-	warnIfUnconfirmed(cmd, status)
 	return status.Detail(subject)
 }

@@ -26,7 +26,7 @@ the longest that a request waited inside its server, and how many were refused.
 	}
 	subject := subjectFlags(cmd, "tenant", "group", "server")
 	rows := cmd.Flags().Int("rows", 10, fmt.Sprintf("how many of each to show, %d at most", msg.BusiestTenants))
-	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+	root.AddCommand(read(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		if *rows < 1 || *rows > msg.BusiestTenants {
 			return result{}, fmt.Errorf("--rows is %d; it takes 1 to %d, and `tso group list` has every group's rate", *rows, msg.BusiestTenants)
 		}
@@ -34,14 +34,11 @@ the longest that a request waited inside its server, and how many were refused.
 			return result{}, err
 		}
 		if *subject != (report.Subject{}) {
-			if _, err := findDetail(ctx, cmd, store, *subject); err != nil {
+			if _, err := findDetail(ctx, store, *subject); err != nil {
 				return result{}, err
 			}
 		}
 		activity, err := store.Measure(ctx, *subject, *rows)
-		if activity.Unconfirmed {
-			fmt.Fprintln(cmd.ErrOrStderr(), activity.Caveat())
-		}
 		return result{activity.Text(), activity.Top}, err
 	}))
 }

@@ -15,10 +15,7 @@ func init() {
 		Example: `  tso upgrade status
   tso upgrade status --json | jq .waiting     # the processes that still need the newer build`,
 	}
-	view(status, func(seen report.Status) (result, error) {
-		warnIfUnconfirmed(status, seen)
-		return result{seen.Upgrade().Text(), seen.Upgrade()}, nil
-	})
+	view(status, func(seen report.Status) result { return result{seen.Upgrade().Text(), seen.Upgrade()} })
 	finalize := change(&cobra.Command{
 		Use:   "finalize",
 		Short: "Raise the cluster's version, after which no older build can join",

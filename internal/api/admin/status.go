@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,8 +22,11 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// Each of these calls returns the leader's answer or, if no leader answers, the furthest member's, as Unconfirmed. A member of
-// release 0.1.0 answers a call for a part of the status with the whole, which does as well.
+// Each of these calls returns the leader's answer or, if no leader answers, the furthest member's, as Unconfirmed, unless the
+// client is LeaderOnly. A member of release 0.1.0 answers a call for a part of the status with the whole, which does as well.
+
+// ErrUnconfirmed means that members have answered, but no leader has. Any other member may lack a confirmed command.
+var ErrUnconfirmed = errors.New("the store's leader did not answer")
 
 const (
 	// leaderTimeout is how long a call waits for the leader's answer before accepting any member's.
@@ -66,6 +70,9 @@ func (c Client) status(ctx context.Context, req *tsov1.StatusRequest) (report.St
 		seen, from.address = c.furthest(ctx, req, seen, from.address)
 	}
 	markUnconfirmed(&seen, !from.leader)
+	if err == nil && seen.Unconfirmed && c.OnUnconfirmed != nil {
+		c.OnUnconfirmed(seen.Caveat())
+	}
 	return seen, from.address, err
 }
 
@@ -229,6 +236,9 @@ func (c Client) activity(ctx context.Context, of report.Subject, req *tsov1.Acti
 		return member.Activity(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	})
 	seen.Unconfirmed = err == nil && !from.leader
+	if seen.Unconfirmed && c.OnUnconfirmed != nil {
+		c.OnUnconfirmed(seen.Caveat())
+	}
 	return seen, err
 }
 
@@ -257,6 +267,9 @@ func preferLeader[T any](ctx context.Context, c Client, timeout time.Duration, c
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
 	askLeader := func() answer[jsonResponse] {
+		if c.LeaderOnly {
+			return ask(ctx, true)
+		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return ask(ctx, true)
@@ -264,7 +277,13 @@ func preferLeader[T any](ctx context.Context, c Client, timeout time.Duration, c
 	chosenBefore := c.target.chosen()
 	a := askLeader()
 	ofLeader, late := a.err == nil, a.err != nil && !a.reached
-	if !ofLeader {
+	switch {
+	case ofLeader:
+	case c.LeaderOnly:
+		if a.reached && ctx.Err() != nil {
+			a.err = fmt.Errorf("%w: %w", ErrUnconfirmed, a.err)
+		}
+	default:
 		a = ask(ctx, false)
 		if a.err == nil && c.target.chosen() != chosenBefore { // The leader's time went on choosing the cluster.
 			if better := askLeader(); better.err == nil {
