@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -39,7 +40,7 @@ func TestServersThatRememberAnEarlierClustersRevocationTakeDatagrams(t *testing.
 	}
 	r.Restart(r.Processes()...)
 	r.Operate("init --groups 3 --tenants 3 --overrule")
-	client := r.Dial()
+	client := r.Dial(tso.WithCertificates(r.Credentials().Dir()))
 	rig.Eventually(t, "a server takes a datagram", func() bool {
 		_, err := client.Next(rig.Deadline(t, rig.Patience), 1)
 		return err == nil && r.DatagramsAtServers() > 0
