@@ -63,24 +63,27 @@ func TestARestoreThatNamesTheAdvancedTenantsSetsNoOtherAhead(t *testing.T) {
 	rig.KillAll(first.Processes())
 
 	second, later := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, filepath.Join(filepath.Dir(file), "later.backup")
-	rig.Rejects(t, second.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "give --advanced-to "+named)
+	taken := uint64(assert.Must(backup.Decode([]byte(rig.ReadFile(t, file)))).Time)
+	rounded := target + (taken-target)%uint64(stamp.Millisecond) // Offsets are whole milliseconds.
+	rig.Rejects(t, second.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), fmt.Sprintf("give --advanced-to 500=%d;", rounded))
 	rig.Rejects(t, second.Cluster, fmt.Sprintf(rig.RestoreCommand, later, named), "was itself an advance")
 	restore(second, later, advice)
 }
 
-func TestABackupFromTheFutureIsNotRestoredTwiceWithOneValue(t *testing.T) {
+func TestABackupFromTheFutureThatIsRestoredTwiceWithOneValueSendsNothingBack(t *testing.T) {
 	file, target, _ := loseAfterImport(t)
 	redate(t, file, 90*time.Minute)
 	command := fmt.Sprintf(rig.RestoreCommand+" --old-clocks-ahead", file, target)
 	first := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	first.Operate("%s", command)
 	first.Operate("%s", command)
+	last := first.Get(1)
 	rig.KillAll(first.Processes())
 
 	second := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
-	rig.Rejects(t, second.Cluster, command, "plus the time since then")
 	second.Operate("%s --dry-run", command)
-	second.Operate(rig.RestoreCommand+" --old-clocks-ahead", file, target+rig.Hour)
+	second.Operate("%s", command)
+	second.GetsAbove(last + uint64(stamp.Span(7*time.Second))) // As far as the first one's horizon can have moved meanwhile.
 }
 
 func TestTheLeadThatARestoreGivesEveryTenantIsShown(t *testing.T) {

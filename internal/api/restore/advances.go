@@ -73,34 +73,31 @@ func (a Advances) String() string {
 	return strings.Join(words, ",")
 }
 
-// covers reports whether a takes every tenant as far as another does.
-func (a Advances) covers(other Advances) bool {
-	for tenant, to := range other.Tenants {
-		if max(a.Any, a.Tenants[tenant]) < to {
-			return false
+// oldestBackup is the greatest age that is allowed for, in a backup or in an advance that came before it.
+const oldestBackup = 10 * 365 * 24 * 3600 * stamp.Second
+
+// checkTargets refuses a target that is too low to be any advance's. Such a number is a slip, and would count as "none".
+func (a Advances) checkTargets(b *catalog.Backup) error {
+	for _, to := range append(slices.Sorted(maps.Values(a.Tenants)), a.Any) {
+		if to != 0 && to+oldestBackup < b.Time {
+			return fmt.Errorf("--advanced-to has %d, which is no timestamp since the backup: it stands for the year %d\n"+
+				"give whole timestamps with no separators, such as %d, and each tenant its own TENANT=TIMESTAMP", to, to.Time().UTC().Year(), b.Time)
 		}
 	}
-	return a.Any >= other.Any
+	return nil
 }
 
-// since leaves out the targets that real time had passed by some date. They need no offset.
-func (a Advances) since(date stamp.Timestamp) Advances {
-	a.Tenants = maps.Clone(a.Tenants)
-	maps.DeleteFunc(a.Tenants, func(_ ids.TenantID, to stamp.Timestamp) bool { return to < date })
+// split tells the targets that real time had passed by some date, which need no offset, from the others.
+func (a Advances) split(date stamp.Timestamp) (passed, ahead Advances) {
+	passed.Tenants, ahead.Tenants = maps.Clone(a.Tenants), maps.Clone(a.Tenants)
+	maps.DeleteFunc(passed.Tenants, func(_ ids.TenantID, to stamp.Timestamp) bool { return to >= date })
+	maps.DeleteFunc(ahead.Tenants, func(_ ids.TenantID, to stamp.Timestamp) bool { return to < date })
 	if a.Any < date {
-		a.Any = 0
+		passed.Any = a.Any
+	} else {
+		ahead.Any = a.Any
 	}
-	return a
+	return passed, ahead
 }
 
-// after returns what a restore of another backup must be given, once b has been restored with a.
-func (a Advances) after(b *catalog.Backup, now stamp.Timestamp) Advances {
-	if b.Advances(a.Any) {
-		return Advances{Any: b.AdvancedToAfter(a.Any, now)}
-	}
-	named := a.since(b.Time)
-	for tenant, to := range named.Tenants {
-		named.Tenants[tenant] = b.TargetAfter(to, now)
-	}
-	return named
-}
+func (a Advances) isEmpty() bool { return a.Any == 0 && len(a.Tenants) == 0 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 func TestAdvancesAreReadAsPeopleTypeThem(t *testing.T) {
@@ -27,10 +28,11 @@ func TestAdvancesAreReadAsPeopleTypeThem(t *testing.T) {
 }
 
 func TestAReceiptThatCannotBeReadStopsTheRestoreAndIsNamed(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "receipt")
+	dir := t.TempDir()
+	path := filepath.Join(dir, ".tso-restored-00000000000000ab")
 	for _, file := range [][]byte{nil, []byte("text"), codec.Encode(receipt{Format: receiptFormat + 1})} {
 		assert.NoError(os.WriteFile(path, file, 0o600))
-		if err := checkReceipt(path, receipt{}, false); err == nil || !strings.Contains(err.Error(), path) {
+		if _, err := findReceipts([]string{dir}, &catalog.Backup{Cluster: 0xab}); err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("with the receipt %q, got %v", file, err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
@@ -15,21 +14,21 @@ import (
 const lookInterval = 250 * time.Millisecond
 
 // checkStopped returns an error if a member of a backup's cluster answers.
-func checkStopped(ctx context.Context, client admin.Client, b *catalog.Backup) error {
+func checkStopped(ctx context.Context, client cluster, b *catalog.Backup) error {
 	if survivors := client.Survivors(ctx, b); len(survivors) > 0 {
-		return fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
-			"stop all of it for good, then retry; or to rehearse, give --drill in place of --old-cluster-stopped", strings.Join(survivors, ", "))
+		return refusal(fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
+			"stop all of it for good, then retry; or to rehearse, give --drill in place of --old-cluster-stopped", strings.Join(survivors, ", ")))
 	}
 	return nil
 }
 
-// whileStopped runs a restore, and calls it off if the old cluster starts meanwhile. The new members become witnesses against
-// that cluster only when the restore's wait is over, and it could serve before then.
-func whileStopped(ctx context.Context, client admin.Client, b *catalog.Backup, restore func(context.Context) error) error {
+// whileSafe runs a restore, and calls it off if a check fails meanwhile, as when the old cluster starts. The new members become
+// witnesses against that cluster only when the restore's wait is over, and it could serve before then.
+func whileSafe(ctx context.Context, check, restore func(context.Context) error) error {
 	watching, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	look := func() {
-		if err := checkStopped(watching, client, b); err != nil {
+		if err := check(watching); err != nil {
 			cancel(err)
 		}
 	}

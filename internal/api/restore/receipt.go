@@ -6,82 +6,207 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
+	"slices"
+	"strings"
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/durable"
+	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-const receiptFormat = 1
+const (
+	receiptFormat = 1
+	// receiptPrefix and the old cluster's ID name the latest receipt. Earlier ones have a suffix, and none is ever overwritten.
+	receiptPrefix = ".tso-restored-"
+	earlierSuffix = ".earlier"
+)
 
-// receipt records the last restore that amounted to an advance. No backup of the old cluster can know of it, and the operator
-// may forget it. So it is kept beside the backups, and a later restore that does not cover it is refused.
+// receipt records a restore. No backup of the old cluster can know of it, and the operator may forget it. So it is kept beside
+// the backup, and a later restore that does not cover it is refused.
 type receipt struct {
-	Format   int             `cbor:"1,keyasint"`
-	Into     string          `cbor:"2,keyasint"` // The ID of the cluster that the restore made.
-	At       stamp.Timestamp `cbor:"3,keyasint"`
+	Format int             `cbor:"1,keyasint"`
+	Into   string          `cbor:"2,keyasint"` // The ID of the cluster that the restore made. All zeros if that was not yet known.
+	At     stamp.Timestamp `cbor:"3,keyasint"`
+
+	// Release 0.2.0 has only these, in place of Leads.
 	Revision ids.Revision    `cbor:"4,keyasint"` // With Taken, it identifies the backup.
 	Taken    stamp.Timestamp `cbor:"5,keyasint"`
 	Given    Advances        `cbor:"6,keyasint"` // What a restore of the same backup must cover.
 	After    Advances        `cbor:"7,keyasint"` // What a restore of another must.
+
+	Leads   *catalog.Leads  `cbor:"8,keyasint,omitempty"`
+	Lineage []ids.ClusterID `cbor:"9,keyasint,omitempty"` // The clusters that had the same tenants before.
 }
 
-func receiptPath(file string, b *catalog.Backup) string {
-	return filepath.Join(filepath.Dir(file), ".tso-restored-"+b.Cluster.Hex())
-}
-
-// save writes the receipt, unless the restore was only a repeat: what the first printed must stay enough.
-func (r receipt) save(path string) error {
-	if earlier, err := readReceipt(path); err != nil || earlier.Into == r.Into {
-		return err
+func (p plan) receipt(into string) receipt {
+	_, given := p.given.split(p.file.Time)
+	return receipt{
+		Format: receiptFormat, Into: into, At: p.now, Revision: p.file.Revision, Taken: p.file.Time, Given: given, After: p.after(),
+		Leads: &p.leads, Lineage: lineageOf(p.file),
 	}
-	return durable.WriteFile(path, codec.Encode(r), 0o644)
 }
 
-// readReceipt returns the zero receipt if there is no file.
+// lineageOf returns a backup's cluster, and those that it knows to have come before.
+func lineageOf(b *catalog.Backup) []ids.ClusterID {
+	lineage := []ids.ClusterID{b.Cluster, b.RestoredFrom.Cluster}
+	for _, p := range b.Predecessors {
+		lineage = append(lineage, p.Cluster)
+	}
+	return slices.DeleteFunc(slices.Compact(lineage), func(id ids.ClusterID) bool { return id == 0 })
+}
+
+// readReceipt reads the receipt at a path.
 func readReceipt(path string) (r receipt, _ error) {
 	file, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil
-	}
 	if err != nil {
 		return r, err
 	}
 	if err := codec.Decode(file, &r); err != nil || r.Format != receiptFormat {
-		return r, fmt.Errorf("%s records an earlier restore, but is damaged or of another release's format; "+
+		return receipt{}, fmt.Errorf("%s records an earlier restore, but is damaged or of another release's format; "+
 			"see that --advanced-to covers that restore, as docs/recovery.md says, and delete the file", path)
 	}
 	return r, nil
 }
 
-// checkReceipt returns an error if the receipt at path, if any, shows that the next restore would send timestamps back.
-func checkReceipt(path string, next receipt, dryRun bool) error {
-	earlier, err := readReceipt(path)
-	if err != nil {
-		return err
-	}
-	need := earlier.unmetBy(next, dryRun)
-	if need == "" {
-		return nil
-	}
-	return fmt.Errorf("nothing was restored: the restore into cluster %s, at %s, was itself an advance, and timestamps would go back\n"+
-		"give --advanced-to %s; or if that cluster never served a database, delete %s", earlier.Into, earlier.At.Time().UTC().Format(time.RFC3339), need, path)
+// filed is a receipt that has been found, or why it cannot be read.
+type filed struct {
+	receipt
+	path string
+	of   ids.ClusterID // By the file's name.
+	err  error
 }
 
-// unmetBy says what the next restore must be given as --advanced-to, or returns "" if it has been.
-func (r receipt) unmetBy(next receipt, dryRun bool) string {
-	same, fromTheFuture := r.Revision == next.Revision && r.Taken == next.Taken, r.Taken > r.At+catalog.RestoreSlack
-	repeat := next.Into == r.Into || dryRun // A dry run of the earlier command is how to learn what that one printed.
-	switch {
-	case same && fromTheFuture && !repeat && next.Given.Any <= r.Given.Any:
-		return r.Given.String() + ", plus the time since then"
-	case same && !next.Given.covers(r.Given):
-		return r.Given.String()
-	case !same && !next.Given.covers(r.After):
-		return r.After.String()
+// clusters returns all that a receipt shows to have had the same tenants.
+func (f filed) clusters() []ids.ClusterID {
+	if into, _ := ids.ParseCluster(f.Into); into != 0 {
+		return append([]ids.ClusterID{f.of, into}, f.Lineage...)
 	}
-	return ""
+	return append([]ids.ClusterID{f.of}, f.Lineage...)
+}
+
+// evidence returns what the receipt demands of a plan.
+func (f filed) evidence(p plan) evidence {
+	leads := f.leadsFor(p.file)
+	leads.Groups = leads.Groups.Past(p.now.Past(f.At) / 2)
+	return evidence{
+		leads:  leads,
+		what:   fmt.Sprintf("the restore into cluster %s, at %s, was itself an advance", f.Into, dateOf(f.At)),
+		unless: fmt.Sprintf("if cluster %s never served a database, delete %s", f.Into, f.path),
+	}
+}
+
+// leadsFor returns the leads that the restore gave. For a receipt of release 0.2.0 they follow from the backup that is at hand.
+func (f filed) leadsFor(b *catalog.Backup) catalog.Leads {
+	switch {
+	case f.Leads != nil:
+		return *f.Leads
+	case b.Cluster != f.of && b.Time > f.At:
+		return catalog.Leads{} // The backup's cluster came later, and has those leads. After would overstate them.
+	case b.Cluster == f.of && b.Revision == f.Revision && b.Time == f.Taken:
+		same := *b
+		same.InDoubtSince = 0
+		if earlier, err := newPlan(&same, f.Given, f.At); err == nil {
+			return earlier.leads
+		}
+	}
+	latest := f.At + catalog.RestoreSlack
+	leads := catalog.Leads{Least: f.After.Any.Past(latest), Tenants: map[ids.TenantID]stamp.Timestamp{}}
+	for tenant, to := range f.After.Tenants {
+		leads.Tenants[tenant] = to.Past(latest)
+	}
+	return leads
+}
+
+// receiptDirs returns where a backup's receipts are: beside the file and, if its name is a symbolic link, beside that too.
+func receiptDirs(backup string) (dirs []string) {
+	if file, err := filepath.EvalSymlinks(backup); err == nil { // A pipe has no place.
+		dirs = append(dirs, filepath.Dir(file))
+	}
+	typed, _ := filepath.Split(backup) // Dir would cancel ".." against a name that may be a link.
+	if dir, err := filepath.EvalSymlinks(typed + "."); err == nil {
+		dirs = append(dirs, dir)
+	}
+	return slices.Compact(dirs)
+}
+
+// receiptsIn reads all the receipts in a directory.
+func receiptsIn(dir string, b *catalog.Backup) (found []filed) {
+	names := []string{receiptPrefix + b.Cluster.Hex()} // A directory that cannot be listed may still be read.
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if name := entry.Name(); name != names[0] && strings.HasPrefix(name, receiptPrefix) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		id, suffix, _ := strings.Cut(strings.TrimPrefix(name, receiptPrefix), ".")
+		f := filed{path: filepath.Join(dir, name)}
+		f.of, _ = ids.ParseCluster(id)
+		f.receipt, f.err = readReceipt(f.path)
+		unfinished := f.err != nil && suffix != "" && !strings.HasSuffix(name, earlierSuffix) // A write that was cut short.
+		if !unfinished && !errors.Is(f.err, fs.ErrNotExist) {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// findReceipts returns the receipts of all the clusters that have had a backup's tenants, before or since.
+func findReceipts(dirs []string, b *catalog.Backup) (related []filed, _ error) {
+	var rest []filed
+	for _, dir := range dirs {
+		rest = append(rest, receiptsIn(dir, b)...)
+	}
+	for clusters := lineageOf(b); len(clusters) > 0; clusters = clusters[1:] {
+		for i := len(rest) - 1; i >= 0; i-- {
+			f := rest[i]
+			if !slices.Contains(f.clusters(), clusters[0]) {
+				continue
+			}
+			if f.err != nil {
+				return nil, f.err
+			}
+			related, clusters, rest = append(related, f), append(clusters, f.clusters()...), slices.Delete(rest, i, i+1)
+		}
+	}
+	return related, nil
+}
+
+// draft is the receipt of a restore that is under way. It is written first, since a command that fails may still take effect.
+type draft struct {
+	path    string
+	earlier string // Where the receipt that had the path has been moved, if there was one.
+	written bool
+}
+
+func newDraft(dir string, b *catalog.Backup) *draft {
+	return &draft{path: filepath.Join(dir, receiptPrefix+b.Cluster.Hex())}
+}
+
+func (d *draft) write(r receipt) error {
+	if !d.written && d.earlier == "" {
+		aside := fmt.Sprintf("%s.%016x%s", d.path, entropy.Uint64(), earlierSuffix)
+		switch err := os.Rename(d.path, aside); {
+		case err == nil:
+			d.earlier = aside
+		case !errors.Is(err, fs.ErrNotExist):
+			return err
+		}
+	}
+	err := durable.WriteFile(d.path, codec.Encode(r), 0o644)
+	d.written = d.written || err == nil
+	return err
+}
+
+// withdraw takes back the receipt of a restore that was refused. If that fails, a later restore is only asked for too much.
+func (d *draft) withdraw() {
+	switch {
+	case d.earlier != "":
+		_ = os.Rename(d.earlier, d.path)
+	case d.written:
+		_ = os.Remove(d.path)
+	}
 }

@@ -1,18 +1,25 @@
-// Package restore is the operator's side of a restore, which `tso restore` and the public package admin share. It holds what the
-// operator states against the backup, against earlier restores, and against the old cluster. Start reading at Request.Run.
+// Package restore is the operator's side of a restore, which `tso restore` and the public package admin share. It works out once
+// what lead each tenant will get (plan.go). It holds that against the receipts of earlier restores and against what servers
+// remember, records it, and reads it back from the store. Start reading at Request.Run.
 package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // Request holds the flags of `tso restore`, in which the operator states what has happened since the backup.
@@ -28,123 +35,250 @@ type Request struct {
 // Outcome is what the operator must be told of a restore.
 type Outcome struct {
 	Contents backup.Contents
+	Advice   string // What follows, in words, each part on a line of its own.
 
-	// These are set only if the restore amounts to an advance.
-	After      Advances // What a restore of another backup of the old cluster must be given.
-	Advice     string   // The same in words, on a line of its own.
-	Unrecorded error    // Why no receipt holds a later restore to that.
+	// After is what a restore of another backup of the old cluster must be given, if this one amounts to an advance.
+	After Advances
+	// Unrecorded is why no receipt holds a later restore to this one's leads.
+	Unrecorded error
 }
 
-// Run restores the backup in a file into a new cluster.
+// cluster is the new cluster, as admin.Client reaches it.
+type cluster interface {
+	Summary(context.Context, ids.Address) (report.Status, error)
+	Survivors(context.Context, *catalog.Backup) []string
+	OverruleAll(context.Context) error
+	Restore(_ context.Context, file []byte, advancedTo stamp.Timestamp, oldClocksAhead bool) error
+	Backup(context.Context) ([]byte, error)
+}
+
+// Run restores the backup in a file into a new cluster. An error that would come again is an admin.ErrRefused.
 func (r Request) Run(ctx context.Context, client admin.Client, path string) (Outcome, error) {
-	b, given, err := r.prepare(client, path)
+	return r.run(ctx, client, client.Credentials, path)
+}
+
+// attempt is one run of the command.
+type attempt struct {
+	Request
+	plan
+	into   cluster
+	before report.Status // Of the new cluster.
+
+	receipts []filed
+	drafts   []*draft // The first is beside the file itself.
+}
+
+func (r Request) run(ctx context.Context, into cluster, credentials *trust.Credentials, path string) (Outcome, error) {
+	b, contents, given, err := r.read(credentials, path)
+	if err != nil {
+		return Outcome{}, refusal(err)
+	}
+	if err := checkStopped(ctx, into, b); err != nil {
+		return Outcome{}, err
+	}
+	a := &attempt{Request: r, into: into}
+	a.before, err = into.Summary(ctx, "")
 	if err != nil {
 		return Outcome{}, err
 	}
-	outcome := Outcome{Contents: backup.ContentsOf(b)}
-	if r.Drill {
-		b.Detach()
+	a.plan, err = newPlan(b, given, stamp.At(a.before.Store.Time))
+	if err == nil {
+		err = a.vet(ctx, credentials, path)
 	}
-	if err := checkStopped(ctx, client, b); err != nil {
-		return Outcome{}, err
-	}
-	own, err := r.receiptFor(ctx, client, path, b, given)
 	if err != nil {
-		return Outcome{}, err
+		return Outcome{}, refusal(err)
 	}
-	if own.At != 0 {
-		outcome.After, outcome.Advice = own.After, adviceAfter(own.After, b)
-	}
+	outcome := a.outcome(contents)
 	if r.DryRun {
 		return outcome, nil
 	}
-	err = whileStopped(ctx, client, b, func(ctx context.Context) error {
-		if r.Overrule {
-			if err := client.OverruleAll(ctx); err != nil {
-				return err
-			}
-		}
-		return client.Restore(ctx, backup.Encode(b), given.Any, r.ClocksAhead)
-	})
-	if err == nil && own.At != 0 {
-		outcome.Unrecorded = own.save(receiptPath(path, b))
-	}
+	outcome.Unrecorded, err = a.carryOut(ctx)
 	return outcome, err
 }
 
-// prepare reads a backup, and adds to it what is known to have happened since.
-func (r Request) prepare(client admin.Client, path string) (_ *catalog.Backup, given Advances, _ error) {
+// refusal makes an error an admin.ErrRefused, with the same words.
+func refusal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return refused{err}
+}
+
+type refused struct{ error }
+
+func (r refused) Unwrap() []error { return []error{r.error, admin.ErrRefused} }
+
+// read returns the backup in a file as it is to be restored, what the file holds, and the value of --advanced-to.
+func (r Request) read(credentials *trust.Credentials, path string) (_ *catalog.Backup, contents backup.Contents, given Advances, _ error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
-		return nil, given, err
+		return nil, contents, given, err
 	}
 	b, err := backup.Decode(file)
 	if err != nil {
-		return nil, given, fmt.Errorf("%s: %w", path, err)
+		return nil, contents, given, fmt.Errorf("%s: %w", path, err)
 	}
 	if b.Version.Check() != nil { // The file is encoded again, without any field that this build does not know.
-		return nil, given, fmt.Errorf("%s is of cluster version %d, which this build does not know; use a newer tso", path, b.Version)
+		return nil, contents, given, fmt.Errorf("%s is of cluster version %d, which this build does not know; use a newer tso", path, b.Version)
 	}
+	if senseless := b.Check(); senseless != nil {
+		return nil, contents, given, fmt.Errorf("%s: %w", path, senseless)
+	}
+	contents = backup.ContentsOf(b)
 	given, err = r.stated(b)
 	if err != nil {
-		return nil, given, err
+		return nil, contents, given, err
 	}
-	if refusal := b.Advance(given.Tenants); refusal != nil {
-		return nil, given, refusal
-	}
-	revoked, err := ticket.RevocationsKeptWith(client.Credentials)
-	b.RevokedKeys = append(b.RevokedKeys, revoked...)
-	return b, given, err
-}
-
-// receiptFor returns this restore's receipt, which has no date unless the restore amounts to an advance. It fails if the
-// restore does not cover an earlier one.
-func (r Request) receiptFor(ctx context.Context, client admin.Client, path string, b *catalog.Backup, given Advances) (receipt, error) {
 	if r.Drill {
-		return receipt{}, nil
+		b.Detach(backup.Digest(file))
 	}
-	own := receipt{Format: receiptFormat, Revision: b.Revision, Taken: b.Time, Given: given.since(b.Time)}
-	if b.Advances(given.Any) || len(own.Given.Tenants) > 0 {
-		status, err := client.Summary(ctx, "")
-		if err != nil {
-			return own, err
-		}
-		own.Into, own.At = status.Store.Cluster, stamp.At(status.Store.Time)
-		own.After = given.after(b, own.At)
-	}
-	return own, checkReceipt(receiptPath(path, b), own, r.DryRun)
-}
-
-func adviceAfter(after Advances, b *catalog.Backup) string {
-	if after.Any == 0 {
-		return fmt.Sprintf(advancedSomeByRestore, after)
-	}
-	return adviceAfterAdvance(after.Any, b.LeastOffset)
-}
-
-// oldestBackup is the greatest age that adviceAfterAdvance allows for, in a backup that is restored later.
-const oldestBackup = 10 * 365 * 24 * 3600 * stamp.Second
-
-// adviceAfterAdvance says what a restore that amounts to an advance means for any later restore of another backup.
-// That one would add the old cluster's least offset and its backup's age to the value, and refuse a sum above stamp.Max.
-func adviceAfterAdvance(after, leastOffset stamp.Timestamp) string {
-	if leastOffset+oldestBackup > stamp.Max.Past(after) {
-		return fmt.Sprintf(advancedPastTheLimit, after)
-	}
-	return fmt.Sprintf(advancedByRestore, after)
+	revoked, err := ticket.RevocationsKeptWith(credentials)
+	b.RevokedKeys = append(b.RevokedKeys, revoked...)
+	return b, contents, given, err
 }
 
 // stated returns the value of --advanced-to. It fails unless the operator gave that flag and, but for a drill,
 // --old-cluster-stopped.
 func (r Request) stated(b *catalog.Backup) (Advances, error) {
 	if !r.Stopped && !r.Drill || strings.Join(r.AdvancedTo, "") == "" {
-		return Advances{}, fmt.Errorf(assumptions, backup.ContentsOf(b), b.Peers, backup.ContentsOf(b).Taken, catalog.RestoreSlack/stamp.Second)
+		return Advances{}, fmt.Errorf(assumptions, backup.ContentsOf(b), b.Peers, dateOf(b.CompleteUntil()), catalog.RestoreSlack/stamp.Second)
 	}
 	given, err := parseAdvances(r.AdvancedTo)
-	if err == nil && len(given.Tenants) > 0 && given.Any != 0 && given.Any < b.Time { // As in 7,8=TIMESTAMP.
-		err = fmt.Errorf("--advanced-to has %d, which is no timestamp since the backup; give each tenant its own TENANT=TIMESTAMP", given.Any)
+	if err != nil {
+		return given, err
 	}
-	return given, err
+	return given, given.checkTargets(b)
+}
+
+func dateOf(t stamp.Timestamp) string { return t.Time().UTC().Format(time.RFC3339) }
+
+// isRepeat reports whether the cluster has groups. The store then changes nothing, and only says whether they are this restore's.
+func (a *attempt) isRepeat() bool { return len(a.before.Groups) > 0 }
+
+// vet finds the receipts, and returns an error unless the plan may go ahead.
+func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path string) (err error) {
+	if capped := a.sent.CheckCoversClocks(a.to); capped != nil && a.ClocksAhead {
+		return capped
+	}
+	if !a.Drill {
+		dirs := receiptDirs(path)
+		a.receipts, err = findReceipts(dirs, a.file)
+		a.drafts = report.List(dirs, func(dir string) *draft { return newDraft(dir, a.file) })
+	}
+	if err != nil || a.isRepeat() {
+		return err
+	}
+	if err := checkKeys(ctx, credentials, a.sent.RevokedKeys, a.before.Store.Members); err != nil {
+		return err
+	}
+	earlier := report.List(a.receipts, func(f filed) evidence { return f.evidence(a.plan) })
+	for _, e := range earlier {
+		a.keepGroupsLead(e.leads.Groups)
+	}
+	return a.check(append(earlier, a.remembered(a.before)...))
+}
+
+// remembered returns the evidence that the new cluster's servers have.
+func (a *attempt) remembered(report.Status) []evidence { return nil }
+
+func (a *attempt) outcome(contents backup.Contents) Outcome {
+	o := Outcome{Contents: contents}
+	passed, ahead := a.given.split(a.file.CompleteUntil())
+	if !passed.isEmpty() {
+		o.Advice += fmt.Sprintf("\n--advanced-to %v has no effect, since real time had passed that by the backup's date", passed)
+	}
+	if !ahead.isEmpty() && a.file.CompleteUntil() < a.file.Time {
+		o.Advice += fmt.Sprintf("\nthe old store had an outage, in which it may have gone back; so the advances count from %s", dateOf(a.file.CompleteUntil()))
+	}
+	if a.leads.Groups > catalog.RestoreSlack {
+		o.Advice += fmt.Sprintf("\nwrong clocks, in the old cluster or in one that a receipt names, leave the groups %d s ahead; they work that off", a.leads.Groups/stamp.Second)
+	}
+	if !a.Drill {
+		o.After = a.after()
+		o.Advice += adviceAfter(o.After, a.file.LeastOffset, a.sent.Advances(a.to))
+	}
+	return o
+}
+
+// carryOut restores the backup, and reads the result back.
+func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
+	if a.Overrule {
+		if err := a.into.OverruleAll(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if !a.isRepeat() {
+		_ = a.record(a.before.Store) // It is tried again below.
+	}
+	err = whileSafe(ctx, a.look, func(ctx context.Context) error {
+		return a.into.Restore(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead)
+	})
+	if errors.Is(err, admin.ErrRefused) && !a.mayHaveRestored(ctx) {
+		for _, d := range a.drafts {
+			d.withdraw()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	after, err := a.readBack(ctx)
+	if err != nil || a.isRepeat() && slices.ContainsFunc(a.receipts, func(f filed) bool { return f.Into == after.Cluster }) {
+		return nil, err
+	}
+	if err := a.record(after); a.leads.Furthest() > 0 {
+		return err, nil
+	}
+	return nil, nil
+}
+
+// look returns an error if the restore must be called off during its wait.
+func (a *attempt) look(ctx context.Context) error {
+	return checkStopped(ctx, a.into, a.sent)
+}
+
+// mayHaveRestored reports whether a restore that has failed may have taken effect: it can be called off too late.
+func (a *attempt) mayHaveRestored(ctx context.Context) bool {
+	now, err := a.into.Summary(ctx, "")
+	return err != nil || len(now.Groups) > 0
+}
+
+// record writes the receipt. It returns an error unless that is beside the file itself.
+func (a *attempt) record(into report.Store) (err error) {
+	r := a.receipt(into.Cluster)
+	r.At = max(r.At, stamp.At(into.Time))
+	for _, d := range slices.Backward(a.drafts) {
+		err = d.write(r)
+	}
+	return err
+}
+
+// readBack returns the new store, once it is seen to have the plan's offsets. A member of an older build takes a restore for a
+// repeat of the one that made its cluster, though it names further advances.
+func (a *attempt) readBack(ctx context.Context) (report.Store, error) {
+	after, err := a.into.Summary(ctx, "")
+	if err == nil && a.leads.Furthest() > a.leads.Groups {
+		err = a.checkOffsets(ctx)
+	}
+	if err != nil && !errors.Is(err, admin.ErrRefused) {
+		err = fmt.Errorf("the store has taken the restore, but it could not be read back; repeat the command before any database uses it: %w", err)
+	}
+	return after.Store, err
+}
+
+// checkOffsets reads a backup of the new cluster, since nothing else has the offsets of tenants that are yet to be created again.
+func (a *attempt) checkOffsets(ctx context.Context) error {
+	file, err := a.into.Backup(ctx)
+	if err != nil {
+		return err
+	}
+	made, err := backup.Decode(file)
+	if err != nil {
+		return err
+	}
+	if newShortfall().add(made.Leads(0, a.now), evidence{leads: catalog.Leads{Least: a.leads.Least, Tenants: a.leads.Tenants}}) {
+		return refusal(errors.New("this cluster has groups already, from a restore with fewer advances; restore into a new store, on empty disks"))
+	}
+	return nil
 }
 
 const assumptions = `nothing was restored. The backup holds %s.
@@ -155,18 +289,7 @@ A restore is safe only if all of this is so, and it will not guess:
   2. You know the furthest that any tenant was advanced, or created above, after %s.
      Give --advanced-to TENANT=TIMESTAMP for each, or say --advanced-to none. If you do not know which tenants,
      give --advanced-to TIMESTAMP, which sets every tenant ahead for good.
-     An earlier restore that had --advanced-to is an advance too, even if it failed. If it was of another file,
-     give the value that it printed; with --dry-run it prints one again. Any advance after it counts as well.
+     An earlier restore may be an advance too. If its receipt is not beside this file, give the value that it printed.
   3. The old store's clocks were never more than %d s ahead of the new store's.
      If they were, give as --advanced-to the timestamp that they would show now,
      had they never been stopped or set right, and add --old-clocks-ahead`
-
-const advancedByRestore = `
-this restore advances every tenant: if you ever restore another backup of the old cluster, give --advanced-to %d`
-
-const advancedSomeByRestore = `
-this restore advances some tenants: if you ever restore another backup of the old cluster, give --advanced-to %v`
-
-const advancedPastTheLimit = `
-this restore amounts to an advance to %d, which a restore of another backup of the old cluster may have to refuse:
-no lower value is safe, so keep this file`

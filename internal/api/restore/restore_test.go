@@ -20,7 +20,7 @@ func TestAdviceAllowsForWhatALaterRestoreAdds(t *testing.T) {
 		{stamp.Max - stamp.Second, 0, true},
 		{5 * quarter, stamp.Max + 1, true},
 	} {
-		if advice := adviceAfterAdvance(c.after, c.leastOffset); strings.Contains(advice, "keep this file") != c.warns {
+		if advice := adviceAfter(Advances{Any: c.after}, c.leastOffset, true); strings.Contains(advice, "keep this file") != c.warns {
 			t.Errorf("with a least offset of %d, the advice is: %s", c.leastOffset, advice)
 		}
 	}

@@ -119,7 +119,8 @@ func TestATargetBelowAnArchivedOffsetDoesNotLowerIt(t *testing.T) {
 	s.do(imported(departed))
 	s.do(remove(departed))
 	b := s.backup()
-	if err := b.Advance(map[ids.TenantID]stamp.Timestamp{departed: dawn + hour/2}); err != nil {
+	b, _, err := b.WithAdvances(0, map[ids.TenantID]stamp.Timestamp{departed: dawn + hour/2})
+	if err != nil {
 		t.Fatal(err)
 	}
 	s.restoredAfter(b).serveAgain(dawn + hour)

@@ -43,6 +43,9 @@ type Backup struct {
 	// Limit is the horizon at Time. The horizon cannot have moved faster than the clock since then.
 	Time  stamp.Timestamp `cbor:"4,keyasint"`
 	Limit stamp.Timestamp `cbor:"5,keyasint"`
+	// InDoubtSince is zero, or a time since which the backup may lack commands: see outages.go. It is in the file at any
+	// cluster version, since older builds skip it, and never in the log.
+	InDoubtSince stamp.Timestamp `cbor:"95,keyasint,omitempty" since:"4"`
 
 	Groups         []SavedGroup `cbor:"6,keyasint"`
 	LastGroup      ids.GroupID  `cbor:"7,keyasint"`
@@ -64,8 +67,13 @@ type Backup struct {
 
 // Detach makes b a backup for a drill. A cluster that is restored from it has the same tenants, but does not take the old
 // cluster's place: it does not wait for it, halt it, or answer to its addresses, and its backups replace none of the old one's.
-func (b *Backup) Detach() {
-	b.Peers, b.FormerMembers, b.Predecessors, b.Term, b.Revision = nil, nil, nil, 0, 0
+// No entry has term zero. The file's digest takes the revision's place, so that a drill of another file is no repeat.
+func (b *Backup) Detach(digest uint64) {
+	b.Peers, b.FormerMembers, b.Predecessors, b.Term, b.Revision = nil, nil, nil, 0, ids.Revision(digest)
+	b.Servers, b.Groups = nil, slices.Clone(b.Groups) // Members call the servers that they have records of.
+	for i := range b.Groups {
+		b.Groups[i].Members = nil
+	}
 }
 
 // SavedGroup is a group as a backup holds it.
@@ -97,7 +105,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
 		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom, FormerMembers: c.FormerMembers, Predecessors: c.Predecessors,
-		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset, Archive: c.archive.encoded(),
+		Time: c.Time, InDoubtSince: c.inDoubtSince(), Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset, Archive: c.archive.encoded(),
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
 	}
@@ -181,9 +189,7 @@ func (b *Backup) raise(offset, advancedTo stamp.Timestamp) stamp.Timestamp {
 
 // excessLead is how much further b's limit lies beyond its time than it can under right clocks. Clocks that were once
 // ahead leave such a lead. The old cluster works it off, so each backup has its own, but a restore keeps it.
-func (b *Backup) excessLead() stamp.Timestamp {
-	return b.Limit.Past(b.Time + Lead + burst + ClockSkew + restartReserve)
-}
+func (b *Backup) excessLead() stamp.Timestamp { return LeadOfLimit(b.Limit, b.Time) }
 
 // Advances reports whether a restore of b may take tenants beyond where a restore of another backup would start them.
 func (b *Backup) Advances(advancedTo stamp.Timestamp) bool {
@@ -275,13 +281,13 @@ func badOffset(offset stamp.Timestamp) bool { return offset > stamp.Max+1 || off
 // Trim returns an operation with the same outcome as op, but without a backup's contents if this cluster already has
 // groups. Such a restore is a repeat or a mistake, and a log entry of tens of megabytes would delay every tenant.
 //
-// A backup that has been given further advances is no repeat, though its origin is the same. It is replaced with one that is refused.
+// A backup of another term, or with further advances, is no repeat, though its origin is the same. It is replaced with one that is refused.
 func (c *Catalog) Trim(op Operation) Operation {
 	switch {
 	case op.Kind == Stage && !c.isNewPart(op): // So an attempt that follows a change of leader soon gets to where the last one ended.
 		op.Backup = nil
 	case c.Initial.Groups == 0 || op.Backup == nil:
-	case c.hasOffsetsOf(op.Backup):
+	case c.isRepeatOf(op.Backup):
 		op.Backup = op.Backup.withoutContents()
 	default:
 		op.Backup = new(Backup)

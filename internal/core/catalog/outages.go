@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -14,6 +15,10 @@ const (
 	maxOutages = 16
 	// shortestOutage is below RestoreWait, for all of which a replaced cluster is stopped, and far above Lead.
 	shortestOutage = RestoreSlack
+
+	// doubtTime is how long a store must have run after an outage, before its backups vouch that it lost nothing in it.
+	// A server with a mark halts such a store in a second. This leaves time for people to notice it if there is none.
+	doubtTime = 24 * 3600 * stamp.Second
 )
 
 // Outage is a time in which the store committed nothing.
@@ -44,4 +49,21 @@ func (c *Catalog) WasOutDuringRestore(began stamp.Timestamp) bool {
 	return slices.ContainsFunc(c.Outages, func(o Outage) bool {
 		return o.From.Past(began) <= RestoreSlack && (o.To+RestoreSlack).Past(began) >= RestoreWait
 	})
+}
+
+// inDoubtSince returns the earliest time from which the catalog may lack commands, or zero. A store that has gone back to old
+// disks or snapshots writes new entries before it finds that out. The time that it has lost looks like an outage.
+func (c *Catalog) inDoubtSince() (since stamp.Timestamp) {
+	ran, until := stamp.Timestamp(0), c.Time
+	for _, o := range slices.Backward(c.Outages) {
+		ran, until = ran+until.Past(o.To), o.From
+		if ran >= doubtTime {
+			return since
+		}
+		since = min(cmp.Or(since, o.From), o.From)
+	}
+	if began := max(c.Initialized, c.Horizon.RestoredAt); len(c.Outages) == maxOutages && began != 0 { // Earlier ones have been dropped.
+		return min(since, began)
+	}
+	return since
 }
