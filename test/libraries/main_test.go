@@ -36,6 +36,7 @@ var (
 	cModes   = []drivers.Mode{drivers.Blocking, drivers.Async, drivers.Future}
 	cAddress = library{"c-address", []string{"gcc", "g++"}, cModes}
 	cThread  = library{"c-thread", cAddress.tools, cModes}
+	cLibcxx  = library{"c-libc++", []string{"gcc", "clang++"}, cModes}
 	rust     = library{"rust", []string{"rustc"}, cModes[:2]}
 	java     = library{"java", []string{"javac", "java"}, cModes[:2]}
 	all      = []library{cAddress, cThread, rust, java}

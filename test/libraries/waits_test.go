@@ -4,12 +4,14 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 	"github.com/ledgerline/tso/test/libraries/drivers"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -136,6 +138,26 @@ func TestAChildProcessNeitherTakesNorSpoilsItsParentsAnswers(t *testing.T) {
 		if call := p.call(); call.Tenant != 4 {
 			t.Errorf("the parent's connection carried %+v", call)
 		}
+	})
+}
+
+func TestAChildProcessThatHasItsParentsIDIsToldSoToo(t *testing.T) {
+	if os.Geteuid() != 0 {
+		lacking.Skip(t, "only root can make a PID namespace")
+	}
+	each(t, []library{cAddress, rust}, func(t *testing.T, l library) {
+		d, _ := l.startWithMock(t)
+		wantError(t, d.Call(drivers.Namesake, 1, 1, brief), "forked", final, "parent")
+	})
+}
+
+// Libraries for C++ differ in what a unique_ptr holds while its deleter runs.
+func TestACallbackMayRetryWhileItsClientIsDestroyed(t *testing.T) {
+	each(t, []library{cAddress, cLibcxx}, func(t *testing.T, l library) {
+		d := l.start(t, newSocket(t), 0)
+		retried := d.Call(drivers.Retrying, 1, 1, ample)
+		d.CloseClient()
+		wantError(t, retried, "closed", final, "closed")
 	})
 }
 

@@ -57,12 +57,24 @@ class Client {
 public:
     // See tso_open. Throws std::system_error.
     explicit Client(const std::string &socket_path, std::uint64_t cluster = 0)
-        : client_(tso_open(socket_path.c_str(), cluster), tso_close) {
+        : client_(tso_open(socket_path.c_str(), cluster)) {
         if (!client_) {
             int error = errno;
             throw std::system_error(error, std::generic_category(), "tso: " + socket_path);
         }
     }
+
+    Client(Client &&other) noexcept : client_(std::exchange(other.client_, nullptr)) {}
+
+    Client &operator=(Client &&other) noexcept {
+        if (this != &other) {
+            tso_close(client_);
+            client_ = std::exchange(other.client_, nullptr);
+        }
+        return *this;
+    }
+
+    ~Client() { tso_close(client_); }
 
     // Takes one timestamp, or throws an Error.
     Timestamp next(std::uint64_t tenant, Timeout timeout = default_timeout) const {
@@ -108,7 +120,7 @@ public:
     }
 
     // The client, for the functions of tso.h.
-    tso_client *handle() const noexcept { return client_.get(); }
+    tso_client *handle() const noexcept { return client_; }
 
 private:
     template <class Callback>
@@ -127,7 +139,8 @@ private:
         return static_cast<std::uint32_t>(std::clamp(timeout, Timeout::zero(), Timeout{TSO_MAX_TIMEOUT_MS}).count());
     }
 
-    std::unique_ptr<tso_client, void (*)(tso_client *)> client_;
+    // Callbacks use it while tso_close runs, by when a unique_ptr may already be null.
+    tso_client *client_;
 };
 
 } // namespace tso

@@ -12,6 +12,7 @@
 #include <semaphore.h>
 #include <signal.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <time.h>
@@ -43,7 +44,7 @@ struct waiter {
 
 struct tso_client {
     struct sockaddr_un address;
-    pid_t process;
+    pid_t *process; /* See `note_process`. */
     pthread_t thread;
     int alarm; /* An eventfd that wakes the thread. */
 
@@ -296,10 +297,23 @@ static bool await_work(tso_client *c) {
     return (waits[1].revents & ~POLLOUT) != 0;
 }
 
+/* Returns this process's ID, in memory that every child gets as zeros: a child in a new PID namespace can have its
+ * parent's ID. */
+static pid_t *note_process(void) {
+    pid_t *process = mmap(NULL, sizeof *process, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (process == MAP_FAILED) return NULL;
+    madvise(process, sizeof *process, MADV_WIPEONFORK); /* It is only advice: the IDs are compared all the same. */
+    *process = getpid();
+    return process;
+}
+
+static bool is_inherited(const tso_client *c) { return *c->process != getpid(); }
+
 /* A child process may call this too, and there the lock can be in any state. */
 static void free_client(tso_client *c) {
     if (c->socket >= 0) close(c->socket);
     close(c->alarm);
+    if (c->process) munmap(c->process, sizeof *c->process);
     free(c->calls.slots);
     free(c);
 }
@@ -349,13 +363,13 @@ tso_client *tso_open(const char *socket_path, uint64_t cluster) {
     if (!c) return NULL;
     c->address = address;
     c->cluster = cluster;
-    c->process = getpid();
+    c->process = note_process();
     c->earliest_ns = NEVER;
     c->socket = -1;
     pthread_mutex_init(&c->lock, NULL);
     pthread_cond_init(&c->released, NULL);
     c->alarm = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
-    int error = c->alarm < 0 ? errno : start_thread(c);
+    int error = !c->process || c->alarm < 0 ? errno : start_thread(c);
     if (error != 0) {
         free_client(c);
         errno = error;
@@ -366,7 +380,7 @@ tso_client *tso_open(const char *socket_path, uint64_t cluster) {
 
 void tso_close(tso_client *c) {
     if (!c) return;
-    if (c->process == getpid()) {
+    if (!is_inherited(c)) {
         pthread_mutex_lock(&c->lock);
         c->closing = true;
         wake(c);
@@ -401,7 +415,7 @@ static int defer_cancellation(void) {
 
 static tso_result call_async(tso_client *c, uint8_t kind, struct call call, uint32_t timeout_ms) {
     /* A child would write IDs that its parent also uses, on the parent's connection. */
-    if (c->process != getpid()) return failure(TSO_FORKED);
+    if (is_inherited(c)) return failure(TSO_FORKED);
     if (kind != frame_kind(call.count) || call.count > TSO_MAX_COUNT) return failure(TSO_INVALID);
     if (timeout_ms == 0) return failure(TSO_TIMED_OUT);
     call.deadline_ns = now_ns() + least(timeout_ms, TSO_MAX_TIMEOUT_MS) * MILLISECOND_NS;
@@ -415,7 +429,7 @@ static tso_result call_async(tso_client *c, uint8_t kind, struct call call, uint
 }
 
 static tso_result call_and_wait(tso_client *c, uint8_t kind, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
-    if (pthread_equal(pthread_self(), c->thread) && c->process == getpid()) return failure(TSO_IN_CALLBACK);
+    if (pthread_equal(pthread_self(), c->thread) && !is_inherited(c)) return failure(TSO_IN_CALLBACK);
     int cancellation = defer_cancellation();
     struct waiter waiter;
     sem_init(&waiter.ended, 0, 0);

@@ -1,11 +1,11 @@
 use std::future::Future;
 use std::panic::{self, AssertUnwindSafe};
 use std::pin::Pin;
-use std::process;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 
+use crate::process::Process;
 use crate::{Error, ErrorKind, Timestamp};
 
 pub(crate) type Outcome = Result<Values, Error>;
@@ -28,7 +28,7 @@ struct Slot {
 #[must_use = "the call takes timestamps whether or not anybody reads them"]
 pub struct Call {
     slot: Arc<Mutex<Slot>>,
-    pub(crate) process: u32,
+    pub(crate) process: Process,
 }
 
 /// The right to end a call.
@@ -37,7 +37,7 @@ pub(crate) struct Ending(Arc<Mutex<Slot>>);
 impl Call {
     pub(crate) fn new() -> (Self, Ending) {
         let slot = Arc::<Mutex<Slot>>::default();
-        (Self { slot: slot.clone(), process: process::id() }, Ending(slot))
+        (Self { slot: slot.clone(), process: Process::current() }, Ending(slot))
     }
 
     pub(crate) fn failed(why: ErrorKind) -> Self {
@@ -62,7 +62,7 @@ impl Call {
     }
 
     fn poll_outcome(&self, waker: &Waker) -> Poll<Outcome> {
-        if process::id() != self.process {
+        if Process::current() != self.process {
             return Poll::Ready(Err(ErrorKind::Forked.into())); // The parent gets the timestamp.
         }
         let mut slot = self.slot.lock().unwrap();

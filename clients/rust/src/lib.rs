@@ -10,6 +10,7 @@ mod connection;
 mod error;
 mod frame;
 mod poll;
+mod process;
 mod shared;
 
 use std::os::unix::net::SocketAddr;

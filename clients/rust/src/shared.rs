@@ -10,10 +10,11 @@ use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use std::{array, mem, process};
+use std::{array, mem};
 
 use crate::call::{Ending, Outcome};
 use crate::frame::{self, Request};
+use crate::process::Process;
 use crate::{poll, Call, ErrorKind, MAX_COUNT, MAX_TIMEOUT};
 
 const MAX_CALLS: usize = 65_536;
@@ -87,7 +88,7 @@ pub(crate) struct Shared {
     state: Mutex<State>,
     /// A byte that is written here wakes the thread.
     alarm: UnixStream,
-    process: u32,
+    process: Process,
 }
 
 /// Returns whether a socket that gave this error can still be used.
@@ -105,7 +106,7 @@ pub(crate) fn unlock_and_wake_callers(mut state: Locked<'_>) {
 
 impl Shared {
     pub fn new(alarm: UnixStream) -> Self {
-        Self { state: Mutex::default(), alarm, process: process::id() }
+        Self { state: Mutex::default(), alarm, process: Process::current() }
     }
 
     pub fn lock(&self) -> Locked<'_> {
@@ -161,7 +162,7 @@ impl Shared {
     }
 
     pub fn close(&self) {
-        if process::id() != self.process {
+        if Process::current() != self.process {
             return; // In a child there is no thread, and the lock can be in any state.
         }
         let mut state = self.lock();

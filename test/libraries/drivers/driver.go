@@ -39,11 +39,13 @@ const (
 	Interrupted Mode = "interrupted" // A blocking call, by a Java thread that has been interrupted.
 	Inherited   Mode = "inherited"   // A blocking call by a child process, which then closes its parent's client.
 	Reopened    Mode = "reopened"    // A blocking call by a child process, with a client of its own.
+	Namesake    Mode = "namesake"    // As Inherited, but parent and child each have ID 1, in PID namespaces of their own.
+	Retrying    Mode = "retrying"    // A call whose callback, in C++, repeats it.
 	Min         Mode = "min"         // A call for bounds, whose tenant and count are ignored. Every driver has this and the next.
 	Max         Mode = "max"
 )
 
-// Build builds a driver. The kinds are c, c-address, c-thread, rust and java, and root is the repository's.
+// Build builds a driver. The kinds are c, c-address, c-thread, c-libc++, rust and java, and root is the repository's.
 func Build(root, kind, program string) error {
 	out, err := exec.Command(filepath.Join(root, "test/libraries/testdata/build"), kind, program).CombinedOutput()
 	if err != nil {

@@ -1,4 +1,7 @@
 // The driver of clients/c. ../drivers/driver.go has its commands.
+#include <sched.h>
+#include <signal.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -93,6 +96,22 @@ tso::Timestamp load(const tso::Client &client, std::istream &words) {
     return 0;
 }
 
+// Does some work in the first process of a new PID namespace, which is ended if it hangs.
+void as_process_1(const std::function<void()> &work) {
+    int status;
+    if (fork() == 0) {
+        alarm(30);
+        if (unshare(CLONE_NEWPID) != 0) _exit(1);
+        if (fork() == 0) {
+            prctl(PR_SET_PDEATHSIG, SIGKILL);
+            work();
+            _exit(0);
+        }
+        _exit(wait(&status) < 0 || status != 0);
+    }
+    if (wait(&status) < 0 || status != 0) _exit(1);
+}
+
 } // namespace
 
 int main(int, char **argv) {
@@ -127,6 +146,15 @@ int main(int, char **argv) {
             });
         } else if (mode == "future") {
             in_thread(tag, [future = client->reserve_async(tenant, count, timeout).share()] { return future.get(); });
+        } else if (mode == "namesake") {
+            as_process_1([&] {
+                tso::Client own(argv[1]);
+                as_process_1([&] { reply(tag, [&] { return own.reserve(tenant, count, timeout); }); });
+            });
+        } else if (mode == "retrying") {
+            client->reserve_async(tenant, count, timeout, [=, &same = *client](tso_result) {
+                reply(tag, [&] { return same.reserve_async(tenant, count, timeout).get(); });
+            });
         } else if (mode == "inherited" || mode == "reopened") {
             if (fork() == 0) {
                 if (mode == "reopened") client.emplace(argv[1]);

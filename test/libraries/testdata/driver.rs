@@ -13,6 +13,9 @@ use tso::{Client, Error, Timestamp};
 extern "C" {
     fn fork() -> i32;
     fn wait(status: *mut i32) -> i32;
+    fn unshare(flags: i32) -> i32;
+    fn alarm(seconds: u32) -> u32;
+    fn prctl(option: i32, ...) -> i32;
 }
 
 /// A task of an executor that has one thread.
@@ -100,6 +103,21 @@ fn in_child(work: impl FnOnce()) {
     assert!(unsafe { wait(&mut status) } > 0 && status == 0);
 }
 
+/// Does some work in the first process of a new PID namespace, which is ended if it hangs.
+fn as_process_1(work: impl FnOnce()) {
+    const CLONE_NEWPID: i32 = 0x2000_0000;
+    const PR_SET_PDEATHSIG: i32 = 1;
+    const SIGKILL: usize = 9;
+    in_child(|| {
+        // SAFETY: none of these calls takes a pointer.
+        assert!(unsafe { alarm(30) == 0 && unshare(CLONE_NEWPID) == 0 });
+        in_child(|| {
+            assert!(unsafe { prctl(PR_SET_PDEATHSIG, SIGKILL) } == 0);
+            work();
+        });
+    });
+}
+
 fn main() {
     let args: Vec<String> = env::args().collect();
     let mut client = Some(Arc::new(Client::with_cluster(&args[1], args[2].parse().unwrap()).unwrap()));
@@ -129,6 +147,10 @@ fn main() {
             "min" => reply(&tag, own.bounds(timeout).map(|bounds| bounds.min)),
             "max" => reply(&tag, own.bounds(timeout).map(|bounds| bounds.max)),
             "inherited" => in_child(|| reply(&tag, client.take().unwrap().reserve(tenant, count, timeout))),
+            "namesake" => as_process_1(|| {
+                let own = Client::new(&args[1]).unwrap();
+                as_process_1(|| reply(&tag, own.reserve(tenant, count, timeout)));
+            }),
             "reopened" => in_child(|| reply(&tag, Client::new(&args[1]).unwrap().reserve(tenant, count, timeout))),
             _ => {
                 let call = own.reserve_async(tenant, count, timeout);

@@ -1,6 +1,6 @@
 package com.ledgerline.tso;
 
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 
 /** A call that is under way. */
 final class Call {
@@ -9,9 +9,13 @@ final class Call {
     final int count;
     /** By {@link Connection#now}. */
     final long deadlineNanos;
-    /** Whether the program has the future, and may have chained its own code to it. */
-    final boolean exposed;
-    final CompletableFuture<Timestamp> future = new CompletableFuture<>();
+    /** Null in a blocking call. The program may have chained its own code to it. */
+    final Pending future;
+    /**
+     * Opens once the outcome is known, or the program has completed the future. Callers wait here, and not for a future,
+     * whose {@code get} runs other tasks of the caller's pool: inside whatever locks the caller holds.
+     */
+    final CountDownLatch ended = new CountDownLatch(1);
 
     /** Why the agent has given up, if it has. */
     int reason;
@@ -19,19 +23,22 @@ final class Call {
     boolean woken;
     /** Its caller waits for it no longer. */
     boolean resumed;
+    /** When it was given to the {@link Completer}. */
+    long queuedNanos;
     long first;
     /** Of bounds, whose minimum is {@code first}. */
     long max;
     TsoException failure;
 
-    Call(long tenant, int count, long deadlineNanos, boolean exposed) {
+    Call(long tenant, int count, long deadlineNanos, boolean async) {
         this.tenant = tenant;
         this.count = count;
         this.deadlineNanos = deadlineNanos;
-        this.exposed = exposed;
+        this.future = async ? new Pending(this) : null;
     }
 
-    void complete() {
+    /** Runs the program's stages, unless that has been done. {@code ended} must be open. */
+    void completeFuture() {
         if (failure == null) {
             future.complete(new Timestamp(first));
         } else {

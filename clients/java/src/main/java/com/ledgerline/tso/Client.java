@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 
 /**
  * A client of the timestamp oracle, through the Unix socket of {@code tso agent}.
@@ -98,13 +97,15 @@ public final class Client implements AutoCloseable {
 
     private Timestamp await(Call call) throws TsoException, InterruptedException {
         try {
-            return call.future.get();
-        } catch (ExecutionException e) {
-            throw (TsoException) e.getCause().fillInStackTrace();
+            call.ended.await();
         } finally {
             connection.wakeCallers(Connection.WAKES_PER_CALLER);
             connection.resume(call);
         }
+        if (call.failure != null) {
+            throw (TsoException) call.failure.fillInStackTrace();
+        }
+        return new Timestamp(call.first);
     }
 
     /**
@@ -145,12 +146,12 @@ public final class Client implements AutoCloseable {
         return count;
     }
 
-    private Call begin(long tenant, int count, Duration timeout, boolean exposed) throws TsoException {
+    private Call begin(long tenant, int count, Duration timeout, boolean async) throws TsoException {
         if (timeout.isNegative() || timeout.isZero()) {
             throw new TsoException(Kind.TIMED_OUT);
         }
         Duration allowed = timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT;
-        Call call = new Call(tenant, count, Connection.now() + allowed.toNanos(), exposed);
+        Call call = new Call(tenant, count, Connection.now() + allowed.toNanos(), async);
         connection.begin(call);
         return call;
     }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -71,6 +71,8 @@ final class Connection {
     private final Queue<Call> unwoken = new ConcurrentLinkedQueue<>();
 
     private final ReentrantLock lock = new ReentrantLock();
+    /** See {@link #acquire}. */
+    private final Object gate = new Object();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     /** It only rises, so no two calls of a client ever share an ID. */
     private long lastId;
@@ -94,14 +96,18 @@ final class Connection {
     private IOException dialError;
     /** Calls to complete once the lock has been released. */
     private final List<Call> ended = new ArrayList<>();
-    /** It runs the program's code. Its threads are daemons, and it adds one for each that waits for a future. */
-    private final ForkJoinPool completer = new ForkJoinPool(Runtime.getRuntime().availableProcessors(),
-            ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    private final Completer completer;
+    /** The completer has calls queued, and must be tended. */
+    private boolean completing;
 
     private Connection(UnixDomainSocketAddress address, long cluster) throws IOException {
         this.address = address;
         this.cluster = cluster;
         this.selector = Selector.open();
+        this.completer = new Completer(call -> {
+            resume(call);
+            call.completeFuture();
+        });
     }
 
     static Connection start(UnixDomainSocketAddress address, long cluster) throws IOException {
@@ -121,7 +127,11 @@ final class Connection {
         return (nanos + MILLISECOND - 1) / MILLISECOND;
     }
 
-    /** Takes the lock. Callers that parked for it would each be woken only once the one before had run. */
+    /**
+     * Takes the lock. Callers that parked for it would each be woken only once the one before had run. A virtual thread
+     * that must park does so within a monitor, where Java 21 leaves it its carrier. Otherwise it might get none again,
+     * since callers that wait within their own monitors can hold them all, and everybody would be queued behind it.
+     */
     private void acquire() {
         for (int i = 0; i < LOCK_TRIES; i++) {
             if (!lock.isLocked() && lock.tryLock()) {
@@ -129,7 +139,9 @@ final class Connection {
             }
             Thread.onSpinWait();
         }
-        lock.lock();
+        synchronized (gate) {
+            lock.lock();
+        }
     }
 
     void begin(Call call) throws TsoException {
@@ -170,7 +182,7 @@ final class Connection {
             if (call == null) {
                 return;
             }
-            call.complete();
+            call.ended.countDown();
         }
     }
 
@@ -204,12 +216,23 @@ final class Connection {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally { // However the thread ends, no call is left to wait for it.
+            endAllCalls();
+            while (completer.tend()) {
+                LockSupport.parkNanos(MILLISECOND);
+            }
+            completer.close();
+        }
+    }
+
+    /** It releases the lock. */
+    private void endAllCalls() {
+        try {
             closing = true;
             lastWritten = lastId;
             disconnect(Kind.CLOSED);
             deliver();
+        } finally {
             lock.unlock();
-            completer.shutdown();
         }
     }
 
@@ -276,6 +299,7 @@ final class Connection {
         }
         long until = Math.min(earliest, wantsConnection() ? nextDial : NEVER);
         until = Math.min(until, gatherUntil != 0 ? gatherUntil : NEVER);
+        until = Math.min(until, completing ? now() + MILLISECOND : NEVER);
         long timeoutMillis = until == NEVER ? 0 : Math.max(1, ceilingMillis(until - now()));
         asleep = true;
         lock.unlock();
@@ -433,17 +457,16 @@ final class Connection {
         lock.unlock();
         try {
             for (Call call : ended) {
-                if (call.exposed) {
-                    completer.execute(() -> {
-                        resume(call);
-                        call.complete();
-                    });
+                if (call.future != null) {
+                    call.ended.countDown();
+                    completer.add(call);
                 } else {
                     unwoken.add(call);
                 }
             }
             ended.clear();
             wakeCallers(Integer.MAX_VALUE);
+            completing = completer.tend();
         } finally {
             acquire();
         }

@@ -1,0 +1,75 @@
+package libraries
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/lacking"
+	"github.com/ledgerline/tso/internal/net/frame"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// runScenario runs one of those in testdata/Threads.java, against a mock that serves every call.
+func runScenario(t *testing.T, jvm, scenario string) {
+	need(t, jvm)
+	each(t, []library{java}, func(t *testing.T, l library) {
+		socket := newSocket(t)
+		go listen(t, socket).serveAll()
+		// The common pool has threads of its own only if the machine seems to have three cores.
+		cmd := exec.CommandContext(rig.Deadline(t, 2*rig.Patience), jvm,
+			"-XX:-UsePerfData", "-XX:ActiveProcessorCount=3", "-cp", assert.Must(l.program())+".d", "Threads", socket, scenario)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, out)
+		}
+	})
+}
+
+func (m mock) serveAll() {
+	conn, err := m.Accept()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	var f frame.Frame
+	calls := bufio.NewReader(conn)
+	io.ReadFull(calls, f[:]) // If it fails, so does the next.
+	hello, _ := frame.ParseHello(&f)
+	conn.Write(hello.Welcome().Append(nil))
+	for first := uint64(1); ; first++ {
+		if _, err := io.ReadFull(calls, f[:]); err != nil {
+			return
+		}
+		call, _ := frame.ParseCall(&f)
+		conn.Write(issued(call, first).Append(nil))
+	}
+}
+
+func TestAJavaCallerRunsNoOtherTaskInsideItsLock(t *testing.T) {
+	for _, way := range []string{"blocking", "future", "stage"} {
+		t.Run(way, func(t *testing.T) { runScenario(t, "java", "commits-"+way) })
+	}
+}
+
+func TestJavaStagesMayWaitForCallsUnderOneLock(t *testing.T) {
+	for _, way := range []string{"future", "stage"} {
+		t.Run(way, func(t *testing.T) { runScenario(t, "java", "stages-"+way) })
+	}
+}
+
+func TestAJavaClientServesOnWhileNoThreadCanBeStarted(t *testing.T) {
+	runScenario(t, "java", "no-threads")
+}
+
+// Java 21 is the one release with long support in which a monitor ties a virtual thread to its carrier.
+func TestVirtualThreadsMayCallWithinMonitors(t *testing.T) {
+	home := os.Getenv("JAVA_21_HOME")
+	if home == "" {
+		lacking.Skip(t, "JAVA_21_HOME names no JDK")
+	}
+	runScenario(t, filepath.Join(home, "bin", "java"), "virtual")
+}
