@@ -44,6 +44,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 - [One append-only file as the disk](decisions/disk.md)
 - [A member takes its room beforehand](decisions/room-beforehand.md)
+- [The disk can ask for the whole log](decisions/log-from-memory.md)
 - [A member that cannot save grants to servers that register later](decisions/later-servers.md)
 - [How a member comes back](decisions/rejoining.md) †
 - [A limit on how fast ceilings rise](decisions/horizon.md) †
@@ -288,6 +289,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Full, slow and failing disks
 
+- [Members confirmed commands into deleted files](bugs/saves-into-deleted-files.md)
+- [A full volume failed saves, though the member had taken its room](bugs/room-had-two-owners.md)
+- [A server never tried a failed save of its file again](bugs/server-file-not-retried.md)
 - [A record whose sync had failed could be read by the next process](bugs/failed-sync-left-its-record.md)
 - [`tso status` said "All is well" while a member could not save](bugs/status-hid-a-full-disk.md)
 - [Restarting a member while disks were full stopped all service](bugs/restart-on-full-disks.md)

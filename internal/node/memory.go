@@ -146,13 +146,20 @@ func (f memoryFiles) save(memory server.Memory) (path string, err error) {
 	return "", errors.Join(failures...)
 }
 
-// keep saves each new Memory until ctx ends.
+// holds reports whether a server that started now would read a Memory's mark and offset from a file.
+func holds(path string, memory server.Memory) bool {
+	found, err := readMemory(path)
+	return err == nil && found.Mark == memory.Mark && found.Offset == memory.Offset
+}
+
+// keep saves each new Memory until ctx ends. It saves one again if that failed, or if its file has been lost since.
 func (f memoryFiles) keep(ctx context.Context, current func() server.Memory) {
 	var tried server.Memory
 	var lastPath string // Empty after a failure.
 	for ticks := time.Tick(server.SaveInterval); ctx.Err() == nil; <-ticks {
 		memory := current()
-		if memory.Mark == tried.Mark && memory.Offset == tried.Offset || memory.Mark == (catalog.Mark{}) {
+		saved := memory.Mark == tried.Mark && memory.Offset == tried.Offset && holds(lastPath, tried)
+		if saved || memory.Mark == (catalog.Mark{}) {
 			continue
 		}
 		path, err := f.save(memory)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
@@ -94,4 +95,28 @@ func TestServerReadsNoFileThatAnotherUserPutInAPublicDirectory(t *testing.T) {
 		lacking.Skip(t, "the right to give a file away")
 	}
 	expectClusters(t, f, 1)
+}
+
+// No new mark comes while the store is down, which is when the file matters.
+func TestMemoryIsSavedAgainAfterAFailureAndAfterItsFileIsDeleted(t *testing.T) {
+	state := filepath.Join(t.TempDir(), "state")
+	assert.NoError(os.WriteFile(state, nil, 0o600))
+	f := memoryFiles{[]string{filepath.Join(state, "tso")}, "a:1", quiet}
+	turns, ended := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(ended)
+		f.keep(t.Context(), func() server.Memory {
+			<-turns
+			return server.Memory{Cluster: 1, Mark: catalog.Mark{Digest: 7}}
+		})
+	}()
+	t.Cleanup(func() { close(turns); <-ended })
+	for range 2 { // At first a file is in the directory's way, and then the directory is deleted.
+		turns <- struct{}{}
+		turns <- struct{}{}
+		assert.NoError(os.Rename(state, filepath.Join(t.TempDir(), "gone")))
+		turns <- struct{}{}
+		turns <- struct{}{}
+		expectClusters(t, f, 1)
+	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -82,9 +83,16 @@ func (n *memberNode) shareChain(ctx context.Context) {
 
 // saveSecrets keeps a file up to date, until ctx ends. Nothing waits for it.
 func (n *memberNode) saveSecrets(ctx context.Context, path string) {
-	write := func(file []byte) error { return overwrite(path, file) }
+	latest, _ := os.ReadFile(path)
+	write := func(file []byte) error {
+		latest = file
+		return overwrite(path, file)
+	}
 	for failing := false; path != "" && ctx.Err() == nil; {
 		changed, err := n.keyring.SaveIfChanged(write)
+		if found, _ := os.ReadFile(path); err == nil && latest != nil && !bytes.Equal(found, latest) && n.saving() {
+			err = write(latest) // Something has deleted or changed it.
+		}
 		if err != nil && !failing {
 			n.log.Warn("cannot save the tickets' secrets; this member will keep trying", "reason", err)
 		}
@@ -95,6 +103,12 @@ func (n *memberNode) saveSecrets(ctx context.Context, path string) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// saving reports whether the member's saves succeed, and so whether the data directory is still its own.
+func (n *memberNode) saving() (ok bool) {
+	n.do(func(clock.Instant) { ok = n.member.Saving() == nil })
+	return ok
 }
 
 // overwrite writes a file in the room that it has, so that it works on a full volume. A power cut may leave the file damaged.

@@ -7,12 +7,22 @@ import (
 )
 
 // SyncData is like file.Sync, but leaves out the file's times. After bytes were only overwritten, that spares the file system's journal.
-func SyncData(file *os.File) error {
-	if err := syscall.Fdatasync(int(file.Fd())); err != nil {
-		return &fs.PathError{Op: "sync", Path: file.Name(), Err: err}
-	}
-	return nil
-}
+func SyncData(file *os.File) error { return call("sync", file, syscall.Fdatasync) }
 
 // Allocate gives a file room for size bytes, without writing them.
-func Allocate(file *os.File, size int64) error { return syscall.Fallocate(int(file.Fd()), 0, 0, size) }
+func Allocate(file *os.File, size int64) error {
+	return call("allocate", file, func(fd int) error { return syscall.Fallocate(fd, 0, 0, size) })
+}
+
+// call makes a system call on a file, and repeats it if a signal interrupts it.
+func call(name string, file *os.File, op func(fd int) error) error {
+	for {
+		switch err := op(int(file.Fd())); err {
+		case nil:
+			return nil
+		case syscall.EINTR:
+		default:
+			return &fs.PathError{Op: name, Path: file.Name(), Err: err}
+		}
+	}
+}

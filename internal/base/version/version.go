@@ -97,6 +97,9 @@ const (
 
 // The rules that begin at the fourth version.
 const (
+	// LostLogs makes a member tell the others that its log was deleted or changed while it ran.
+	LostLogs = Fourth
+
 	// CarriedCommands makes the catalog carry a command to its end once it has accepted it, and tell a retry only how it went.
 	CarriedCommands = Fourth
 

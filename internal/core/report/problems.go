@@ -96,6 +96,7 @@ func (r Status) problems() []string {
 		return pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.State == state })
 	}
 	cannotSave := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.CannotSave })
+	lostLog := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.LostLog })
 	stuck := pick(r.Transfers, func(t Transfer) (ids.GroupID, bool) { return t.Source, t.Age() > StuckAfter })
 	remedy := "The balancer replaces one that has been down for 10 s."
 	if len(servers("alive")) < 2 {
@@ -110,6 +111,7 @@ func (r Status) problems() []string {
 	note(&p, "Running but unable to serve: %s. Check the network and DNS between it and the store, and the log there.", "server", servers("unready"))
 	note(&p, "Unreachable: %s. Restart with the same command line; if it runs, check the network and DNS.", "store member", members("unreachable"))
 	note(&p, "Cannot save: %s. The disk there is full, failing or hung. Make room or replace it, and stop or remove no other member meanwhile.", "store member", cannotSave)
+	note(&p, "Log lost while running: %s. Something has lately deleted, changed or hidden its files, and it saves them again from memory. Find and stop that; its own log says more.", "store member", lostLog)
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
 	if r.Store.MemberChange == "" {
 		note(&p, "Half added: %s. Repeat `tso member add` or `replace`, or call it off with `tso member remove`.", "store member", members("joining"))

@@ -88,6 +88,7 @@ type Member struct {
 	Reachable     bool        `json:"reachable"`
 	State         string      `json:"state"`                 // One of MemberStates, "joining" or "leaving".
 	CannotSave    bool        `json:"cannot_save,omitempty"` // Reachable, but a save has been stuck for seconds.
+	LostLog       bool        `json:"lost_log,omitempty"`    // Its log has lately been deleted or changed. Of others, known from cluster version 4.
 	Strict        bool        `json:"strict,omitempty"`      // It runs with --strict. Known from cluster version 3.
 	version.Build             // Zero if the reporter has not heard from the member.
 }

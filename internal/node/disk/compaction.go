@@ -2,9 +2,6 @@ package disk
 
 import (
 	"errors"
-	"io"
-	"os"
-	"slices"
 
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -14,62 +11,57 @@ import (
 // So a compaction goes to the spare file in the background, while saves go on in the old one.
 // A later save copies their records across, and swaps the files. Until then the old file is the log, and lacks nothing.
 
-// syncBytes is how much of a snapshot is written between syncs. A file system may make the log's own sync wait for all of that.
-const syncBytes = 1 << 20
-
 // compaction is a new file that is being written.
 type compaction struct {
 	from int64         // The size of the old file when the snapshot was taken. The records after that must be copied.
-	done chan struct{} // Closed once the fields below are set.
+	had  int64         // The length of the spare file then.
+	done chan struct{} // Closed once the fields below may be used.
 
-	file       *os.File
-	size, room int64
-	unsynced   int
-	err        error
+	file     *logFile
+	unsynced int
+	err      error
 }
 
-// compactInBackground takes a compaction off the front of some writes, and begins it unless another is under way.
-func (d *Disk) compactInBackground(writes []raftlog.Write) (rest []raftlog.Write) {
-	if len(writes) == 0 || !writes[0].Compacts || d.size == 0 {
-		return writes
+// beginCompaction begins to write a snapshot of all that has been saved, unless a compaction is under way.
+func (d *Disk) beginCompaction(w raftlog.Write) {
+	if d.compaction != nil {
+		return
 	}
-	if d.compaction == nil && !d.dirty {
-		d.compaction = &compaction{from: d.size, done: make(chan struct{})}
-		go d.compaction.write(d.openSpare, writes[0])
+	d.file.Tried = d.file.Used
+	spare, err := d.takeSpare()
+	if err != nil {
+		d.noteFailedCompaction(err)
+		return
 	}
-	return writes[1:]
+	c := &compaction{from: d.file.Used, had: spare.Held, done: make(chan struct{}), file: spare}
+	d.compaction = c
+	go func() {
+		defer close(c.done)
+		c.err = spare.fill(w, c.syncIfDue)
+	}()
 }
 
-func (c *compaction) write(open func() (*os.File, error), w raftlog.Write) {
-	defer close(c.done)
-	c.file, c.err = open()
-	if c.err == nil {
-		c.err = c.fill(w)
+// compactIfLow begins a compaction if the log's room runs low, or the last one failed.
+func (d *Disk) compactIfLow() {
+	if d.compaction != nil || !d.file.Low(d.compactionFailed) {
+		return
 	}
-}
-
-func (c *compaction) fill(w raftlog.Write) error {
-	head, data := raftlog.EncodeApart(w)
-	c.size, c.room = int64(len(head)+len(data)), roomFor(len(data))
-	for _, piece := range slices.AppendSeq([][]byte{head}, slices.Chunk(data, syncBytes)) {
-		_, err := c.file.Write(piece)
-		if err := errors.Join(err, c.syncIfDue(len(piece))); err != nil {
-			return err
-		}
+	if w, err := d.Saved(); err == nil {
+		d.beginCompaction(w)
 	}
-	return errors.Join(pad(c.file, c.size, c.room, c.syncIfDue), durable.SyncData(c.file))
 }
 
 func (c *compaction) syncIfDue(written int) error {
 	c.unsynced += written
-	if c.unsynced < syncBytes {
+	if c.unsynced < pieceBytes {
 		return nil
 	}
 	c.unsynced = 0
-	return durable.SyncData(c.file)
+	return durable.SyncData(c.file.File)
 }
 
-// finishCompaction makes the new file the log, if its snapshot has been written. A failure costs only space until the next compaction.
+// finishCompaction makes the new file the log, if its snapshot has been written. Both files then hold all that has been saved,
+// so a failure loses nothing.
 func (d *Disk) finishCompaction() {
 	c := d.compaction
 	if c == nil {
@@ -85,18 +77,32 @@ func (d *Disk) finishCompaction() {
 		err = d.takeOver(c)
 	}
 	if err != nil {
-		d.log.Warn("cannot compact the log; is the disk full? This member will try again later", "error", err)
+		d.noteFailedCompaction(err)
 		d.abandonCompaction()
 	}
 }
 
 func (d *Disk) takeOver(c *compaction) error {
-	later, err := io.Copy(io.NewOffsetWriter(c.file, c.size), io.NewSectionReader(d.file, c.from, d.size-c.from))
-	if err := errors.Join(err, durable.SyncData(c.file)); err != nil {
+	if err := c.file.verify(); err != nil {
+		return err
+	}
+	later := make([]byte, d.file.Used-c.from)
+	if _, err := d.file.ReadAt(later, c.from); err != nil {
+		return err
+	}
+	if err := errors.Join(c.file.add(later), c.file.noteOwnChange(), durable.SyncData(c.file.File)); err != nil {
+		return err
+	}
+	if err := errors.Join(d.file.verify(), d.checkSpare(c.file), d.checkName()); err != nil {
 		return err
 	}
 	d.compaction = nil
-	return d.swap(c.file, c.size+later, c.room) // Both files hold all that has been saved.
+	return d.swap(c.file)
+}
+
+func (d *Disk) noteFailedCompaction(err error) {
+	d.log.Warn("cannot compact the log; is the disk full? This member will try again later", "error", err)
+	d.compactionFailed = true
 }
 
 func (d *Disk) abandonCompaction() {
@@ -105,9 +111,6 @@ func (d *Disk) abandonCompaction() {
 		return
 	}
 	<-c.done
-	if c.file != nil {
-		c.file.Close()
-		d.keepSpare()
-	}
+	d.dropSpare(c.file, c.had)
 	d.compaction = nil
 }

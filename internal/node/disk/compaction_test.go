@@ -66,12 +66,12 @@ func TestACompactionDoesNotReplaceALaterSnapshot(t *testing.T) {
 func TestACompactionThatFailsLosesNothing(t *testing.T) {
 	d, release := compacting(t)
 	release()
-	assert.NoError(d.compaction.file.Truncate(2 * d.room))
+	assert.NoError(d.compaction.file.Truncate(2 * d.file.Wanted()))
 	d.compaction.file.Close()
 	assert.NoError(d.Save(entryAt(4)))
 	assert.NoError(d.Save(entryAt(5)))
 	expectLog(t, d, "old", 5)
-	if assert.Must(os.Stat(d.path(spareName))).Size() > d.room {
+	if assert.Must(os.Stat(d.path(spareName))).Size() > d.file.Wanted() {
 		t.Error("the unfinished file takes up more than a spare file's room")
 	}
 }

@@ -49,7 +49,7 @@ func plant(t *testing.T, dir string, file []byte) string {
 // wantLog demands that the log holds some records, and after them only zeros.
 func wantLog(t *testing.T, d *Disk, want []byte) {
 	t.Helper()
-	wantFile(t, d.dir, logName, append(want, make([]byte, int(d.room)-len(want))...))
+	wantFile(t, d.dir, logName, append(want, make([]byte, int(d.file.Wanted())-len(want))...))
 }
 
 func wantFile(t *testing.T, dir, name string, want []byte) {
@@ -71,7 +71,8 @@ func TestSavedWritesSurviveARestartHoweverTheyWereBatched(t *testing.T) {
 func TestASnapshotReplacesTheLogButKeepsTheVote(t *testing.T) {
 	d := open(t, plant(t, t.TempDir(), fileOf(earlierWrites...)), ending)
 	must(t, d.Save(raftlog.Write{Snapshot: snapshot(20, 2)}))
-	wantLog(t, d, raftlog.Encode(raftlog.Write{Snapshot: snapshot(20, 2), HardState: state(2, 3, 6)}))
+	head, data := raftlog.EncodeApart(raftlog.Write{Snapshot: snapshot(20, 2), HardState: state(2, 3, 6)})
+	wantLog(t, d, append(head, data...))
 	must(t, d.Save(raftlog.Write{Entries: entries(21, 2)}))
 	restart(t, d, "catalog@20/2 21/2 term=2 vote=3 commit=20")
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -18,13 +19,17 @@ func TestRecordWhoseSyncFailedIsNotFoundByTheNextProcess(t *testing.T) {
 	}
 	d := open(t, filepath.Join(m.Disk(), "member"), "empty")
 	must(t, d.Save(saves[0]))
+	saved := d.file.Used
 	m.BeforeSync = func() error { return syscall.EIO }
 	if d.Save(saves[1]) == nil {
 		t.Fatal("the save met a failed sync, and succeeded")
 	}
 	file, err := os.ReadFile(d.path(logName))
 	must(t, err)
-	if saved := len(fileOf(saves[0])); len(file) != saved {
-		t.Errorf("the log has %d bytes, of which only %d were synced", len(file), saved)
+	if rest := bytes.TrimRight(file[saved:], "\x00"); len(rest) > 0 {
+		t.Errorf("the log has %d bytes that were never synced", len(rest))
+	}
+	if int64(len(file)) < d.file.Wanted() {
+		t.Errorf("the log has given its room away, and is %d bytes long", len(file))
 	}
 }

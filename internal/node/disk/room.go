@@ -1,59 +1,100 @@
 package disk
 
 import (
+	"errors"
 	"os"
+	"syscall"
 
 	"github.com/ledgerline/tso/internal/base/durable"
-	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
-// A member takes its room beforehand, so that a disk which others fill fails none of its saves. The log's records are followed by
+// A member takes its room beforehand, so that a volume which others fill fails none of its saves. The log's records are followed by
 // zeros, which later records overwrite. A spare file is as large, and each new snapshot is written there. The two then swap names.
+//
+// The disk alone keeps the log within that room. It begins a compaction when the room runs low, and makes one at once if a record
+// does not fit. No failure frees a block that either file has held, since another program would take it.
 //
 // Room that cannot be had is no error. The files then grow as they are written, and only such a write can fail.
 
-var zeros [256 << 10]byte
-
-// roomFor returns the size of a file that holds a snapshot, and all that may follow until the next has been written.
-func roomFor(snapshotBytes int) int64 {
-	return int64(snapshotBytes + storage.MaxGrowth(snapshotBytes)*3/2)
-}
-
-// pad makes a file end in zeros, from one offset to another or as far as there is room. They are written, and not only allocated,
-// so that a sync of the records that replace them has no metadata to save. With each piece written it calls paced.
-func pad(file *os.File, from, to int64, paced func(written int) error) error {
-	for from < to {
-		piece := zeros[:min(to-from, int64(len(zeros)))]
-		if _, err := file.WriteAt(piece, from); err != nil {
-			break
-		}
-		from += int64(len(piece))
-		if err := paced(len(piece)); err != nil {
-			return err
+// openSpare opens the spare file, for a new log.
+func (d *Disk) openSpare() (*logFile, error) {
+	// A file with a second name is not ours to overwrite: it is a log that has been kept, or someone's copy. Where a rename is not
+	// atomic, a crash can also leave the log itself with the spare's name.
+	path := d.path(spareName)
+	if info, err := os.Lstat(path); err == nil && (!info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink > 1) {
+		if err := os.Remove(path); err != nil {
+			return nil, err
 		}
 	}
-	return file.Truncate(from) // A spare file may hold an earlier log's records beyond.
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	spare := &logFile{File: file}
+	if err := spare.noteOwnChange(); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return spare, nil
 }
 
-func unpaced(int) error { return nil }
-
-func (d *Disk) openSpare() (*os.File, error) {
-	return os.OpenFile(d.path(spareName), os.O_RDWR|os.O_CREATE, 0o600)
+// keepSpare gives the spare file the log's room, and returns its length. The directory must have been synced since the last swap.
+func (d *Disk) keepSpare() int64 {
+	if _, err := os.Lstat(d.path(spareName)); err != nil {
+		_ = os.Rename(d.path(formerName), d.path(spareName))
+	}
+	_ = os.Remove(d.path(formerName))
+	spare, err := d.openSpare()
+	if err != nil {
+		return 0
+	}
+	defer spare.Close()
+	err = durable.Allocate(spare.File, d.file.Wanted())
+	_ = spare.noteOwnChange()
+	short := err != nil && !errors.Is(err, errors.ErrUnsupported) && spare.Held < d.file.Wanted()*7/8
+	if short && !d.shortOfRoom {
+		d.log.Warn("cannot take this member's room beforehand, so its saves may fail; make room on the volume", "error", err)
+	}
+	d.shortOfRoom = short
+	return spare.Held
 }
 
-// keepSpare gives the spare file the log's room. It takes away any more that a failed write has left, which the log may need.
-func (d *Disk) keepSpare() {
+// takeSpare is openSpare, but first gives the spare all the room that can be had. A damaged log yields its own if the volume has
+// no other: it serves only a post-mortem, and the member has a sound log by now. See keepSpare for when to call it.
+func (d *Disk) takeSpare() (*logFile, error) {
+	if d.file != nil {
+		held := d.keepSpare()
+		damaged, err := os.Stat(d.path(damagedName))
+		if err == nil && d.shortOfRoom && damaged.Size() > held && os.Rename(d.path(damagedName), d.path(spareName)) == nil {
+			d.log.Warn("the volume is full, so the damaged log gives up its room", "file", d.path(damagedName))
+		}
+	}
+	return d.openSpare()
+}
+
+// dropSpare closes a spare file that is not to become the log. It takes away what a failed write has added to the length that the
+// file had, beyond the log's room, since the log may need that.
+func (d *Disk) dropSpare(spare *logFile, had int64) {
+	spare.Close()
+	if !d.lock.holds(d.dir) {
+		return
+	}
 	spare, err := d.openSpare()
 	if err != nil {
 		return
 	}
 	defer spare.Close()
-	_ = spare.Truncate(d.room)
-	_ = durable.Allocate(spare, d.room)
+	if d.file != nil {
+		had = max(had, d.file.Wanted())
+	}
+	if spare.Held > had {
+		_ = spare.Truncate(had)
+	}
 }
 
-// swap makes the spare file the log, and the log the spare. The file must be synced, and holds size bytes of records.
-func (d *Disk) swap(spare *os.File, size, room int64) error {
+// swap makes the spare file the log, and the log the spare. The file must be synced.
+func (d *Disk) swap(spare *logFile) error {
+	_ = os.Remove(d.path(formerName))
 	_ = os.Link(d.path(logName), d.path(formerName)) // Without this name, the log's room is freed and must be taken again.
 	if err := os.Rename(d.path(spareName), d.path(logName)); err != nil {
 		spare.Close()
@@ -62,24 +103,12 @@ func (d *Disk) swap(spare *os.File, size, room int64) error {
 	if d.file != nil {
 		d.file.Close()
 	}
-	d.file, d.size, d.room = spare, size, room
+	d.file, d.readOnly, d.compactionFailed, spare.Tried = spare, false, false, spare.Used
 	// Until this sync, a power cut could bring the former log back. So nothing may overwrite it, and no save may count.
 	err := durable.SyncDir(d.dir)
 	d.dirty = err != nil
 	if err == nil {
-		_ = os.Rename(d.path(formerName), d.path(spareName))
 		d.keepSpare()
 	}
 	return err
-}
-
-// dropSecondNames tidies up after a crash in the middle of a swap. Where a rename is not atomic, that can leave the log with the
-// spare's name too, and the next snapshot would overwrite it.
-func (d *Disk) dropSecondNames() {
-	_ = os.Remove(d.path(formerName))
-	log, _ := os.Stat(d.path(logName))
-	spare, _ := os.Stat(d.path(spareName))
-	if os.SameFile(log, spare) {
-		_ = os.Remove(d.path(spareName))
-	}
 }

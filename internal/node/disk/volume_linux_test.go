@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 	"github.com/ledgerline/tso/internal/lab/faulty"
 )
@@ -80,4 +83,49 @@ func TestSavesGoOnForGoodOnAVolumeThatOthersHaveFilled(t *testing.T) {
 			d = restart(t, d, fmt.Sprintf("%d@%d/1 %d/1 term=1 vote=0 commit=%[2]d", round, last-1, last))
 		}
 	}
+}
+
+// The core asks for no compaction here. Snapshots grow a little, as events see to, and some records are as large as a catch-up's.
+func TestTheDiskAloneKeepsTheLogWithinItsRoom(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	for _, damaged := range []bool{false, true} {
+		v := faulty.NewVolume(t, t.TempDir())
+		m := newMember(t, v.Dir)
+		v.Fill()
+		if damaged {
+			assert.Must(m.file.WriteAt([]byte("X"), 1))
+			must(t, m.Close())
+			m = newMember(t, v.Dir)
+		}
+		catalog := ""
+		m.Saved = func() (raftlog.Write, error) {
+			catalog += strings.Repeat("x", 5000)
+			return snapshotAt(m.last, catalog), nil
+		}
+		for i := range 90 {
+			v.Fill()
+			must(t, m.add([]int{100 << 10, 300 << 10, 2 << 20}[i%3]))
+		}
+		for _, name := range []string{logName, spareName} {
+			if size := assert.Must(os.Stat(m.path(name))).Size(); size < 3<<20 {
+				t.Errorf("%s has shrunk to %d bytes", name, size)
+			}
+		}
+		must(t, m.Close())
+		if image := assert.Must(Read(v.Dir)); uint64(storage.LastOf(image).Revision) != m.last {
+			t.Errorf("the log ends at %v; want %d", storage.LastOf(image), m.last)
+		}
+	}
+}
+
+func TestALogThatAMountHasHiddenIsWrittenAnew(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	m := newMember(t, t.TempDir())
+	faulty.NewVolume(t, m.dir)
+	must(t, m.add(10))
+	expectLog(t, m.Disk, "catalog", m.last)
 }

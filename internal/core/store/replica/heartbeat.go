@@ -30,6 +30,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	if r.catalog.Version >= version.MemberZones {
 		heartbeat.Zone = r.config.Zone
 	}
+	heartbeat.LostLog = r.log.LostLately(r.now) && r.catalog.Version >= version.LostLogs
 	heartbeat.Provisional = r.IsProvisional()
 	heartbeat.SinceStart, heartbeat.SinceGrantsEnded = r.config.Grants.SinceGrants(r.standing())
 	if r.cluster == 0 {

@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	// The log is compacted once it outgrows both CompactBytes and a multiple of its snapshot.
+	// The log is compacted once it outgrows both CompactBytes and a multiple of its snapshot. That bounds its memory: for
+	// the disk's own reasons to compact, see Room.
 	defaultCompactBytes = 2 << 20
 	compactRatio        = 4
 	entryOverheadBytes  = 128
@@ -38,6 +39,11 @@ const (
 	keptBytes = 4 << 20
 	// maxQueuedSteps bounds what a hung disk can pile up. Beyond it, appends are dropped.
 	maxQueuedSteps = 1024
+	// maxBatchBytes bounds the entries of a batch of several writes, so that a long catch-up fits into the disk's room piece by piece.
+	maxBatchBytes = 1 << 20
+
+	// lossNotice is how long the status tells of a log that was lost.
+	lossNotice = 10 * time.Minute
 )
 
 // Genesis is where the log of an empty disk ends.
@@ -57,6 +63,7 @@ type Log struct {
 	queued, saving []step // The steps that wait for the next batch, and the batch being saved.
 	savingSince    clock.Instant
 	saveTime       time.Duration // How long the last batch took to save.
+	lostAt         clock.Instant // See NoteLoss.
 
 	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
 	compactedEffort           int // The catalog's Effort at that snapshot.

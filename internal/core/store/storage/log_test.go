@@ -91,3 +91,17 @@ func TestCompactionKeepsUnappliedEntriesOnTheDiskAndRecentOnesInMemory(t *testin
 		t.Errorf("the entries in memory have %d bytes", got)
 	}
 }
+
+func TestALongCatchUpIsSavedInPiecesUnlessTheLogIsReplaced(t *testing.T) {
+	l := emptyLog()
+	large := raftlog.Write{Entries: []*pb.Entry{{Data: make([]byte, maxBatchBytes*2/5)}}}
+	for _, w := range []raftlog.Write{large, large, large, large, {Snapshot: snapshotAt(9)}, large, large, large, large, large} {
+		l.Enqueue(&w, func() {})
+	}
+	for _, want := range []int{7, 2, 1} {
+		if got := len(l.TakeBatch(1, nil)); got != want {
+			t.Fatalf("a batch has %d writes; want %d", got, want)
+		}
+		l.Saved(2)
+	}
+}

@@ -53,9 +53,29 @@ func (l *Log) Full() bool { return len(l.queued) >= maxQueuedSteps }
 // HasBatch reports whether the shell can take a batch.
 func (l *Log) HasBatch() bool { return !l.Saving() && len(l.queued) > 0 }
 
-// TakeBatch appends the queued writes to a list, and counts them as being saved.
+// batchSteps returns how many steps the next batch has. A write that replaces the log goes with all the steps before it, so that
+// memory again matches the disk between batches.
+func (l *Log) batchSteps() (steps int) {
+	bytes := 0
+	for i, s := range l.queued {
+		switch {
+		case s.write == nil:
+		case s.write.Snapshot != nil:
+			bytes, steps = 0, i
+		default:
+			bytes += sizeOf(s.write.Entries)
+		}
+		if steps == i && (i == 0 || bytes <= maxBatchBytes) {
+			steps++
+		}
+	}
+	return steps
+}
+
+// TakeBatch appends the next queued writes to a list, and counts them as being saved.
 func (l *Log) TakeBatch(now clock.Instant, writes []raftlog.Write) []raftlog.Write {
-	l.saving, l.queued, l.savingSince = l.queued, nil, now
+	steps := l.batchSteps()
+	l.saving, l.queued, l.savingSince = l.queued[:steps], append([]step(nil), l.queued[steps:]...), now
 	for _, s := range l.saving {
 		if s.write != nil {
 			writes = append(writes, *s.write)
@@ -83,3 +103,9 @@ func (l *Log) RunStep() bool {
 	then()
 	return true
 }
+
+// NoteLoss says that the disk has lost what was saved, and is saving it again.
+func (l *Log) NoteLoss(now clock.Instant) { l.lostAt = now }
+
+// LostLately reports whether the disk has lately lost what was saved.
+func (l *Log) LostLately(now clock.Instant) bool { return l.lostAt.Within(lossNotice, now) }
