@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/ledgerline/tso/internal/api/admin"
@@ -22,9 +23,11 @@ import (
 type listValue[Item ~string] struct {
 	items *[]Item
 	read  func(list string) ([]string, error)
+	cut   bool // A value ended in a comma.
 }
 
-func (v listValue[Item]) Set(list string) error {
+func (v *listValue[Item]) Set(list string) error {
+	v.cut = v.cut || strings.HasSuffix(list, ",")
 	items, err := v.read(list)
 	if err == nil && len(items) == 0 && list != "" {
 		return errors.New("the list is empty")
@@ -33,17 +36,32 @@ func (v listValue[Item]) Set(list string) error {
 	return err
 }
 
-func (v listValue[Item]) String() string { return strings.Join(convert.Strings[string](*v.items), ",") }
-func (listValue[Item]) Type() string     { return "list" }
+func (v *listValue[Item]) String() string {
+	return strings.Join(convert.Strings[string](*v.items), ",")
+}
+func (*listValue[Item]) Type() string   { return "list" }
+func (v *listValue[Item]) wasCut() bool { return v.cut }
+
+// refuseCutLists catches "--store A, B, C", of which the shell makes a list of one and two arguments for the command to act on.
+func refuseCutLists(cmd *cobra.Command, args []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		list, isList := flag.Value.(interface{ wasCut() bool })
+		if isList && list.wasCut() && len(args) > 0 {
+			err = fmt.Errorf("the list of --%s ends in a comma, so the rest of it would be taken for arguments\n"+
+				"write it without spaces, or put it in quotes", flag.Name)
+		}
+	})
+	return err
+}
 
 // addressesFlag adds a flag that takes the addresses of processes.
 func addressesFlag[Address ~string](flags *pflag.FlagSet, addresses *[]Address, name, defaultPort, usage string) {
-	flags.Var(listValue[Address]{addresses, func(list string) ([]string, error) { return address.ParseList(defaultPort, list) }}, name, usage)
+	flags.Var(&listValue[Address]{items: addresses, read: func(list string) ([]string, error) { return address.ParseList(defaultPort, list) }}, name, usage)
 }
 
 // storeFlag adds a flag that takes the addresses of the store's members.
 func storeFlag[Address ~string](flags *pflag.FlagSet, members *[]Address, name, usage string) {
-	flags.Var(listValue[Address]{members, readStore}, name, usage)
+	flags.Var(&listValue[Address]{items: members, read: readStore}, name, usage)
 }
 
 // readStore takes any name with a port, since DNS may be down or behind. But a list of bare words of which DNS knows none is
@@ -64,12 +82,12 @@ func readStore(list string) ([]string, error) {
 
 // hostsFlag adds a flag that takes host names.
 func hostsFlag(flags *pflag.FlagSet, hosts *[]string, name, usage string) {
-	flags.Var(listValue[string]{hosts, func(list string) ([]string, error) { return address.ParseHosts(list) }}, name, usage)
+	flags.Var(&listValue[string]{items: hosts, read: func(list string) ([]string, error) { return address.ParseHosts(list) }}, name, usage)
 }
 
 // wordsFlag adds a flag that takes a list of words.
 func wordsFlag(flags *pflag.FlagSet, words *[]string, name, usage string) {
-	flags.Var(listValue[string]{words, func(list string) ([]string, error) { return address.Split(list), nil }}, name, usage)
+	flags.Var(&listValue[string]{items: words, read: func(list string) ([]string, error) { return address.Split(list), nil }}, name, usage)
 }
 
 // serverNamed reads a server's address. Unless that has the usual spelling, it is looked for among the cluster's servers.

@@ -27,7 +27,7 @@ func variable(cmd *cobra.Command, flag *pflag.Flag) string {
 
 // fromEnvironment sets each flag that the command line left out from the flag's environment variable. A file of
 // variables that was saved on Windows leaves a carriage return after each value.
-func fromEnvironment(cmd *cobra.Command, _ []string) (err error) {
+func fromEnvironment(cmd *cobra.Command) (err error) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		name := variable(cmd, flag)
 		if value := address.Trim(os.Getenv(name)); value != "" && !flag.Changed && flag.Name != "help" && err == nil {

@@ -36,7 +36,7 @@ func TestTheCommandLineOutranksTheEnvironment(t *testing.T) {
 	} {
 		cmd, args, _ := root.Find(strings.Fields(want.command))
 		cmd.ParseFlags(args)
-		if err := fromEnvironment(cmd, nil); err != nil || cmd.Flag(want.flag).Value.String() != want.value {
+		if err := fromEnvironment(cmd); err != nil || cmd.Flag(want.flag).Value.String() != want.value {
 			t.Errorf("tso %s: --%s is %v (%v); want %s", want.command, want.flag, cmd.Flag(want.flag).Value, err, want.value)
 		}
 	}

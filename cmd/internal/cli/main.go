@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -23,9 +24,14 @@ The command line outranks it. "tso completion --help" sets up your shell.`,
 	Example: `  tso dev         # a whole cluster on this machine
   tso get 1       # a timestamp for tenant 1
   tso status      # what is wrong, if anything is`,
-	PersistentPreRunE: fromEnvironment,
+	PersistentPreRunE: finishFlags,
 	SilenceUsage:      true,
 	SilenceErrors:     true,
+}
+
+// finishFlags checks the command line before it adds the environment, whose values no shell has cut.
+func finishFlags(cmd *cobra.Command, args []string) error {
+	return cmp.Or(refuseCutLists(cmd, args), fromEnvironment(cmd))
 }
 
 // Main runs the tso command. If the command fails, Main exits the process.
