@@ -150,9 +150,23 @@ func TestLongLeaseOutlastsAStallSoonAfterAFailover(t *testing.T) {
 
 // This is why no lease can ride out every stall that is shorter than itself. The primary wakes only for long enough to renew.
 func TestPrimaryThatKeepsStallingWithinItsLongLeaseIsReplacedInTime(t *testing.T) {
+	keepStalling(t, false)
+}
+
+// Each time that it wakes, it then finds the grants of its last round, as if it had just heard from the store.
+func TestPrimaryThatKeepsStallingInTheMiddleOfARoundIsReplacedInTime(t *testing.T) {
+	keepStalling(t, true)
+}
+
+func keepStalling(t *testing.T, midRound bool) {
 	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
 	s.Run(2 * sim.RecoveryLimit)
 	primary := s.Primary(2)
+	if midRound {
+		release := s.Disturb(s.Members, []*sim.Machine{primary}, sim.Noise{Stall: true})
+		s.Run(lease.Interval(3 * time.Second))
+		s.After(time.Second, release)
+	}
 	var stall func()
 	stall = func() {
 		primary.Pause()
