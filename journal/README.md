@@ -251,6 +251,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A primary whose grants all came too late was never replaced, if all servers were far](bugs/far-primary-with-late-grants.md)
 - [A server that had stalled for 18 ms inherited no group, two leases later](bugs/slow-recovery-from-a-stall.md)
 - [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
+- [A primary that woke only for moments kept its groups under a long lease](bugs/woke-for-a-moment.md)
 
 ### Elections, restarts and the members of the store
 
@@ -433,6 +434,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A power cut emptied what `tso cert` had written](bugs/cert-not-synced.md)
 - [`tso cert` commands that ran at once spoiled each other's files](bugs/cert-commands-at-once.md)
 - [A client kept a void ticket after UDP had been blocked](bugs/void-ticket-kept.md) (**open** in part)
+- [One missing file made `tso cert` start a second authority, or overwrite the first](bugs/second-authority.md)
+- [Servers that remembered another cluster's revocation dropped every datagram](bugs/remembered-revocation.md)
+- [After 16 revocations, each further one voided the tickets in use](bugs/revocations-lost-their-grace.md)
+- [Revoking a server that shared a member's key took the majority](bugs/key-shared-with-a-member.md)
 
 ### Commands, status and events
 
@@ -459,6 +464,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The balancer handed groups to and fro for ever](bugs/endless-rebalance.md)
 - [A server that failed within a round was given the same load again](bugs/failed-within-a-round.md)
 - [Advances kept the balancer from a group](bugs/advance-stopped-the-balancer.md)
+- [A stale list exited 0](bugs/stale-list.md)
+- [A space in `--store` removed healthy members](bugs/list-cut-by-the-shell.md)
 
 ### The Go client's retries
 
@@ -511,6 +518,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server was revoked for an overload that all servers shared](bugs/all-servers-at-their-limit.md)
 - [A standby took a longer path to the store for an overload](bugs/longer-path-taken-for-overload.md)
 - [Short queues stayed full after an overload](bugs/short-queues.md) (**open**)
+- [One client's idle health watches stopped all failover](bugs/idle-health-watches.md)
 
 ### Tenants' limits
 
@@ -547,6 +555,12 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An HTTP caller that half-closed its connection was not served](bugs/half-closed-http-caller.md)
 - [A new TiKV client is late if one member's link loses half of its packets](bugs/pd-constructor-on-a-lossy-link.md) (**open**)
 - [A removed member sent TiKV's clients to a dead member](bugs/referral-to-a-dead-member.md)
+- [TiKV's client returned timestamp 0 once a context had ended](bugs/pd-context-ended.md) (**limit**)
+- [Java's blocking call ran other transactions inside its caller's lock](bugs/java-ran-tasks-inside-a-lock.md)
+- [Java's futures hung behind blocked stages, or closed the client at the limit on threads](bugs/java-completions-held-up.md)
+- [Virtual threads deadlocked the Java client](bugs/java-virtual-threads.md)
+- [A forked child gave its parent another tenant's timestamp](bugs/fork-with-the-same-pid.md)
+- [A C++ callback crashed under libc++ while its client was destroyed](bugs/cpp-null-in-destructor.md)
 
 ### Deployment files and examples
 

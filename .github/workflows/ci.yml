@@ -21,7 +21,11 @@ jobs:
       - uses: actions/checkout@v4
       # Go asks git about the checkout, which belongs to another user.
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
-      - run: .ci/run
+      - uses: actions/setup-java@v4
+        with:
+          distribution: temurin
+          java-version: "21"
+      - run: JAVA_21_HOME="$JAVA_HOME" .ci/run
 
   release:
     if: startsWith(github.ref, 'refs/tags/v')

@@ -1,0 +1,12 @@
+# Java's futures hung behind blocked stages, or closed the client at the limit on threads
+
+Date: 2027-01-09. Found by an independent test of the clients (CL5, CL6).
+
+- **How it showed.** Stages that waited for further calls under one lock hung for good, and so did every later future.
+  And after one second in which the JVM could start no thread, every call failed as `closed`.
+- **Cause.** Futures were completed in a pool that grew only for waits that it knew of. If it failed to grow, the error
+  ended the connection's thread.
+- **Fix.** `Completer` adds a thread whenever its queue is held up, whatever the reason. One thread never retires, and a
+  failure to start another leaves the call queued.
+- **Cost.** One more idle thread for each client.
+- **Tests.** `TestJavaStagesMayWaitForCallsUnderOneLock`, `TestAJavaClientServesOnWhileNoThreadCanBeStarted`.

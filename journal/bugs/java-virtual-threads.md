@@ -1,0 +1,10 @@
+# Virtual threads deadlocked the Java client
+
+Date: 2027-01-09. Found by an independent test of programs that embed the libraries (EM1).
+
+- **How it showed.** On Java 21, virtual threads that called within monitors hung for good, though the agent served.
+- **Cause.** The connection's lock woke a virtual thread that had no carrier, while threads that were pinned to all the
+  carriers waited behind it.
+- **Fix.** Callers pass a monitor before they take that lock, so none that waits for it gives up its carrier.
+- **Cost.** One more monitor in each call, which was not timed. CI needs a JDK 21.
+- **Test.** `TestVirtualThreadsMayCallWithinMonitors`.
