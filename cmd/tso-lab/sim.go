@@ -35,7 +35,7 @@ Seeds that differ by a multiple of 10^15 draw the same kind of run, so they ofte
   tso-lab sim --servers 60 --groups 2000 --tenants 40000 --clients 200`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if min(count, workers, maxFailures) < 1 || min(size.Servers, size.Groups, size.Tenants, size.Clients) < 0 {
+			if min(count, workers, maxFailures) < 1 || min(size.Servers, size.Groups, size.Tenants, size.Clients, size.Room) < 0 {
 				return errors.New("--count, --workers and --max-failures start at 1, and no size can be negative")
 			}
 			if trace && count > 1 {
@@ -81,5 +81,6 @@ Seeds that differ by a multiple of 10^15 draw the same kind of run, so they ofte
 	flags.IntVar(&size.Groups, "groups", 0, "groups (default: a few, by seed)")
 	flags.IntVar(&size.Tenants, "tenants", 0, "tenants (default: a few, by seed)")
 	flags.IntVar(&size.Clients, "clients", 0, "clients (default: a few, by seed)")
+	flags.IntVar(&size.Room, "room", 0, "bytes of room for each log, which may then be lost or fail to compact (default: no limit)")
 	return cmd
 }

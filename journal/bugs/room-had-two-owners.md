@@ -15,3 +15,6 @@ Date: 2027-01-09. Found by a review, and by two independent tests of the store.
 - **Cost.** A save that does not fit waits for a snapshot. On a full volume a damaged log is kept only until the member
   has caught up and next compacts.
 - **Test.** `TestTheDiskAloneKeepsTheLogWithinItsRoom` and `TestRecordWhoseSyncFailedIsNotFoundByTheNextProcess`.
+- **Why the simulator missed it.** Its disks had no fixed room, and a compaction was an ordinary save. With `--room` they
+  now compact in the background, fail at that, overrun and lose their files, and each new file must lead to the same
+  catalog as the old: `TestPromisesHoldThoughLogsAreLostOrOutgrowTheirRoom`.

@@ -63,5 +63,5 @@
 // Sockets, the HTTP, gRPC and PD protocols, load shedding and the file system
 // are not simulated: the tests in test/ run them for real.
 // Events take no time here, so a machine is overloaded only if a scenario gives it a
-// [Capacity]. A full disk is modelled as a hung one.
+// [Capacity]. A disk that fails saves is modelled as a hung one. Only with [Size.Room] has a log a fixed room.
 package sim

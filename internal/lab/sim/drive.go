@@ -20,6 +20,7 @@ type drive struct {
 	machine *Machine
 	File    []byte // The synced bytes. They are only ever appended to or replaced, so backups can share the slice.
 	padding int    // How many of them, at the end, the next save overwrites.
+	room    room
 	Saving  *save
 	Last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
 
@@ -42,7 +43,7 @@ type save struct {
 	Record   []byte
 	Padding  int // How many of the record's last bytes are padding.
 	replaces bool
-	entries  []*pb.Entry
+	sum      raftlog.Write
 	Last     ids.Position // What drive.last becomes.
 	waiting  bool         // The save's time has passed, and only a hung drive keeps it from finishing.
 	saved    func(clock.Instant)
@@ -55,12 +56,13 @@ func (d *drive) open() raftlog.Image {
 		d.machine.World.Failf("damaged disk: %v cannot read what it wrote: %v", d.machine, err)
 	}
 	d.File, d.padding = slices.Clip(d.File[:valid]), 0
+	d.takeRoom()
 	return image
 }
 
 func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
-	sum := raftlog.Sum(writes...)
-	s := &save{Record: raftlog.Encode(sum), Padding: sum.Padding, replaces: sum.Snapshot != nil, entries: sum.Entries, saved: saved, Last: d.Last}
+	sum := raftlog.Sum(d.compactAside(writes)...)
+	s := &save{Record: raftlog.Encode(sum), Padding: sum.Padding, replaces: sum.Snapshot != nil, sum: sum, saved: saved, Last: d.Last}
 	if s.replaces || len(sum.Entries) > 0 {
 		s.Last = LastOf(raftlog.Image(sum))
 	}
@@ -91,8 +93,9 @@ func (d *drive) begin(s *save) {
 func (d *drive) Finish() {
 	s := d.Saving
 	d.Write(len(s.Record))
+	d.keepRoom(s)
 	if !s.replaces {
-		d.extendLogged(s.entries)
+		d.extendLogged(s.sum.Entries)
 	}
 	d.Last = s.Last
 	d.machine.Perform(s.saved)

@@ -70,7 +70,7 @@ func TestSavesGoOnForGoodOnAVolumeThatOthersHaveFilled(t *testing.T) {
 		}
 	}
 	for round := range 8 {
-		grow(storage.MaxGrowth(0))
+		grow(int(storage.Room{}.Growth()))
 		w := snapshotAt(last, fmt.Sprint(round))
 		w.Compacts = round%3 != 0
 		must(t, d.Save(w))

@@ -122,9 +122,6 @@ func (l *Log) SnapshotBytes() int { return l.snapshotBytes }
 // Outgrows reports whether the log is due to be compacted, once it has grown by so many more bytes.
 func (l *Log) Outgrows(more int) bool { return l.grownBytes+more > l.growthLimit() }
 
-// MaxGrowth returns by how many bytes a log grows at most, after a snapshot of some size, before it is due to be compacted.
-func MaxGrowth(snapshotBytes int) int { return (&Log{snapshotBytes: snapshotBytes}).growthLimit() }
-
 func (l *Log) growthLimit() int {
 	return max(cmp.Or(l.CompactBytes, defaultCompactBytes), min(compactRatio*l.snapshotBytes, l.staggered(maxGrownBytes)))
 }

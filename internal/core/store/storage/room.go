@@ -3,6 +3,8 @@ package storage
 // Room is how a disk's file is used. The disk measures it, and alone decides by it when the log must be compacted to stay in the
 // file. The core's own reasons to compact, in Log, rest on estimates, so no save may depend on them.
 type Room struct {
+	CompactBytes int // As in Log.
+
 	Snapshot int64 // The size of the snapshot that the file begins with.
 	Used     int64 // The length of the file's records, and so the offset of the next.
 	Held     int64 // The length of the file, with the zeros after its records.
@@ -10,13 +12,16 @@ type Room struct {
 }
 
 // Wanted returns the length of a file that holds the snapshot, and all that may follow until the next has been written.
-func (r Room) Wanted() int64 { return r.Snapshot + r.growth()*3/2 }
+func (r Room) Wanted() int64 { return r.Snapshot + r.Growth()*3/2 }
 
 // Low reports whether a compaction should begin: the log has taken two thirds of its room, or the compaction that it needed has
 // failed. Either way the log must have grown a little since the last try, lest the disk do nothing but compact.
 func (r Room) Low(failed bool) bool {
 	taken := r.Used-r.Snapshot > (min(r.Held, r.Wanted())-r.Snapshot)*2/3
-	return (taken || failed) && r.Used-r.Tried > r.growth()/8
+	return (taken || failed) && r.Used-r.Tried > r.Growth()/8
 }
 
-func (r Room) growth() int64 { return int64(MaxGrowth(int(r.Snapshot))) }
+// Growth returns by how many bytes the log grows after its snapshot, before it is due to be compacted.
+func (r Room) Growth() int64 {
+	return int64((&Log{CompactBytes: r.CompactBytes, snapshotBytes: int(r.Snapshot)}).growthLimit())
+}
