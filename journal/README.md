@@ -561,6 +561,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Virtual threads deadlocked the Java client](bugs/java-virtual-threads.md)
 - [A forked child gave its parent another tenant's timestamp](bugs/fork-with-the-same-pid.md)
 - [A C++ callback crashed under libc++ while its client was destroyed](bugs/cpp-null-in-destructor.md)
+- [Two agents ran at one socket, and one deleted the other's](bugs/two-agents-at-one-socket.md)
 
 ### Deployment files and examples
 

@@ -22,12 +22,16 @@ import (
 // Local returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
 // connect is trusted, so the connections have neither TLS nor limits. A connection that begins as a hello of package
 // frame does goes to serveFrames, on a goroutine of its own, with the bytes that have been read: less than a frame.
+// A Unix socket that is deleted meanwhile is made again.
 func Local(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Conn, opening []byte) error) Listeners {
 	listeners, warnings := newListeners(context.Background(), listener.Addr()), &rateLimitedLog{log: log, recent: map[string]repeats{}}
 	serve := func(conn net.Conn, opening []byte) {
 		if err := serveFrames(conn, opening); err != nil {
 			warnings.warn("refused a connection", "reason", err)
 		}
+	}
+	if socket, isUnix := listener.(*unixListener); isUnix {
+		go socket.keepPath(warnings)
 	}
 	go acceptAll(listener, warnings, func(conn net.Conn) { go listeners.offerLocal(conn, serve) })
 	return listeners
@@ -36,7 +40,7 @@ func Local(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Co
 // ListenLocally listens for this machine alone, at a loopback host:port or at unix:PATH.
 func ListenLocally(typed string) (net.Listener, error) {
 	if path, isUnix := strings.CutPrefix(address.Trim(typed), "unix:"); isUnix {
-		return bindUnix(path)
+		return listenUnix(path)
 	}
 	parsed, err := address.ParseListen(address.NoPort, typed)
 	if err != nil {
@@ -47,27 +51,6 @@ func ListenLocally(typed string) (net.Listener, error) {
 		return nil, fmt.Errorf("%q is not a loopback host:port, or unix:PATH; whoever can connect is trusted, so no other machine may", typed)
 	}
 	return net.ListenTCP("tcp", at)
-}
-
-// bindUnix makes a socket that only the process's user and group may connect to. It replaces a socket that a killed
-// process has left behind, but neither one that is in use nor any other kind of file.
-func bindUnix(path string) (net.Listener, error) {
-	if err := makePrivateDir(filepath.Dir(path)); err != nil {
-		return nil, err
-	}
-	if file, err := os.Lstat(path); err == nil && file.Mode().Type() == fs.ModeSocket {
-		conn, err := net.Dial("unix", path)
-		if err == nil {
-			conn.Close()
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			os.Remove(path) // If this fails, so does Listen.
-		}
-	}
-	listener, err := net.Listen("unix", path)
-	if err != nil {
-		return nil, err
-	}
-	return listener, os.Chmod(path, 0o660)
 }
 
 // makePrivateDir makes a socket's directory if it is missing. It refuses one in which any user could put a socket of their own
