@@ -501,6 +501,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A new client took over 10 s if its first name server was silent](bugs/silent-name-server.md)
 - [Dial could panic on a late reply to an earlier client](bugs/dial-race.md)
 - [`tso status` cut a bracket off an IPv6 standby](bugs/ipv6-standbys.md)
+- [A client kept a goroutine for every server that it had ever asked on a stream](bugs/streams-links-never-freed.md)
 
 ### Overload and memory
 
