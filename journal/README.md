@@ -400,6 +400,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A removed member exits if most of its old `--peers` have passed to another cluster](bugs/removed-member-exits-beside-another-cluster.md)
 - [Another cluster's refusal stopped an HTTP caller for good](bugs/final-refusal-from-another-cluster.md) (**open** in part)
 - [A library's client that asked only for bounds changed cluster unawares](bugs/bounds-bound-no-library.md)
+- [With aliases and one member down, the only cluster was "another cluster"](bugs/aliases-gave-wrong-cluster.md)
 
 ### Keys, tickets and revocation
 

@@ -60,3 +60,45 @@ func TestClientGoesPastADeadMemberThatItsListNamesTwice(t *testing.T) {
 		t.Errorf("the live member's answer has not come: %v", call.Err)
 	}
 }
+
+// The list has DNS names for members that advertise IP addresses, and one of the four is down.
+func TestClientWithAliasesChoosesItsClusterThoughItsCallsAreBrief(t *testing.T) {
+	const ours = ids.ClusterID(1)
+	for _, pause := range []time.Duration{100 * ms, 3 * time.Second} {
+		s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c", "dead"}})
+		members := func(to ids.Address, r wire.Request) {
+			switch {
+			case to == "dead":
+			case r.Cluster == ours:
+				s.reply(r, wire.Reply{Cluster: ours, Verdict: wire.UnknownTenant})
+			default:
+				s.reply(r, wire.Reply{Cluster: ours, Verdict: wire.WrongCluster})
+			}
+		}
+		for began := s.at; s.core.Cluster() != ours; s.live(pause, members) {
+			call := s.call(1)
+			s.live(40*ms, members)
+			if err := s.core.ClusterError(); err != nil || s.at.Sub(began) > 10*time.Second {
+				t.Fatalf("with pauses of %v, a call after %v got no answer, and the error %v", pause, s.at.Sub(began), err)
+			}
+			s.cancel(call)
+		}
+	}
+}
+
+func TestClientThatCannotChooseStopsAskingSoonAfterItsLastCall(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"a", "b"}})
+	strangers := func(to ids.Address, r wire.Request) {
+		s.reply(r, wire.Reply{Cluster: map[ids.Address]ids.ClusterID{"a": 1, "b": 3}[to], Verdict: wire.WrongCluster})
+	}
+	call := s.call(1)
+	s.live(3*time.Second, strangers)
+	if err := s.core.ClusterError(); err != errUndecided {
+		t.Errorf("the call waits with the error %v", err)
+	}
+	s.cancel(call)
+	s.live(6*time.Second, strangers)
+	if sent := s.live(5*time.Second, strangers); sent.datagrams > 0 {
+		t.Errorf("an idle client has sent %+v", sent)
+	}
+}

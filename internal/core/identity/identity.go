@@ -171,8 +171,8 @@ func (c *Chooser) supportFor(cluster ids.ClusterID) (s support) {
 	return s
 }
 
-// Undecided reports whether some cluster has answered, and yet there is no choice.
+// Undecided reports whether some cluster has answered, and there is no choice though every address has had time to answer.
 func (c *Chooser) Undecided() bool {
 	cluster, _ := c.Choice()
-	return cluster == 0 && slices.ContainsFunc(c.answers, c.complete)
+	return cluster == 0 && c.waited >= aliasWait && slices.ContainsFunc(c.answers, c.complete)
 }
