@@ -387,6 +387,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A Go client that was never called is stranded when every member is replaced](bugs/unused-client-stranded.md) (**open**)
 - [A revocation strands a client that has returned no value](bugs/unserved-client-forgets-live-members.md) (**open**)
 - [An idle client missed new members without UDP, or after a revocation](bugs/idle-client-missed-new-members.md) (**open** in part)
+- [An idle client without UDP took 4 s to follow new members](bugs/idle-client-without-udp-took-4-s.md)
 
 ### Telling clusters apart
 

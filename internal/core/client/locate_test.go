@@ -120,7 +120,7 @@ func TestIdleClientWithoutUDPFollowsAChangeWheneverItsMemberGoes(t *testing.T) {
 			s := newFixture(t, Config{Cluster: 7, Store: []ids.Address{"a", "b", "c", "d"}})
 			s.idleWithoutUDP(5*time.Minute+phase, "a", 0, "a")
 			s.core.Unreachable(s.at, "a")
-			s.idleWithoutUDP(4*time.Second, left, 1, "new")
+			s.idleWithoutUDP(3*time.Second, left, 1, "new")
 			if !slices.Equal(s.core.Store(), []ids.Address{"new"}) {
 				t.Errorf("at %v, with %s left, the client looks for the store at %v", phase, left, s.core.Store())
 			}
