@@ -522,6 +522,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A standby took a longer path to the store for an overload](bugs/longer-path-taken-for-overload.md)
 - [Short queues stayed full after an overload](bugs/short-queues.md) (**open**)
 - [One client's idle health watches stopped all failover](bugs/idle-health-watches.md)
+- [One tenant's made-up milestones stalled other tenants' forwarded calls](bugs/made-up-milestones-stalled-forwarding.md)
+- [A key for a few tenants could take all of a server's room for waiting requests](bugs/seventeen-floods-filled-a-server.md)
 
 ### Tenants' limits
 

@@ -336,6 +336,20 @@ func TestOneTenantsFloodLeavesAForwarderRoomForOthers(t *testing.T) {
 	}
 }
 
+func TestFloodsOfThousandsOfTenantsLeaveAForwarderRoomForOthers(t *testing.T) {
+	const neighbour = 2
+	s := begin(t)
+	for _, flood := range s.addTenants(5000) {
+		for len(s.takeAnswers()) == 0 {
+			s.ask(wire.Request{Tenant: flood})
+		}
+	}
+	s.ask(wire.Request{Tenant: neighbour})
+	if refused := s.takeAnswers(); len(refused) > 0 {
+		t.Errorf("the neighbour's request was answered at once, with %+v", refused[0])
+	}
+}
+
 func TestFullForwarderStillServesItsOwnTenants(t *testing.T) {
 	s := begin(t)
 	s.pass(time.Millisecond)
