@@ -38,18 +38,6 @@ func (c asyncClient) Cancel(why error, calls ...*async.Call) {
 	ended.Flush()
 }
 
-func (c asyncClient) Shed(calls ...*async.Call) {
-	now := c.beginEvent()
-	for _, call := range calls {
-		if reason := c.core.HeldBack(call.Tenant); reason != 0 {
-			if waiting, _ := c.core.Cancel(&call.Call); waiting {
-				c.refuse(call, reason)
-			}
-		}
-	}
-	c.endEvent(now)
-}
-
 // concludeFor stands in for the goroutine that an asynchronous call lacks, when its outcome is not final.
 func (c *Client) concludeFor(owner async.Receiver, from clientconn.Source, known bool) {
 	ctx, cancel := owner.Context()

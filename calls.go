@@ -72,7 +72,8 @@ func (c *Client) reserve(ctx context.Context, tenant TenantID, count int) (Times
 // call makes a call that has been vetted, and waits for its outcome.
 func (c *Client) call(ctx context.Context, w *waiter, tenant ids.TenantID, count uint32) (Timestamp, error) {
 	w.call.Tenant, w.call.Count = tenant, count
-	w.call.Impatient, w.call.Repeated = patience.IsImpatient(ctx), false
+	w.call.Spare, w.call.Impatient = patience.IsImpatient(ctx)
+	w.call.Repeated = false
 	if err := c.await(ctx, w); err != nil {
 		return 0, err
 	}

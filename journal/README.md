@@ -567,6 +567,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A forked child gave its parent another tenant's timestamp](bugs/fork-with-the-same-pid.md)
 - [A C++ callback crashed under libc++ while its client was destroyed](bugs/cpp-null-in-destructor.md)
 - [Two agents ran at one socket, and one deleted the other's](bugs/two-agents-at-one-socket.md)
+- [A busy agent never recovered from a short cut](bugs/busy-agent-never-recovered.md)
+- [A tenant that was limited or deleted stopped the others on its connection](bugs/refused-tenant-slowed-its-connection.md)
+- [A tenant without a primary stopped the others on its connection](bugs/unserved-group-filled-a-connection.md)
+- [A flood of unknown tenants held up other callers' first calls](bugs/unknown-tenants-held-up-first-calls.md)
+- [A busy agent stayed ready while the whole store was down](bugs/agent-ready-without-a-store.md)
 
 ### Deployment files and examples
 

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/net/frame"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/test/rig"
@@ -87,6 +88,27 @@ func TestAgentStartsWhileTheStoreIsDownAndBecomesReadyUnasked(t *testing.T) {
 	}
 	r.Restart(r.Members()...)
 	r.Must(agent.WaitReady(rig.Deadline(t, rig.Promise)))
+}
+
+func TestAgentIsNotReadyWhileItsServersRunWithoutAStore(t *testing.T) {
+	r := rig.Start(t, rig.Shape{Idle: true})
+	byHTTP, byFrames := r.RunAgent(), r.RunAgent()
+	conn := openFrames(r, byFrames)
+	rig.KillAll(r.Members())
+	for id := range uint64(2) {
+		assert.Must(conn.Write(frame.Call{Kind: frame.Reserve, Count: 1, ID: id, Tenant: 1, TimeoutMillis: 1000}.Append(nil)))
+		conn.next()
+	}
+	r.AskAgent(byHTTP, 1)
+	for _, agent := range []*cluster.Process{byHTTP, byFrames} {
+		rig.Eventually(t, "/readyz says that no server has a lease", func() bool {
+			ready, why := getText(agent.Address, "/readyz")
+			return ready == http.StatusServiceUnavailable && strings.Contains(why, "lease")
+		})
+	}
+	r.Restart(r.Members()...)
+	r.Must(byHTTP.WaitReady(rig.Deadline(t, rig.Patience)))
+	r.Must(byFrames.WaitReady(rig.Deadline(t, rig.Promise)))
 }
 
 func TestAgentKeepsToItsCertificatesTenantsAndFromWebPages(t *testing.T) {

@@ -12,10 +12,11 @@ import (
 // The tenant that has gone longest without a reply comes first, as a lost packet's data does in TCP. If it went to the back after
 // each loss, a lossy path would leave some tenants waiting many times as long as most.
 //
-// Tenants that have a route alternate with those that have none. Callers can make up any number of the second kind.
+// Tenants that have a route alternate with those that have none, of which callers can make up any number. A flood of those
+// crowds its own connection, so they take a third turn, and hold up no other connection's first calls.
 type queue struct {
-	turns  [2]turns // Of those with a route, and of those without.
-	last   int      // Which of the two had the last turn.
+	turns  [3]turns // Of those with a route, those without, and those without that came in a crowd.
+	last   int      // Which of them had the last turn.
 	joined uint64   // How many tenants have.
 }
 
@@ -25,12 +26,14 @@ type turn struct {
 	number  uint64        // Breaks ties.
 }
 
-func (q *queue) len() int { return len(q.turns[0]) + len(q.turns[1]) }
+func (q *queue) len() int { return len(q.turns[0]) + len(q.turns[1]) + len(q.turns[2]) }
 
 // next returns which of turns has the next one.
 func (q *queue) next() int {
-	if other := 1 - q.last; len(q.turns[other]) > 0 {
-		return other
+	for step := 1; step < len(q.turns); step++ {
+		if other := (q.last + step) % len(q.turns); len(q.turns[other]) > 0 {
+			return other
+		}
 	}
 	return q.last
 }
@@ -50,7 +53,11 @@ func (q *queue) push(t *tenant) {
 	}
 	q.joined++
 	turns := &q.turns[0]
-	if len(t.Members) == 0 {
+	switch {
+	case len(t.Members) > 0:
+	case t.crowded:
+		turns = &q.turns[2]
+	default:
 		turns = &q.turns[1]
 	}
 	t.queuedAt, *turns = append(t.queuedAt, q), append(*turns, turn{t, max(t.since, t.heard), q.joined})

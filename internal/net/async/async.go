@@ -15,8 +15,6 @@ import (
 type Call struct {
 	// Call has a valid Tenant and Count, and its Patience, when it is begun; and First or Err when it has ended.
 	client.Call
-	// Impatient makes the call fail at once with a wire.Reason if its tenant is held back. See patience.Impatient.
-	Impatient bool
 	// Repeated says that the caller has asked before, and is already counted in the client's statistics.
 	Repeated bool
 	// Cluster is the client's when the call ended.
@@ -73,8 +71,6 @@ type Client interface {
 	Begin(calls ...*Call)
 	// Cancel ends those of some calls that are waiting in the core, with an error that wraps why.
 	Cancel(why error, calls ...*Call)
-	// Shed ends those of some calls that would be refused if they began now, and were Impatient.
-	Shed(calls ...*Call)
 }
 
 // Of returns the Client of a *tso.Client. Package tso sets it, and so keeps these types out of its public API.

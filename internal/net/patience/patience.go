@@ -10,14 +10,25 @@ const Crowd = 512
 
 type impatientKey struct{}
 
-// Impatient returns a context under which a call of the Go client fails at once, if earlier calls of its tenant are
-// waiting because the tenant takes too much, or has long been stalled. The error is a wire.Reason.
+// Impatient returns a context under which a call of the Go client fails as soon as its tenant takes too much, or has long
+// been stalled, or goes unserved while others can be served. The error is a wire.Reason.
 func Impatient(ctx context.Context) context.Context {
-	return context.WithValue(ctx, impatientKey{}, true)
+	return ImpatientBeyond(ctx, 0)
 }
 
-// IsImpatient reports whether a context comes from Impatient.
-func IsImpatient(ctx context.Context) bool { return ctx.Value(impatientKey{}) != nil }
+// ImpatientBeyond is like Impatient, but spares a call whose tenant has fewer than so many waiting.
+func ImpatientBeyond(ctx context.Context, spare int) context.Context {
+	return context.WithValue(ctx, impatientKey{}, spare)
+}
+
+// IsImpatient reports whether a context comes from Impatient or ImpatientBeyond, and how many calls it spares.
+func IsImpatient(ctx context.Context) (spare int, impatient bool) {
+	spare, impatient = ctx.Value(impatientKey{}).(int)
+	return spare, impatient
+}
+
+// Spare returns how many of some places are free, apart from an eighth that is kept for tenants that are being served.
+func Spare(places, taken int) int { return places - places/8 - taken }
 
 type callerKey struct{}
 

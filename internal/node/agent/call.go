@@ -22,8 +22,6 @@ type call struct {
 	index    int // In session.waiting.
 }
 
-func (c *call) arrived() clock.Instant { return c.deadline.Add(-c.call.Patience) }
-
 func (c *call) Call() *async.Call { return &c.call }
 
 func (c *call) Context() (context.Context, context.CancelFunc) {

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/rate"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
@@ -48,8 +49,6 @@ func (c *fakeClient) Begin(calls ...*async.Call) {
 func (c *fakeClient) Cancel(why error, calls ...*async.Call) {
 	c.end(calls, why, func(*async.Call) bool { return true })
 }
-
-func (*fakeClient) Shed(...*async.Call) {}
 
 func (c *fakeClient) end(calls []*async.Call, err error, wanted func(*async.Call) bool) {
 	var ended async.Flushers
@@ -315,6 +314,23 @@ func TestFailuresComeNoFasterThanTheirLimit(t *testing.T) {
 	assert.Must(io.CopyN(io.Discard, conn, calls*frame.Size))
 	if took := time.Since(began); took < time.Second/10 {
 		t.Errorf("%d calls were refused in %v", calls, took)
+	}
+}
+
+func TestOneTenantsFailuresDoNotSlowItsConnection(t *testing.T) {
+	f := newFixture(t)
+	conn := f.open(0)
+	for _, why := range []error{wire.OverLimit, tso.ErrUnknownTenant, wire.NoPrimary, context.DeadlineExceeded} {
+		assert.Must(conn.Write(burst(100, firstKept)))
+		f.awaitWaiting(100)
+		s := f.waiting()[0].Owner.(*call).session
+		f.Cancel(why, f.waiting()...)
+		assert.Must(io.CopyN(io.Discard, conn, 100*frame.Size))
+		s.mu.Lock()
+		if s.failures != (rate.Bucket{}) {
+			t.Errorf("the connection is charged for calls that fail with %q", why)
+		}
+		s.mu.Unlock()
 	}
 }
 

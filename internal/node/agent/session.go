@@ -20,15 +20,15 @@ const (
 	// maxWaiting is how many calls of all sessions may wait, beyond assuredCalls for each. It bounds the agent's memory.
 	maxWaiting   = 1 << 17
 	assuredCalls = 64
-	// A session may have so many calls fail a second, after a burst of all that it can have in flight. Most failures
-	// wait for no reply, so nothing else would keep a caller from taking a whole core with them.
+	// A session may send so many wrong frames a second, after a burst of all that it can have in flight. They wait for no
+	// reply, so nothing else would keep a caller from taking a whole core with them. A call that fails for its tenant's
+	// sake does not count, since the session's other tenants would be slowed with it.
 	failureRate  = 20_000
 	failureBurst = frame.MaxCalls * time.Second / failureRate
 	// sweepGap is the least time between two searches of a session's calls for those that have timed out.
-	sweepGap = time.Millisecond
-	// shedGap is how often a crowded session looks for calls of tenants that have come to be held back since the calls
-	// began. A burst for one such tenant would otherwise fill the connection until its calls timed out.
-	shedGap = 20 * time.Millisecond
+	// It is longer by sweepGapPerCall for each call, so that searching a backlog leaves the CPU to the replies that end it.
+	sweepGap        = time.Millisecond
+	sweepGapPerCall = time.Microsecond
 )
 
 // session is one connection of a frameServer. Nothing in it waits for the caller: a session that is beyond a limit is
@@ -119,12 +119,11 @@ func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) 
 	}
 	c := &call{session: s, id: asked.ID, began: time.Now(), deadline: now.Add(asked.Timeout()), index: len(s.waiting)}
 	c.call.Tenant, c.call.Count, c.call.Patience, c.call.Owner = asked.Tenant, max(asked.Count, 1), asked.Timeout(), c
-	c.call.Impatient = len(s.waiting) >= patience.Crowd
+	inAgent := int(s.server.waiting.Load())
+	c.call.Impatient = len(s.waiting) >= patience.Crowd || inAgent >= maxWaiting/2
+	c.call.Spare = min(patience.Spare(frame.MaxCalls, len(s.waiting)), patience.Spare(maxWaiting, inAgent))
 	s.waiting = append(s.waiting, c)
 	s.sweepBy(now, c.deadline)
-	if c.call.Impatient {
-		s.sweepBy(now, now.Add(shedGap))
-	}
 	return append(begun, &c.call)
 }
 
@@ -151,28 +150,22 @@ func (s *session) sweepBy(now, at clock.Instant) {
 	}
 }
 
-// sweep cancels the calls that have timed out, and sheds those beyond the crowd. One that has yet to reach the client is
-// found again by the next sweep. It also ends a pause for too many failures.
+// sweep cancels the calls that have timed out. One that has yet to reach the client is found again by the next sweep.
+// It also ends a pause for too many wrong frames.
 func (s *session) sweep() {
 	now := clock.Now()
 	if late := s.find(func(c *call) bool { return c.deadline <= now }); len(late) > 0 {
 		s.server.calls.Cancel(context.DeadlineExceeded, late...)
 	}
-	if crowd := s.find(func(c *call) bool { return c.call.Impatient && !c.arrived().Within(shedGap, now) }); len(crowd) > 0 {
-		s.server.calls.Shed(crowd...)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.resume()
 	now, next := clock.Now(), clock.Never
-	if len(s.waiting) > patience.Crowd {
-		next = now.Add(shedGap)
-	}
 	for _, c := range s.waiting {
 		next = min(next, c.deadline)
 	}
 	s.sweepAt = clock.Never
-	s.sweepBy(now, max(next, now.Add(sweepGap)))
+	s.sweepBy(now, max(next, now.Add(sweepGap+time.Duration(len(s.waiting))*sweepGapPerCall)))
 }
 
 // find returns some of the waiting calls.
@@ -201,9 +194,6 @@ func (s *session) finish(c *call, answer frame.Answer) async.Flusher {
 		s.inFlight++ // noteWritten takes every frame for an answer.
 	}
 	s.out = answer.Append(s.out)
-	if answer.Status != frame.OK {
-		s.failures.Spend(c.arrived(), rate.Cost(1, failureRate))
-	}
 	if queued {
 		return nil
 	}
