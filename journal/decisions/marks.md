@@ -80,7 +80,8 @@ second's passing.
 | One name for the file | Two servers of a machine would share it, and a cluster that empty disks formed would erase it, revoked keys and all. The name has the address and the cluster's ID. |
 
 Under Kubernetes it is in an `emptyDir`. A claim would outlive the pod too, but it ties the pod to a zone, can keep it
-from starting, and cannot be added to a StatefulSet that exists.
+from starting, and cannot be added to a StatefulSet that exists. (Superseded:
+[it now has a claim](../bugs/pods-lost-the-servers-file.md).)
 
 Most of the simulator's scenarios give servers no file. About twenty stage a loss that nobody remembers, and files
 either stopped the store before their point, or would have made up for the mistakes that they look for. Three random

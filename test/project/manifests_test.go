@@ -110,3 +110,11 @@ func TestOnlyTheAgentCanWriteToTheSidecarsVolume(t *testing.T) {
 		t.Errorf("the database mounts the socket's volume as %q; want it read-only", mounts)
 	}
 }
+
+// Servers' files are the only witnesses against old disks after a blackout, and a blackout may well replace every pod.
+func TestAServersFileOutlivesItsPod(t *testing.T) {
+	manifest := rig.ReadFile(t, "../../deploy/kubernetes/server.yaml")
+	if !regexp.MustCompile(`volumeClaimTemplates:\s+- metadata:\s+name: data\n`).MatchString(manifest) || strings.Contains(manifest, "emptyDir") {
+		t.Error("a server's pod claims no volume for its data")
+	}
+}
