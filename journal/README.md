@@ -483,6 +483,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Transports and names
 
+- [A reply to a link-local address left by the wrong link](bugs/link-local-replies.md)
 - [A process that listened on a host name never joined](bugs/listen-on-a-name.md)
 - [Among strangers, a new IP's second tunnel evicts its first](bugs/second-tunnel-evicts-the-first.md) (**open**)
 - [Service needed TCP](bugs/service-needed-tcp.md) (**open** for TCP that connects and carries nothing)
@@ -575,6 +576,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Deployment files and examples
 
+- [A server's new pod had no file, and so was no witness](bugs/pods-lost-the-servers-file.md)
 - [The Kubernetes guide did not rule out two processes under one name](bugs/forced-deletion-of-a-pod.md)
 - [The HAProxy example never answered a stream](bugs/haproxy-streams.md)
 - [The HAProxy example's gRPC client exited at a retryable refusal](bugs/haproxy-refusals.md)

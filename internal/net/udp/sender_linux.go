@@ -151,5 +151,5 @@ func (s *sender) encodeAddress(raw *unix.RawSockaddrInet6, peer netip.AddrPort) 
 		*(*unix.RawSockaddrInet4)(unsafe.Pointer(raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapped(peer.Port()), Addr: ip.As4()}
 		return
 	}
-	*raw = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: swapped(peer.Port()), Addr: peer.Addr().As16()}
+	*raw = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: swapped(peer.Port()), Addr: peer.Addr().As16(), Scope_id: zoneIndex(peer.Addr())}
 }

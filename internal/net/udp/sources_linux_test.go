@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,5 +67,32 @@ func BenchmarkEcho(b *testing.B) {
 				assert.NoError(client.Read(in))
 			}
 		})
+	}
+}
+
+// Every link has the same prefix, so the route does not say which one a peer is on.
+func TestALinkLocalPeerIsReachedOnItsOwnLink(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	links := []string{"link1", "link2"}
+	for _, link := range links {
+		setup := exec.Command("ip", "-batch", "-")
+		setup.Stdin = strings.NewReader(fmt.Sprintf("link add %s up type bridge\naddress add fe80::1/64 dev %[1]s nodad\n", link))
+		assert.NoError(setup.Run())
+	}
+	port := assert.Must(Listen(&net.UDPAddr{Port: 7101}, nil, 1))[0]
+	defer port.Close()
+	for _, link := range links {
+		ip, in := netip.MustParseAddr("fe80::1%"+link), new(Batch)
+		client := assert.Must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 7102))))
+		defer client.Close()
+		assert.NoError(client.SetDeadline(time.Now().Add(10 * time.Second)))
+		assert.Must(client.WriteToUDPAddrPort([]byte("?"), netip.AddrPortFrom(ip, 7101)))
+		assert.NoError(port.Read(in))
+		assert.NoError(port.WriteTo([]byte("!"), in.Packets[0].Peer))
+		if _, err := client.Read(make([]byte, 1)); err != nil || in.Packets[0].Peer.Addr() != ip {
+			t.Errorf("%v asked, and %v was answered: %v", ip, in.Packets[0].Peer, err)
+		}
 	}
 }
