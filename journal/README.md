@@ -49,7 +49,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [How a member comes back](decisions/rejoining.md) †
 - [A limit on how fast ceilings rise](decisions/horizon.md) †
 - [Whom a starting member believes](decisions/witnesses.md)
-- [Servers halt a store that has gone back](decisions/marks.md)
+- [Servers halt a store that has gone back](decisions/marks.md) †
+- [Whether one history contains another](decisions/histories.md)
 - [Changing the members](decisions/members.md) †
 - [Four or six members](decisions/four-members.md) †
 - [An odd store has a vacant seat](decisions/vacant-seat.md)
@@ -344,6 +345,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restored leader that had forgotten every server's revocation stopped all service](bugs/restored-leader-proposes-nothing.md)
 - [A restored server could stay out of service](bugs/restored-server-never-served.md)
 - [Late grants of a member's earlier start kept a primary from ever serving](bugs/late-grants-of-an-earlier-start.md)
+- [A mark of a lost command expired](bugs/marks-expired.md)
+- [A restart misjudged its witnesses' marks](bugs/restart-misjudged-marks.md)
+- [The store gave bounds that it did not know](bugs/bounds-guessed.md)
 
 ### Backups and restores
 
@@ -369,6 +373,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore undid drains, and moved pinned groups](bugs/backup-lacked-drains.md)
 - [A backup that was taken under fast clocks could not be restored](bugs/future-backup.md)
 - [A restore advised a value that no restore takes](bugs/restore-advised-too-high-a-value.md)
+- [A log or a backup of a later term overwrote the only copy of a command](bugs/later-term-overwrote-the-only-copy.md)
+- [A backup waited for a disk past its timeout](bugs/backup-ignored-its-timeout.md)
 
 ### Second stores, and clients that follow a change of members
 

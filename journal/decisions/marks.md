@@ -8,6 +8,7 @@ Date: 2027-01-08
   mark's entry registers no server that holds it, and halts. It needs an operator only if a command is lost.
 - **Deciding figure.** Each of the 7 planted bugs breaks a scenario, and `spec/marks.pml` finds a wrong answer without any
   one of its 9 rules.
+- **Superseded in part.** A mark no longer expires with the trail: see [histories](histories.md).
 
 ---
 

@@ -108,6 +108,7 @@ func episodes() []episode {
 		{name: "memory-doubled", about: "two processes run at the leader's address, which goes to each in turn", script: leaderIsDoubled, shows: oneCopiedMember, dialled: true},
 		{name: "old-store", about: "every machine loses power, and every member starts from an old disk", script: allDisksOld(false), shows: serverRemembers, noOperator: true, dialled: true},
 		{name: "old-store-one-witness", about: "the same, and only one server still has its file", script: allDisksOld(true), shows: serverRemembers, noOperator: true, dialled: true},
+		{name: "old-store-one-disk", about: "all but one member restart from old disks; that one starts later, and no server runs", script: oneDiskIsNotOld, shows: haltsGoneBack, noOperator: true, dialled: true},
 		{name: "server-files", about: "servers start with missing, damaged and old files, and on full and hung disks", script: serverFilesFail, shows: fileIsOptional, dialled: true},
 
 		{name: "old-majority-remembered", about: "old-majority, but the servers keep their files", script: oldMajority{serversRemember: true}.run, noOperator: true},

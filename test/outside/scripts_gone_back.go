@@ -142,6 +142,33 @@ func allDisksOld(oneWitness bool) func(*cluster) {
 	}
 }
 
+// Only one member's disk has the last commands, and it starts after the others have held an election. In the end they get their old
+// disks again, which have held none. So the store goes on from that member's log, and nothing may be lost.
+func oneDiskIsNotOld(c *cluster) {
+	good, others := c.members[:1], c.members[1:]
+	old := each(others, c.copyDisk)
+	goBack := func() {
+		for i, m := range others {
+			c.putDisk(m, old[i])
+		}
+	}
+	c.confirmLasting()
+	c.powerOff(c.nodes()...)
+	goBack()
+	admit := c.cut(c.members, append([]*machine{c.desk}, c.clients...))
+	wentBack := c.now()
+	c.boot(others...)
+	sleep(6)
+	c.boot(good...)
+	sleep(3)
+	admit()
+	c.expectHalt(haltsGoneBack, wentBack)
+	c.kill(c.members...)
+	goBack()
+	c.boot(c.nodes()...)
+	hold()
+}
+
 func (c *cluster) putDisks(disks []image) {
 	for i, m := range c.members {
 		c.putDisk(m, disks[i])

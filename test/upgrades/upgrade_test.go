@@ -28,7 +28,7 @@ const (
 var withoutVersion2 = map[string][]string{
 	"internal/base/version/version.go": {
 		"InheritedPin Cluster = 2\n", "\n",
-		"Newest = Third", "Newest = First",
+		"Newest = Fourth", "Newest = First",
 	},
 	"internal/core/catalog/transfer.go": {
 		"if c.Version >= version.InheritedPin {\n\t\t\ttarget.Pinned = source.Pinned\n\t\t}", "",

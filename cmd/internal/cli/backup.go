@@ -21,7 +21,8 @@ func init() {
 		Short: "Save the groups and tenants, for tso restore",
 		Long: `Backup saves all that a new cluster needs in order to take this one's place. The
 cluster goes on serving, and an old backup is as safe as a new one; it only lacks
-the changes made since. It does not replace a later backup, or another cluster's.
+the changes made since. It replaces no backup that has a command which the new
+one lacks, no backup of another cluster, and no other file.
 
 With --from-data it reads the directory of a stopped store member instead. That
 is the way out when most of the store's disks are lost.`,
@@ -36,7 +37,7 @@ is the way out when most of the store's disks are lost.`,
 		var file []byte
 		switch {
 		case dir != "":
-			file, err = backupOfDirectory(dir)
+			file, err = onDisk(ctx, dir, func() ([]byte, error) { return backupOfDirectory(dir) })
 		case oneMember:
 			file, err = store.BackupFromOneMember(ctx)
 		default:
@@ -52,9 +53,32 @@ is the way out when most of the store's disks are lost.`,
 		if err != nil {
 			return result{}, err
 		}
+		kept, err := onDisk(ctx, args[0], func() (string, error) { return backup.Save(args[0], file) })
 		contents := backup.ContentsOf(b)
-		return result{fmt.Sprintf("saved %s, to %s", contents, args[0]), contentsJSON(contents)}, backup.Save(args[0], file)
+		text, json := fmt.Sprintf("saved %s, to %s", contents, args[0]), contentsJSON(contents)
+		if kept != "" {
+			text += fmt.Sprintf("\nIt cannot be told whether that has all the commands of the backup that was there, which is kept as %s.", kept)
+			json["kept"] = kept
+		}
+		return result{text, json}, err
 	}))
+}
+
+// onDisk waits for some work on a file only until ctx ends. A hung disk or a held lock cannot be interrupted, but ends with the process.
+func onDisk[T any](ctx context.Context, path string, work func() (T, error)) (none T, _ error) {
+	var value T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = work()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, fmt.Errorf("gave up waiting for %s: its disk hangs, or another backup into that directory is stuck", path)
+	}
 }
 
 func backupOfDirectory(dir string) ([]byte, error) {

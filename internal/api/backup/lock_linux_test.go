@@ -21,7 +21,7 @@ func TestAnotherUsersLockFileKeepsNoBackupOut(t *testing.T) {
 	go func() {
 		runtime.LockOSThread()       // For good, so the thread ends with the goroutine.
 		_ = syscall.Setfsuid(nobody) // Only root can, and only root needs to.
-		saved <- Save("tso.backup", file)
+		saved <- save("tso.backup", file)
 	}()
 	if err := <-saved; err != nil || !holds("tso.backup", file) {
 		t.Errorf("the backup was not saved: %v", err)

@@ -16,7 +16,7 @@ func TestSaveWaitsForAnotherMachinesLock(t *testing.T) {
 	path, held := filepath.Join(dir, "tso.backup"), assert.Must(os.Create(filepath.Join(dir, lockName)))
 	assert.NoError(syscall.Flock(int(held.Fd()), syscall.LOCK_EX))
 	saved := make(chan error)
-	go func() { saved <- Save(path, fileAt(1, 5, 50)) }()
+	go func() { saved <- save(path, fileAt(1, 5, 50)) }()
 	select {
 	case err := <-saved:
 		t.Fatalf("Save did not wait, and returned %v", err)

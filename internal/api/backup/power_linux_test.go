@@ -5,9 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/faulty"
 )
 
@@ -26,12 +29,12 @@ func TestAPowerCutLeavesTheOldBackupOrTheNew(t *testing.T) {
 		}
 	}
 	old := ""
-	for _, next := range []string{"first", "second"} {
+	for _, next := range []string{string(fileAt(1, 1, 1)), string(fileAt(1, 1, 2))} {
 		m.BeforeSync = func() error {
 			wantDurable(old, next)
 			return nil
 		}
-		if err := Save(path, []byte(next)); err != nil {
+		if err := save(path, []byte(next)); err != nil {
 			t.Fatal(err)
 		}
 		wantDurable(next)
@@ -42,8 +45,10 @@ func TestAPowerCutLeavesTheOldBackupOrTheNew(t *testing.T) {
 func TestAFullDiskFailsTheBackupAndLeavesTheOldOne(t *testing.T) {
 	const room = 1 << 20 // The limit binds the whole process, so leave enough for the test runner's own files.
 	path := filepath.Join(t.TempDir(), "tso.backup")
+	old := fileAt(1, 1, 1)
+	large := Encode(&catalog.Backup{Cluster: 1, Term: 1, Revision: 2, Peers: []ids.Address{ids.Address(strings.Repeat("a", 2*room))}})
 	var usual syscall.Rlimit
-	if err := errors.Join(Save(path, []byte("old")), syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual)); err != nil {
+	if err := errors.Join(save(path, old), syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual)); err != nil {
 		t.Fatal(err)
 	}
 	if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: room, Max: usual.Max}); err != nil {
@@ -51,10 +56,10 @@ func TestAFullDiskFailsTheBackupAndLeavesTheOldOne(t *testing.T) {
 	}
 	defer syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual)
 
-	if err := Save(path, make([]byte, 2*room)); !errors.Is(err, syscall.EFBIG) {
+	if err := save(path, large); !errors.Is(err, syscall.EFBIG) {
 		t.Errorf("Save on a full disk = %v; want %v", err, syscall.EFBIG)
 	}
-	if got, err := os.ReadFile(path); string(got) != "old" {
+	if got, err := os.ReadFile(path); !slices.Equal(got, old) {
 		t.Errorf("the file holds %d bytes, %v; want the old backup", len(got), err)
 	}
 }

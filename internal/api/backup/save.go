@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,27 +11,40 @@ import (
 	"syscall"
 
 	"github.com/ledgerline/tso/internal/base/durable"
+	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 // maxLinks is how many symbolic links Save follows, as many as Linux does.
 const maxLinks = 40
 
-// Save writes a file to path atomically and durably. After a failure, any earlier backup at path is intact. Save refuses
-// to replace a backup that may hold something which the new one lacks.
-func Save(path string, file []byte) error {
+// Save writes a file to path atomically and durably. After a failure, any earlier backup at path is intact. Save refuses to replace
+// a backup that holds something which the new one lacks, or any other file. If it cannot tell, it first keeps a copy of the earlier
+// backup, and returns that copy's name.
+func Save(path string, file []byte) (kept string, _ error) {
 	path, err := followLinks(path)
 	if err != nil {
-		return err
+		return "", err
 	}
 	unlock, err := lock(filepath.Dir(path)) // So that no other Save comes between the check and the write.
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer unlock()
-	if err := checkReplaces(path, file); err != nil {
-		return err
+	held, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
-	return durable.WriteFile(path, file, 0o600)
+	keep, err := checkReplaces(path, held, file)
+	if err != nil {
+		return "", err
+	}
+	if keep {
+		kept = fmt.Sprintf("%s.kept-%.4x", path, sha256.Sum256(held))
+		if err := durable.WriteFile(kept, held, 0o600); err != nil {
+			return "", err
+		}
+	}
+	return kept, durable.WriteFile(path, file, 0o600)
 }
 
 // followLinks returns the name of the file that path leads to, which need not exist. A rename onto a symbolic link would
@@ -62,36 +77,36 @@ func followLinks(path string) (string, error) {
 	return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
 }
 
-// checkReplaces returns an error if path holds a backup that file does not supersede.
-func checkReplaces(path string, file []byte) error {
-	held, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// checkReplaces returns an error if file must not take the place of what path holds, and otherwise whether to keep a copy of that.
+func checkReplaces(path string, held, file []byte) (keep bool, _ error) {
+	if len(held) == 0 {
+		return false, nil
 	}
-	if err != nil {
-		return err
+	if !bytes.HasPrefix(held, []byte(magic)) {
+		return false, fmt.Errorf("%s is not a backup, and was left as it is; give another name, or delete the file if it is not needed", path)
 	}
 	old, err := Decode(held)
 	if _, other := errors.AsType[otherFormatError](err); other {
-		return fmt.Errorf("%s holds a backup in another release's format, and was left as it is; give another name", path)
+		return false, fmt.Errorf("%s holds a backup in another release's format, and was left as it is; give another name", path)
 	}
 	if err != nil {
-		return nil // Nothing could be restored from it.
+		return true, nil
 	}
 	b, err := Decode(file)
-	switch {
-	case err != nil:
-		return err
-	case b.Supersedes(old):
-		return nil
-	case b.Cluster == old.Cluster && !old.Supersedes(b):
-		return fmt.Errorf("%s was left as it is, but each of the two backups may lack commands of the other's (it is of term %d and revision %d, "+
-			"and this one of term %d and revision %d); give another name, and restore either with an --advanced-to that covers the advances of both",
-			path, old.Term, old.Revision, b.Term, b.Revision)
-	case b.Cluster == old.Cluster:
-		return fmt.Errorf("%s holds a later backup (revision %d, and this one is of revision %d), and was left as it is; "+
+	if err != nil {
+		return false, err
+	}
+	switch found := b.Contains(old); {
+	case found != catalog.Lacking:
+		return found == catalog.Undecided, nil
+	case b.Cluster != old.Cluster:
+		return false, fmt.Errorf("%s holds a backup of cluster %016x, from which cluster %016x was not restored, and was left as it is; "+
+			"give another name, or delete the file if it is no longer needed", path, old.Cluster, b.Cluster)
+	case old.Contains(b) == catalog.Contained:
+		return false, fmt.Errorf("%s holds a later backup (revision %d, and this one is of revision %d), and was left as it is; "+
 			"use that one, or give another name", path, old.Revision, b.Revision)
 	}
-	return fmt.Errorf("%s holds a backup of cluster %016x, from which cluster %016x was not restored, and was left as it is; "+
-		"give another name, or delete the file if it is no longer needed", path, old.Cluster, b.Cluster)
+	return false, fmt.Errorf("%s was left as it is, but each of the two backups may lack commands of the other's (it is of term %d and revision %d, "+
+		"and this one of term %d and revision %d); give another name, and restore either with an --advanced-to that covers the advances of both",
+		path, old.Term, old.Revision, b.Term, b.Revision)
 }

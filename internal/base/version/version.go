@@ -108,6 +108,9 @@ const (
 
 	// SplitGroupsApart keeps new tenants out of the groups that splits have made, while other groups have room.
 	SplitGroupsApart = Fourth
+
+	// Lineages makes the catalog and its backups keep the eras and the commands that led to them, so that histories can be compared.
+	Lineages = Fourth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -33,6 +33,8 @@ type Backup struct {
 	Term     uint64        `cbor:"13,keyasint,omitempty"` // Of the entry at Revision.
 	// RestoredFrom is the backup from which Cluster was itself restored, if it was.
 	RestoredFrom BackupID `cbor:"14,keyasint,omitzero"`
+	// Lineage is that of the old cluster's Trail.
+	Lineage Lineage `cbor:"70,keyasint,omitzero" since:"4"`
 	// FormerMembers are those of Ledger. Some clients' settings may still name them.
 	FormerMembers []ids.Address `cbor:"15,keyasint,omitempty"`
 	// Predecessors are those of Ledger too.
@@ -109,6 +111,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
 	}
+	b.Lineage = c.Trail.Lineage.frozen()
 	index := map[ids.Address]uint16{}
 	for i, s := range c.ServersWhere(nil) {
 		index[s.Address] = uint16(i)
@@ -148,7 +151,7 @@ func (b *Backup) Tenants() int {
 
 // ApproximateBytes is about the size of the backup's encoding, unless its groups list their tenants.
 func (b *Backup) ApproximateBytes() int {
-	return b.Owners.Table().Bytes() + b.archive().Bytes() + offsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits))
+	return b.Owners.Table().Bytes() + b.archive().Bytes() + offsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits)) + b.Lineage.bytes()
 }
 
 // owners returns the backup's tenants as a table, and by group, in whichever form it holds them.

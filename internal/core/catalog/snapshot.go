@@ -37,7 +37,7 @@ func (c *Catalog) Snapshot() []byte {
 func (c *Catalog) Freeze() (encode func() []byte, size int) {
 	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen(), Archive: c.archive.encoded()}
 	l := s.Ledger
-	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests)
+	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests) + l.Trail.Lineage.bytes()
 	for _, events := range l.History.ByKind {
 		size += recordBytes * len(events)
 	}
@@ -47,6 +47,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 // frozen returns a copy that shares nothing that Apply changes in place. The lists that it leaves alone are replaced whole.
 func (l Ledger) frozen() *Ledger {
 	l.Deletions, l.Merges, l.Trail.Digests = slices.Clip(l.Deletions), slices.Clip(l.Merges), slices.Clip(l.Trail.Digests) // Only appended to.
+	l.Trail.Lineage = l.Trail.Lineage.frozen()
 	l.Boots, l.Creations = maps.Clone(l.Boots), maps.Clone(l.Creations)
 	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
 	for i, t := range l.Transfers {

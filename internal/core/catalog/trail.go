@@ -18,8 +18,8 @@ import (
 // spec/marks.pml models this.
 
 const (
-	// minTrail is how many entries can be checked at least. A store that servers have used for longer since it went back has
-	// given its wrong answers already. Only a server's entry shortens the trail, up to maxTrail.
+	// minTrail is how many entries' digests are kept at least. Only a server's entry shortens the trail, up to maxTrail.
+	// Older entries are checked against the Lineage.
 	minTrail = 256
 	maxTrail = 16384
 
@@ -45,6 +45,7 @@ type Trail struct {
 	Digests []byte         `cbor:"1,keyasint,omitempty"` // Of the latest entries, oldest first. The last is that of Applied.
 	Waived  []ids.Position `cbor:"2,keyasint,omitempty"` // See Waiver.
 	Command Step           `cbor:"3,keyasint,omitzero"`  // The last entry that holds an operator's command, or a step of one.
+	Lineage Lineage        `cbor:"4,keyasint,omitzero" since:"4"`
 }
 
 // Step is one entry of a trail.
@@ -56,7 +57,7 @@ type Step struct {
 
 // Waiver gives up the entries of some marks as lost.
 type Waiver struct {
-	Lost  []ids.Position  `cbor:"1,keyasint"` // The latest mark's, for each era.
+	Lost  []ids.Position  `cbor:"1,keyasint"` // The marks' highest term and revision, for each era.
 	Limit stamp.Timestamp `cbor:"2,keyasint"` // The highest of the marks' limits.
 }
 
@@ -64,7 +65,7 @@ type Waiver struct {
 func (w *Waiver) Add(mark Mark) {
 	w.Limit = max(w.Limit, mark.Limit)
 	if at := slices.IndexFunc(w.Lost, func(p ids.Position) bool { return sameEra(p, mark.Position) }); at >= 0 {
-		w.Lost[at] = ids.Later(w.Lost[at], mark.Position)
+		w.Lost[at] = ids.Position{Term: max(w.Lost[at].Term, mark.Position.Term), Revision: max(w.Lost[at].Revision, mark.Position.Revision)}
 	} else {
 		w.Lost = append(w.Lost, mark.Position)
 	}
@@ -88,11 +89,15 @@ func (c *Catalog) ApplyEntry(at ids.Position, cmd *Command, data []byte) Result 
 }
 
 func (c *Catalog) extendTrail(cmd *Command, data []byte) {
+	command := c.Trail.Command
 	digest, _ := c.Trail.digest(0)
 	digest = crc32.Update(digest, crc32.IEEETable, binary.BigEndian.AppendUint64(nil, c.Applied.Term))
 	digest = crc32.Update(digest, crc32.IEEETable, data)
 	if cmd.Submit != nil && cmd.Submit.Request != 0 || cmd.Saved != nil || cmd.Membership != nil { // The balancer makes no request.
 		c.Trail.Command = Step{Revision: c.Applied.Revision, Digest: digest}
+	}
+	if c.Version >= version.Lineages {
+		c.Trail.Lineage.extend(c.Applied, command, c.Trail.Command)
 	}
 	digests, kept := binary.BigEndian.AppendUint32(c.Trail.Digests, digest), maxTrail
 	if cmd.Proposal != nil {
@@ -138,43 +143,60 @@ const (
 	Contradicted
 )
 
+// Signed reports whether a member of this cluster made a mark.
+func (c *Catalog) Signed(mark Mark) bool { return c.sign(mark) == mark }
+
 // Admits reports whether a mark that anyone may have sent is no evidence against the catalog.
-func (c *Catalog) Admits(mark Mark) bool { return c.Compare(mark) == Admitted || c.sign(mark) != mark }
+func (c *Catalog) Admits(mark Mark) bool { return c.Compare(mark) == Admitted || !c.Signed(mark) }
 
 // Compare compares a mark with the catalog's history. It does not check the signature.
 func (c *Catalog) Compare(mark Mark) Finding {
-	waived := slices.ContainsFunc(c.Trail.Waived, func(last ids.Position) bool { return sameEra(last, mark.Position) && !last.Before(mark.Position) })
-	passed := c.HasCommandsOf(mark) && mark.Limit+restartReserve <= c.Horizon.AfterRestart // A restart has made up for any loss.
+	hasCommands := c.HasCommandsOf(mark)
+	passed := hasCommands && mark.Limit+restartReserve <= c.Horizon.AfterRestart // A restart has made up for any loss.
 	switch {
-	case waived || passed || mark.Predates(&c.Membership):
+	case c.hasWaived(mark.Position) || passed || mark.IsSecondStores(&c.Membership):
 		return Admitted
 	case mark.Position.Revision > c.Applied.Revision:
 		return Ahead
-	case mark.Position.Term > c.Applied.Term || !c.HasCommandsOf(mark) || !c.holds(Step{Revision: mark.Position.Revision, Digest: mark.Digest}):
+	case !hasCommands || c.lacksEntryOf(mark):
 		return Contradicted
 	}
 	return Admitted
 }
 
-// HasCommandsOf reports whether the catalog has all that operators had done by a mark. A restart makes up for any other entry,
-// once it knows the mark's limit.
+// HasCommandsOf reports whether the catalog has all that operators had done by a mark, or has given that up as lost. A restart
+// makes up for any other entry, once it knows the mark's limit.
 func (c *Catalog) HasCommandsOf(mark Mark) bool {
-	return mark.Settled <= c.Membership.Milestone().Number() && (mark.Command == Step{} || c.holds(mark.Command))
+	found := c.history().findCommand(mark.Position, mark.Command)
+	switch {
+	case mark.Settled > c.Membership.Milestone().Number():
+		return false
+	case found == Contained || c.hasWaived(ids.Position{Term: mark.Position.Term, Revision: mark.Command.Revision}):
+		return true
+	}
+	return found == Undecided && !c.lacksEntryOf(mark) // Any server may have been down for long, so age alone is no evidence.
 }
 
-// holds reports whether an entry has been applied, or is too old to check.
-func (c *Catalog) holds(entry Step) bool {
-	if entry.Revision > c.Applied.Revision {
-		return false
-	}
-	if digest, known := c.Trail.digest(c.Applied.Revision - entry.Revision); known {
-		return digest == entry.Digest
-	}
-	// A short trail has dropped nothing. It began when the version rose, which it had done earlier in the entry's history.
-	return len(c.Trail.Digests) >= minTrail*digestBytes
+// lacksEntryOf reports whether the catalog surely lacks the entry that a mark names.
+func (c *Catalog) lacksEntryOf(mark Mark) bool {
+	own, entry := c.Trail.Command.Revision, Step{Revision: mark.Position.Revision, Digest: mark.Digest}
+	missedCommand := mark.Command.Revision < own && own <= entry.Revision
+	return missedCommand || mark.Position.Term > c.Applied.Term || c.history().findEntry(mark.Position.Term, entry) == Lacking
+}
+
+func (c *Catalog) hasWaived(entry ids.Position) bool {
+	return slices.ContainsFunc(c.Trail.Waived, func(last ids.Position) bool { return sameEra(last, entry) && entry.Revision <= last.Revision })
 }
 
 func sameEra(a, b ids.Position) bool { return ids.EraOf(a.Term) == ids.EraOf(b.Term) }
 
-// Predates reports whether a membership has settled a change that the mark had not. The mark is then old, or is a second store's.
-func (mark Mark) Predates(m *Membership) bool { return mark.Settled < m.Milestone().Number() }
+// IsSecondStores reports whether a mark is from a store that was restarted without a change that a membership had made by then. If
+// the change came later, it may as well be the membership's own store that has gone back, so the mark counts.
+func (mark Mark) IsSecondStores(m *Membership) bool {
+	if mark.Settled >= m.Milestone().Number() {
+		return false
+	}
+	changes := append(slices.Clip(m.Earlier), m.Since)
+	missed := changes[len(changes)-int(min(m.Changes-mark.Settled, uint64(len(changes))))]
+	return ids.EraOf(mark.Position.Term) > ids.EraOf(missed.Term)
+}

@@ -25,6 +25,8 @@ type Write struct {
 	// Compacts says that the write leaves the log as it was, apart from the entries that its Snapshot replaces. So nothing need wait
 	// until it is saved.
 	Compacts bool
+	// SetsAside says that the log which the Snapshot replaces may be the only copy of some commands, and must be kept.
+	SetsAside bool
 }
 
 // WithData returns the write with its Snapshot's data in place.
@@ -51,6 +53,7 @@ func Sum(writes ...Write) (sum Write) {
 // Start from a zero Write: w must own its slice of entries.
 func (w *Write) absorb(next Write) {
 	w.Padding += next.Padding
+	w.SetsAside = w.SetsAside || next.SetsAside
 	if next.Snapshot != nil {
 		w.Snapshot, w.Data, w.DataBytes, w.Entries = next.Snapshot, next.Data, next.DataBytes, nil
 	}

@@ -33,18 +33,23 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 }
 
 // answerBounds answers from a current catalog. That has the entry of any earlier mark, unless the whole store has gone back.
+// Without a mark, that cannot be told.
 func (m *Member) answerBounds(request wire.Request, asker msg.Asker, mark catalog.Mark) {
 	if m.catalog.Version < version.Bounds {
 		m.refuse(request, asker, wire.OldVersion)
 		return
 	}
-	if !m.catalog.Admits(mark) {
+	if mark == (catalog.Mark{}) || !m.catalog.Admits(mark) {
 		m.refuse(request, asker, wire.NoStore)
 		return
 	}
 	if b := &m.bounds; b.at != m.catalog.Applied {
 		b.at = m.catalog.Applied
 		b.low, b.high = m.catalog.Bounds()
+	}
+	if m.bounds.low == m.catalog.LeastOffset { // The version has only just risen, and some primary has yet to say what it has passed.
+		m.refuse(request, asker, wire.NoStore)
+		return
 	}
 	m.answer(request, asker, wire.Reply{Verdict: wire.Bounded, First: m.bounds.low, Max: m.bounds.high})
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -14,8 +12,8 @@ import (
 // them. A member that must not answer meanwhile fetches a mark first. spec/marks.pml models this.
 
 const (
-	// markQueryLimit is how long a member asks for a mark before it does without, as it must if every server is down.
-	markQueryLimit = 250 * time.Millisecond
+	// markQueryLimit is how long a member asks for a mark before it gives up. No server that is further away can hold a lease.
+	markQueryLimit = lease.Max
 	// maxMarkWaiters bounds the callers that wait for the next query.
 	maxMarkWaiters = 4096
 )
@@ -31,6 +29,7 @@ type markQuery struct {
 func (q *markQuery) full() bool { return len(q.next) >= maxMarkWaiters }
 
 // withFreshMark calls then with a mark that some server held after this call, or with the zero mark if no server answers.
+// Below version.Witnesses there are no marks.
 func (m *Member) withFreshMark(then func(catalog.Mark)) {
 	if m.catalog.Version < version.Witnesses {
 		then(catalog.Mark{})
@@ -71,7 +70,7 @@ func (m *Member) tickMarkQuery() {
 }
 
 func (m *Member) handleMarkAnswer(answer *msg.MarkAnswer) {
-	if answer.Query == m.markQuery.token {
+	if answer.Query == m.markQuery.token && m.catalog.Signed(answer.Mark) {
 		m.closeMarkQuery(answer.Mark)
 	}
 }

@@ -38,7 +38,7 @@ func (c *Cluster) RestoreMadeUp(ctx context.Context, b *catalog.Backup) error {
 	}
 	defer os.RemoveAll(dir)
 	file := filepath.Join(dir, "tso.backup")
-	if err := backup.Save(file, backup.Encode(b)); err != nil {
+	if _, err := backup.Save(file, backup.Encode(b)); err != nil {
 		return err
 	}
 	_, err = c.Run(ctx, "restore", file, "--old-cluster-stopped", "--advanced-to", "none")

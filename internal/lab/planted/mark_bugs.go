@@ -8,11 +8,17 @@ var markBugs = []bug{
 	plant("a store registers a server whose mark it lacks", "core/store/propose.go",
 		"p.Register.Mark != nil &&", "false &&").
 		caughtBy(simulator+"recovery", "TestServerServesUnderNoRestoredStoreThoughItsMarksAreLostOnTheWay"),
-	plant("a mark is compared by its revision alone", "core/catalog/trail.go",
-		"return digest == entry.Digest", "return digest == entry.Digest || true").
-		caughtBy(simulator+"recovery", "TestStoreRestoredFromSnapshotsDeniesNoConfirmedTenant"),
+	plant("a mark is compared by its revision alone", "core/catalog/history.go",
+		"containedIf(digest == entry.Digest)", "containedIf(digest == entry.Digest || true)").
+		caughtBy("internal/core/catalog", "TestMarkIsAdmittedOnlyByTheHistoryThatMadeIt"),
+	plant("a mark's command is taken for present", "core/catalog/history.go",
+		"return containedIf(found)", "return containedIf(found || true)").
+		caughtBy(simulator+"recovery", "TestLateWitnessOfALostCommandHaltsTheStore"),
+	plant("a member gives up the only log that has a command", "core/store/replica/join.go",
+		"&& r.keepsLogFrom(image, c)", "&& false").
+		caughtBy(simulator+"recovery", "TestHaltedStoreOverwritesNoLogThatHasTheLostCommand"),
 	plant("a mark needs no signature", "core/catalog/trail.go",
-		" || c.sign(mark) != mark", "").
+		" || !c.Signed(mark)", "").
 		caughtBy(simulator+"recovery", "TestThiefWithAServersKeyHaltsNoStore"),
 	plant("a restart does not pass a waived mark's limit", "core/catalog/trail.go",
 		"min(w.Limit, maxTime)", "0").

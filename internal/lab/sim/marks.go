@@ -32,7 +32,7 @@ func (p *Member) judgeHalt() {
 	for _, out := range p.Outbox.Messages {
 		switch loss := out.Message.Loss; {
 		case loss == nil:
-		case j.lossy.Term == 0 && !j.Lineage.SecondStore && !w.severalRestored():
+		case j.lossy.Term == 0 && !j.Lineage.SecondStore && !w.severalRestored() && !j.Lineage.electedWithout(loss.Mark.Position):
 			w.Failf("false halt: %v says that the store lacks %v, which %s remembers", p.machine, loss.Mark.Position, loss.Witness)
 		case w.onLoss != nil:
 			w.onLoss(p, loss)
@@ -40,10 +40,21 @@ func (p *Member) judgeHalt() {
 	}
 }
 
+// electedWithout reports whether a log that lacks a committed entry has won a later term. No log that has the entry can win after
+// that, so it is lost, though the winner may have committed nothing. The next commit is judged for that loss.
+func (l *lineage) electedWithout(entry ids.Position) bool {
+	for term, log := range l.bases {
+		if term > entry.Term && !l.Holds(log, entry) {
+			return true
+		}
+	}
+	return false
+}
+
 // acceptLoss is the operator of a random run, who overrules a witness at once if the real store has lost its entry.
 func (r *SeededRun) acceptLoss(p *Member, loss *msg.Loss) {
 	l := &r.Judge.Lineage
-	if l.Holds(r.Judge.seen.applied, loss.Mark.Position) {
+	if l.Holds(r.Judge.seen.applied, loss.Mark.Position) && !l.electedWithout(loss.Mark.Position) {
 		return
 	}
 	if witness := r.At[loss.Witness]; !slices.Contains(l.Overruled, witness) {

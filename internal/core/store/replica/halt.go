@@ -42,6 +42,7 @@ func (r *Replica) Halted() bool {
 
 // tickHalt takes this member out of service, if it has grounds to.
 func (r *Replica) tickHalt() {
+	r.tickKeptLog()
 	r.tickProofs()
 	if !r.Halted() {
 		return
@@ -77,11 +78,18 @@ func (r *Replica) handleLoss(loss msg.Loss) {
 func (r *Replica) tickProofs() {
 	r.hearsay.DropAdmitted(r.catalog, &r.latest)
 	r.checkProofs()
-	if loss := r.hearsay.Loss(r.catalog); loss != nil && r.hearsay.shared.TryReset(joinInterval, r.now) {
-		for _, other := range r.peers.All {
-			if other != r.peers.Self {
-				r.sendPeer(other, &msg.Message{Loss: loss})
-			}
+	if loss := r.hearsay.Loss(r.catalog); loss != nil {
+		r.shareLoss(loss)
+	}
+}
+
+func (r *Replica) shareLoss(loss *msg.Loss) {
+	if !r.hearsay.shared.TryReset(joinInterval, r.now) {
+		return
+	}
+	for _, other := range r.peers.All {
+		if other != r.peers.Self {
+			r.sendPeer(other, &msg.Message{Loss: loss})
 		}
 	}
 }

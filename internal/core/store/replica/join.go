@@ -143,14 +143,16 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 		}
 		return
 	}
-	switch {
+	switch hasNonce := c.Boots[r.peers.Self.Address] == r.start.nonce; {
 	case wire.Foreign(c.Cluster, r.cluster) || !c.Membership.Includes(&r.latest):
 		return // The sender is of a second store, and has yet to hear so.
+	case (r.life.InRaft() || hasNonce) && r.keepsLogFrom(image, c):
+		return
 	case r.life.InRaft(): // Raft's term must never fall, and a vote in that term must not be forgotten.
 		if image.HardState.GetTerm() <= r.log.Term() {
 			image.HardState.Term, image.HardState.Vote = r.log.Hard().Term, r.log.Hard().Vote
 		}
-	case c.Boots[r.peers.Self.Address] == r.start.nonce:
+	case hasNonce:
 		r.config.Log.Info("joined the other members", "through", from.Address, "revision", c.Applied.Revision)
 		if c.Era < ids.EraOf(r.latest.Updated.Term) {
 			r.latest = c.Membership // This member's disk was of a lost era: see ofLostEra.
@@ -160,6 +162,7 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 		return
 	}
 	r.learnMembership(c.Cluster, c.Membership) // No other cluster may claim an empty member while the log is being saved.
+	image.SetsAside = r.losesCommands(c, image.Entries)
 	r.install(image, c)
 }
 

@@ -22,6 +22,16 @@ func (r *Replica) persist(request *pb.Message) {
 		hard.GetTerm() != r.log.Term() || hard.GetVote() != r.log.Hard().GetVote() {
 		w = &raftlog.Write{Snapshot: request.Snapshot, Entries: request.Entries, HardState: hard}
 	}
+	var next *catalog.Catalog
+	if request.Snapshot != nil {
+		var err error
+		next, err = catalog.Load(request.Snapshot.Data)
+		r.stopIfTooNew(err)
+		if r.failure != nil {
+			return
+		}
+		w.SetsAside = r.losesCommands(assert.Must(next, err), nil)
+	}
 	r.log.SetHard(hard)
 	node := r.node
 	r.log.Enqueue(w, func() {
@@ -31,13 +41,8 @@ func (r *Replica) persist(request *pb.Message) {
 		if w != nil {
 			r.log.Store(*w)
 		}
-		if request.Snapshot != nil {
-			c, err := catalog.Load(request.Snapshot.Data)
-			r.stopIfTooNew(err)
-			if r.failure != nil {
-				return
-			}
-			r.replaceCatalog(assert.Must(c, err))
+		if next != nil {
+			r.replaceCatalog(next)
 		}
 		if r.node == node { // A member that has left Raft meanwhile must still know what its disk holds.
 			r.deliver(request.Responses)

@@ -283,7 +283,7 @@ func (r *Replica) holderOfLogAfter(last ids.Position) (holder *peers.Peer) {
 // moving, which on slow disks takes longer.
 func (r *Replica) askForLaterLog() {
 	holder := r.holderOfLogAfter(r.ownLog())
-	if holder != nil && r.role.leader == nil && !r.role.quietSince.Within(handOverTurns*(electionTimeout+r.patience()), r.now) {
+	if holder != nil && !r.refuses(holder.Heartbeat.Last) && r.role.leader == nil && !r.role.quietSince.Within(handOverTurns*(electionTimeout+r.patience()), r.now) {
 		r.join(holder, 0)
 	}
 }

@@ -18,6 +18,10 @@ type hearsay struct {
 	asked   clock.Instant // When this member last asked the servers that its catalog names.
 	checked clock.Instant // When it last asked the other members whether they have the entries of the servers' marks.
 	shared  clock.Instant // When it last told them of a loss.
+
+	// See only_copy.go.
+	whole wholeLog
+	kept  keptLog
 }
 
 // Hear records a testimony. It may also send a heartbeat to the members that the testimony names. They answer with their
@@ -51,6 +55,9 @@ func (r *Replica) unlistedBy() []ids.Address {
 func (r *Replica) tickHearsay() {
 	r.hearsay.Expire(r.now, r.Serving())
 	r.tickHalt()
+	if !r.hearsay.HasMarks() {
+		r.hearsay.whole = wholeLog{} // It may be large.
+	}
 	mayRestart := !r.Serving() && !r.Outsider() && len(r.peers.Committing()) == 0
 	if (mayRestart || r.Leading()) && r.hearsay.asked.TryReset(joinInterval, r.now) {
 		r.TellSilentServers()
@@ -75,7 +82,10 @@ func (r *Replica) witnessesAgainst(last ids.Position) []witness.Witness {
 			servers = append(servers, witness.Sighting{Address: c.Address, Committed: c.Committed})
 		}
 	}
-	own := witness.Store{Self: r.config.Self, Cluster: r.cluster, Latest: &r.latest, Catalog: r.catalog, Serving: r.Serving()}
+	own := witness.Store{Self: r.config.Self, Cluster: r.cluster, Latest: &r.latest, Catalog: r.catalogForMarks(last), Serving: r.Serving()}
+	if r.refuses(last) {
+		own.Remembers = r.catalog.Applied
+	}
 	return r.hearsay.Against(r.now, last, own, members, servers)
 }
 

@@ -64,6 +64,8 @@ type Store struct {
 	Latest  *catalog.Membership // The latest that the member has heard of.
 	Catalog *catalog.Catalog
 	Serving bool
+	// Remembers is the member's last applied entry, if the log in question is known to lack one of its commands.
+	Remembers ids.Position
 }
 
 // Sighting is a member's or a server's word that an entry was committed.
@@ -90,6 +92,9 @@ func (e *Evidence) Against(now clock.Instant, last ids.Position, s Store, member
 	found := slices.AppendSeq(e.proofsAgainst(last, s.Catalog), maps.Values(e.believed))
 	if last.Before(s.Latest.Updated) { // The member that said so may be gone, which leaves this one as the only witness.
 		found = append(found, Witness{s.Self, fmt.Sprintf("hearing of revision %d", s.Latest.Updated.Revision)})
+	}
+	if s.Remembers != (ids.Position{}) {
+		found = append(found, signed(s.Self, s.Remembers))
 	}
 	// Once a running store has halted for a loss, every server is ahead of it. Only their marks say whether a restart makes up for that.
 	marksDecide := e.Loss(s.Catalog) != nil

@@ -64,18 +64,44 @@ func (e *Evidence) Waiver(c *catalog.Catalog) (w catalog.Waiver) {
 // proofsAgainst returns the witnesses against a restart from a log that ends at last. A store that has gone back may have had
 // elections since, so a later term does not make up for a loss.
 func (e *Evidence) proofsAgainst(last ids.Position, c *catalog.Catalog) (found []Witness) {
-	wentBack := e.Loss(c) != nil // A halted store can check no further proof.
 	for witness, shown := range e.proofs {
 		entry := shown.mark.Position
-		lacks := last.Before(entry)
-		if wentBack {
-			lacks = lacks || last.Revision < entry.Revision || c.Compare(shown.mark) == catalog.Contradicted
-		}
+		lacks := last.Before(entry) || last.Revision < entry.Revision || c.Compare(shown.mark) == catalog.Contradicted
 		if lacks && shown.needsOperator(c) {
-			found = append(found, Witness{witness, fmt.Sprintf("revision %d, and has a member's signature for it", entry.Revision)})
+			found = append(found, signed(witness, entry))
 		}
 	}
 	return found
+}
+
+func signed(witness ids.Address, entry ids.Position) Witness {
+	return Witness{witness, fmt.Sprintf("revision %d, and has a member's signature for it", entry.Revision)}
+}
+
+// NeedsOperator reports whether some mark proves a command that a catalog lacks, and whose loss nobody has accepted.
+func (e *Evidence) NeedsOperator(c *catalog.Catalog) bool {
+	return e.anyProof(func(shown proof) bool { return shown.needsOperator(c) })
+}
+
+// Prefers reports whether one catalog has such a command, and the other lacks it.
+func (e *Evidence) Prefers(c, other *catalog.Catalog) bool {
+	return e.anyProof(func(shown proof) bool {
+		return shown.needsOperator(other) && !other.Admits(shown.mark) && c.HasCommandsOf(shown.mark)
+	})
+}
+
+// ProvesCommandsOf reports whether some mark shows that a catalog's last command was committed.
+func (e *Evidence) ProvesCommandsOf(c *catalog.Catalog) bool {
+	return e.anyProof(func(shown proof) bool { return shown.mark.Command == c.Trail.Command })
+}
+
+func (e *Evidence) anyProof(is func(proof) bool) bool {
+	for _, shown := range e.proofs {
+		if is(shown) {
+			return true
+		}
+	}
+	return false
 }
 
 // NoteMark keeps a mark that the catalog does not admit.
@@ -88,10 +114,10 @@ func (e *Evidence) NoteLoss(now clock.Instant, loss msg.Loss) {
 	e.addProof(loss.Witness, proof{mark: loss.Mark, lost: true, waived: e.Overruled(now, loss.Witness)})
 }
 
-// DropAdmitted drops the marks that the catalog has come to admit, or that are older than the latest membership.
+// DropAdmitted drops the marks that the catalog has come to admit, or that the latest membership shows to be a second store's.
 func (e *Evidence) DropAdmitted(c *catalog.Catalog, latest *catalog.Membership) {
 	maps.DeleteFunc(e.proofs, func(_ ids.Address, shown proof) bool {
-		return shown.mark.Predates(latest) || c.Compare(shown.mark) == catalog.Admitted
+		return shown.mark.IsSecondStores(latest) || c.Compare(shown.mark) == catalog.Admitted
 	})
 }
 

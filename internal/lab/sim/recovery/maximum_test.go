@@ -60,8 +60,24 @@ func TestRestoredStoreGivesNoFalseMaximum(t *testing.T) {
 	}
 }
 
-func TestStoreGivesTheBoundsThoughEveryServerIsDown(t *testing.T) {
+func TestRestoredStoreGuessesNoMaximumWhileEveryServerIsDown(t *testing.T) {
+	s := scene.NewStory(t, withFiles)
+	restore := snapshotAll(s, s.Members)
+	s.Run(time.Minute)
+	s.Get(s.Clients[0], 2)
+	scene.Each(s.Servers, (*sim.Machine).PowerOff)
+	restore()
+	setWalls(s.Members, -time.Minute)
+	s.Clients[0].CallForBounds(sim.RecoveryLimit)
+	s.Run(sim.RecoveryLimit)
+	scene.Each(s.Servers, (*sim.Machine).Start)
+	expectBounds(s)
+	s.Expect(s.Verdict() == nil, "%v", s.Verdict())
+}
+
+func TestStoreGivesTheBoundsOnceOneServerIsBack(t *testing.T) {
 	s := scene.NewStory(t)
 	scene.Each(s.Servers, (*sim.Machine).PowerOff)
+	s.After(4*time.Second, s.Servers[0].Start)
 	expectBounds(s)
 }

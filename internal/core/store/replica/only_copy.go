@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"math"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/store/storage"
+)
+
+// When most members go back to old disks, the log of one that did not is the only copy of some commands. The others' logs soon
+// have a later term, so Raft would replace it. This member is therefore a witness, as a server is: it keeps its log until an
+// operator accepts the loss, and then sets it aside. But it stops a store that is serving only for a lost advance, which sends a
+// tenant back. For any other command it sets its log aside at once. spec/histories.pml models this.
+
+// wholeLog is the catalog that the saved log leads to, and what it was worked out from.
+type wholeLog struct {
+	catalog, from *catalog.Catalog
+	last          ids.Position
+}
+
+// keptLog is a refusal to give up this member's log.
+type keptLog struct {
+	mark catalog.Mark // Of that log.
+	from ids.Position // Where the log ended that would have replaced it.
+}
+
+// refuses reports whether this member has found that a log lacks one of its commands, and has not been overruled.
+func (r *Replica) refuses(last ids.Position) bool {
+	kept := r.hearsay.kept
+	return kept.from == last && kept.mark.Position == r.catalog.Applied && !r.overruled(r.config.Self)
+}
+
+// tickKeptLog repeats this member's objection to a log that is still in reach, since a member that starts again has forgotten it.
+func (r *Replica) tickKeptLog() {
+	if r.peers.Count(func(p *peers.Peer) bool { return r.refuses(p.Heartbeat.Last) && r.credible(p) }) > 0 {
+		r.shareLoss(&msg.Loss{Witness: r.config.Self, Mark: r.hearsay.kept.mark})
+	}
+}
+
+// replayWhole returns the catalog that all of an image's entries lead to, given that of its commit index. A member saves an
+// entry before it learns that the entry is committed, and a restart from its log commits them all.
+func replayWhole(committed *catalog.Catalog, entries []*pb.Entry) *catalog.Catalog {
+	if len(entries) == 0 || storage.PositionOf(entries[len(entries)-1]) == committed.Applied {
+		return committed
+	}
+	whole, err := storage.ReplayFrom(committed, raftlog.Image{Entries: entries, HardState: &pb.HardState{Commit: new(uint64(math.MaxUint64))}})
+	if err != nil {
+		return committed // The member stops if it comes to apply that entry.
+	}
+	return whole
+}
+
+// catalogForMarks returns the catalog by which to judge a restart from a log that ends at last. If that is another log than this
+// member's, it may rightly have other entries than the uncommitted ones here.
+func (r *Replica) catalogForMarks(last ids.Position) *catalog.Catalog {
+	if r.Serving() || last != r.log.LastSaved() || !r.hearsay.NeedsOperator(r.catalog) {
+		return r.catalog
+	}
+	if w := &r.hearsay.whole; w.from != r.catalog || w.last != last {
+		*w = wholeLog{replayWhole(r.catalog, r.unapplied()), r.catalog, last}
+	}
+	return r.hearsay.whole.catalog
+}
+
+// keepsLogFrom reports whether this member must not give up its log for another member's. If it has proof of its own, it also
+// halts the others. The catalog is that of the image's commit index.
+func (r *Replica) keepsLogFrom(image raftlog.Image, c *catalog.Catalog) bool {
+	if c.Cluster != r.catalog.Cluster {
+		return false
+	}
+	mark := r.catalog.Mark()
+	lacksApplied := func(c *catalog.Catalog) bool {
+		return !r.overruled(r.config.Self) && !c.HasCommandsOf(mark) && !c.Admits(mark)
+	}
+	if !lacksApplied(c) && !r.hearsay.NeedsOperator(c) {
+		return false
+	}
+	theirs := replayWhole(c, image.Entries)
+	if lacksApplied(theirs) && (len(r.peers.Committing()) == 0 || r.hasAdvanceBeyond(theirs)) {
+		r.hearsay.kept = keptLog{mark: mark, from: storage.LastOf(image)}
+		r.shareLoss(&msg.Loss{Witness: r.config.Self, Mark: mark})
+		return true
+	}
+	// This member may not know that its last entries were committed, but a server's mark does.
+	return r.hearsay.Prefers(r.catalogForMarks(r.log.LastSaved()), theirs)
+}
+
+func (r *Replica) hasAdvanceBeyond(other *catalog.Catalog) bool {
+	for range r.catalog.OffsetsAbove(other) {
+		return true
+	}
+	return false
+}
+
+// losesCommands reports whether this member's log must be set aside before another replaces it, which is a catalog and later entries.
+func (r *Replica) losesCommands(c *catalog.Catalog, entries []*pb.Entry) bool {
+	if r.catalog.Cluster != c.Cluster || len(r.catalog.Groups) == 0 {
+		return false
+	}
+	own := r.catalog
+	if w := r.hearsay.whole; w.from == own && r.hearsay.ProvesCommandsOf(w.catalog) {
+		own = w.catalog
+	}
+	return c.Contains(own) != catalog.Contained && replayWhole(c, entries).Contains(own) != catalog.Contained
+}
