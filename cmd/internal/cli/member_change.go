@@ -126,8 +126,9 @@ func memberReplace() *cobra.Command {
 with --peers naming the present members and itself. Nothing changes until it has caught up.
 
 A healthy member of four is removed once NEW counts. A dead member, or one of six, is removed first.
-If the command is interrupted, repeat it. It does not wait for a dead OLD to save its removal, so
-afterwards stop OLD and destroy its data directory.
+If the command is interrupted once it is half done, the store finishes it. It is safe to repeat.
+It does not wait for a dead OLD to save its removal, so afterwards stop OLD and destroy its data
+directory.
 
 A machine that takes over a dead member's address needs no command, and that is the safest way.
 

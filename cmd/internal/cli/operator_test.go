@@ -48,7 +48,9 @@ func (s recoveringStore) Submit(context.Context, catalog.Operation) (catalog.Out
 	return catalog.Outcome{}, s.ConfirmLead()
 }
 
-func (recoveringStore) Position() ids.Position { return ids.Position{Term: 2, Revision: 8} }
+func (recoveringStore) Position() (ids.Position, bool) {
+	return ids.Position{Term: 2, Revision: 8}, false
+}
 
 func (recoveringStore) Identify(addresses []ids.Address) (ids.ClusterID, []ids.Address) {
 	return 1, addresses

@@ -69,7 +69,7 @@ func (m *member) Overrule([]ids.Address) {}
 
 func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
 	c := catalog.New()
-	c.Applied = m.Position()
+	c.Applied = applied
 	plan, err := c.Plan(op, "")
 	if err != nil {
 		return nil, err
@@ -96,7 +96,10 @@ func (m *member) Identify(addresses []ids.Address) (ids.ClusterID, []ids.Address
 	return 1, addresses
 }
 
-func (m *member) Position() ids.Position { return ids.Position{Term: 2, Revision: 8} }
+// applied is the position of every member.
+var applied = ids.Position{Term: 2, Revision: 8}
+
+func (m *member) Position() (ids.Position, bool) { return applied, false }
 
 func (m *member) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	if m.leader.Load() != m {
@@ -165,7 +168,7 @@ func TestEveryOperationReachesTheStoreWhole(t *testing.T) {
 	for text, want := range map[string]op{
 		`init {groups: 3 tenants: 7}`:                  {Kind: catalog.Init, Initial: catalog.Initial{Groups: 3, Tenants: 7}},
 		`create_tenants {tenants: 7 group: 2}`:         {Kind: catalog.Create, Tenants: tenants, Target: 2},
-		`delete_tenants {tenants: 7}`:                  {Kind: catalog.Delete, Tenants: tenants},
+		`delete_tenants {tenants: 7}`:                  {Kind: catalog.Delete, Tenants: tenants, GetsBound: true},
 		`move_tenants {tenants: 7 to: 2}`:              {Kind: catalog.Move, Tenants: tenants, Target: 2},
 		`advance_tenant {tenant: 7 to: 9 force: true}`: {Kind: catalog.Advance, Tenants: tenants, To: 9, Force: true},
 		`merge_groups {sources: 3 into: 2}`:            {Kind: catalog.Merge, Groups: groups, Target: 2},
@@ -183,7 +186,7 @@ func TestEveryOperationReachesTheStoreWhole(t *testing.T) {
 			t.Fatalf("%s: %v", text, err)
 		}
 		got := <-leader.submitted
-		want.Basis = new(leader.Position())
+		want.Basis = new(applied)
 		if want.ID, want.Event = got.ID, got.Event; got.ID == 0 || got.Event == nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s was submitted as %+v", text, got)
 		}

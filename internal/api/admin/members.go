@@ -67,7 +67,7 @@ func (c MemberChange) Removal() (steps []*tsov1.ChangeRequest, _ error) {
 		if !c.Member(address).Voter {
 			at = 0 // The store may need the other until this one is gone.
 		}
-		steps = slices.Insert(steps, at, c.remove(address, ""))
+		steps = slices.Insert(steps, at, c.remove(address))
 	}
 	return steps, nil
 }
@@ -75,23 +75,30 @@ func (c MemberChange) Removal() (steps []*tsov1.ChangeRequest, _ error) {
 // Left returns how many members a Removal leaves, and whether that is fewer than now.
 func (c MemberChange) Left() (members int, shrinks bool) { return c.Size() - c.named(), c.named() > 0 }
 
-// Replacement returns the steps that put the second of two addresses in place of the first.
+// Replacement returns the steps that put the second of two addresses in place of the first. Only the leader can tell whether
+// that is half done, and so it checks the addresses.
 func (c MemberChange) Replacement() ([]*tsov1.ChangeRequest, error) {
 	old, newcomer := c.Addresses[0], c.Addresses[1]
-	// An earlier build, as leader, would remove the old member without waiting for the newcomer.
-	if i := slices.IndexFunc(c.Members, func(m report.Member) bool { return m.Reachable && m.Newest < version.Third }); i >= 0 {
-		return nil, refuse("nothing was replaced: %s runs %s, which lacks this command; upgrade it, or use `tso member add` and `tso member remove`", c.Members[i].Address, c.Members[i].Name)
-	}
-	// Halfway through a replacement, both count or neither does, and the store is odd.
-	switch checked := c.Size() > 0 && !quorum.Of(c.Size()).HasVacantSeat(); {
-	case checked && c.named() == 0:
-		return nil, refuse("nothing was replaced: %s", c.NotAMember(old))
-	case checked && c.named() == 2:
-		return nil, refuse("nothing was replaced: %s is a member already; to do without %s, use `tso member remove`", newcomer, old)
-	}
 	// The store would have a vacant seat for as long as it waited. It still waits for a member that is healthy.
 	c.Destroyed = append(c.Destroyed, old)
-	return []*tsov1.ChangeRequest{c.remove(old, newcomer), c.add(newcomer)}, nil
+	replace := &tsov1.RemoveMember{Address: old, Destroyed: c.Destroyed, Replacement: newcomer}
+	first, knownFrom := &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_ReplaceMember{ReplaceMember: replace}}, version.Fourth
+	if c.ClusterVersion == version.Third { // Release 0.1.0, which would take this form for a plain removal, can no longer lead.
+		first.Operation, knownFrom = &tsov1.ChangeRequest_RemoveMember{RemoveMember: replace}, version.Third
+	}
+	for _, m := range c.Members {
+		switch {
+		case !m.Reachable || m.Newest >= version.Fourth:
+		case m.Newest < knownFrom:
+			return nil, refuse("nothing was replaced: %s runs %s, which lacks this command; upgrade it, or use `tso member add` and `tso member remove`", m.Address, m.Name)
+		case quorum.Of(c.Size()).HasVacantSeat(): // It may be half done. Otherwise check here, since release 0.2.0 does not.
+		case c.named() == 0:
+			return nil, refuse("nothing was replaced: %s", c.NotAMember(old))
+		case c.named() == 2:
+			return nil, refuse("nothing was replaced: %s is a member already; to do without %s, use `tso member remove`", newcomer, old)
+		}
+	}
+	return []*tsov1.ChangeRequest{first, c.add(newcomer)}, nil
 }
 
 // NotAMember says that the store does not list an address.
@@ -133,7 +140,7 @@ func (c MemberChange) add(address string) *tsov1.ChangeRequest {
 	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddMember{AddMember: add}}
 }
 
-func (c MemberChange) remove(address, replacement string) *tsov1.ChangeRequest {
-	remove := &tsov1.RemoveMember{Address: address, Destroyed: c.Destroyed, Replacement: replacement}
+func (c MemberChange) remove(address string) *tsov1.ChangeRequest {
+	remove := &tsov1.RemoveMember{Address: address, Destroyed: c.Destroyed}
 	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveMember{RemoveMember: remove}}
 }

@@ -47,13 +47,13 @@ func (m *crowded) Status() report.Status {
 	m.statuses.Add(1)
 	time.Sleep(m.delay)
 	status := m.member.Status()
-	status.Groups, status.Store.Revision = m.groups, m.Position().Revision
+	status.Groups, status.Store.Revision = m.groups, applied.Revision
 	return status
 }
 
 func (m *crowded) Outline(focus report.Focus) report.Status {
 	outline := m.member.Outline(focus)
-	outline.Store.Revision = m.Position().Revision
+	outline.Store.Revision = applied.Revision
 	return outline
 }
 

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // acceptedIndex finds records in Ledger.Accepted, so that a command costs the same however many are remembered.
@@ -49,10 +51,15 @@ func (c *Catalog) acceptedAfter(id uint64) []Accepted {
 	return c.Accepted[c.accepted.places[id]-c.accepted.dropped+1:]
 }
 
+// firstAcceptedAfter returns the index of the first record that is later than a position.
+func (c *Catalog) firstAcceptedAfter(p ids.Position) int {
+	return sort.Search(len(c.Accepted), func(i int) bool { return p.Before(c.Accepted[i].At) })
+}
+
 // rivalsOf yields, latest first, the records since op's Basis that may name the same thing as op. Any other costs a nanosecond.
 func (c *Catalog) rivalsOf(op Operation) iter.Seq[*Accepted] {
 	return func(yield func(*Accepted) bool) {
-		first := sort.Search(len(c.Accepted), func(i int) bool { return op.Basis.Before(c.Accepted[i].At) })
+		first := c.firstAcceptedAfter(*op.Basis)
 		own := filterOf(op)
 		for i := len(c.Accepted) - 1; i >= first; i-- {
 			if c.accepted.filters[i].meets(&own) && !yield(&c.Accepted[i]) {

@@ -138,8 +138,8 @@ func TestLateCommandIsRefusedThoughTheLaterOneIsForgotten(t *testing.T) {
 	for range 2 {
 		s.do(s.sent(remove(span[ids.TenantID](100, MaxCommandTenants)...)))
 	}
-	if len(s.Accepted) != 2 {
-		t.Fatalf("the catalog remembers %d commands; want 2", len(s.Accepted))
+	if s.accepted.names != 2*MaxCommandTenants {
+		t.Fatalf("the catalog remembers %d tenants; want only those of the last two commands", s.accepted.names)
 	}
 	s.supersedes(late)
 }

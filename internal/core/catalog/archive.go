@@ -121,10 +121,10 @@ func (c *Catalog) archiveOffsets() {
 		return
 	}
 	var rows []owners.Row
-	count := c.archive.Len()
+	count, awaited := c.archive.Len(), c.awaited()
 	for _, tenant := range sortedSet(slices.AppendSeq(c.change.toArchive, maps.Keys(c.change.Offsets))) {
 		record := c.Offsets[tenant]
-		if _, awaited := c.Creations[tenant]; awaited || record.Announced != 0 || c.Owners.Of(tenant) != 0 {
+		if record.Announced != 0 || c.Owners.Of(tenant) != 0 || awaited(tenant) {
 			continue
 		}
 		if c.archive.Of(tenant) == 0 {

@@ -25,7 +25,8 @@ func (c *Catalog) checkConflicts(op Operation) *Error {
 		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
 		sameServer := op.is(Drain, Undrain) && t.Server == op.Server
 		mergedAway := t.Kind == Merge && (homes[t.Source] || t.Source == op.Target)
-		if sameTenant || sameGroup || sameServer || mergedAway {
+		awaitsTenants := t.Kind == Create && op.Kind == Merge && contains(op.Groups, t.Target)
+		if sameTenant || sameGroup || sameServer || mergedAway || awaitsTenants {
 			return busy("an earlier %s from group %d has not ended", t.Kind, t.Source)
 		}
 	}

@@ -15,7 +15,7 @@ func (s *fixture) abandonCreate() {
 	s.ask(Operation{Kind: Create, Tenants: []ids.TenantID{99}, Target: 2, To: distantTarget, ID: 1})
 }
 
-// Promise 6: "An interrupted command finishes or is undone."
+// Promise 6: "An interrupted command finishes or is undone." carried_test.go has the tests of later versions.
 func TestInterruptedCreateAboveFinishesOrIsUndone(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(*fixture)
@@ -27,7 +27,7 @@ func TestInterruptedCreateAboveFinishesOrIsUndone(t *testing.T) {
 		"its group is being merged": {func(s *fixture) { s.ask(merge(3, 2)) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := small(t)
+			s := smallAt(t, version.CarriedCommands-1)
 			s.abandonCreate()
 			c.meanwhile(s)
 			s.allSave()
@@ -42,7 +42,7 @@ func TestInterruptedCreateAboveFinishesOrIsUndone(t *testing.T) {
 }
 
 func TestInterruptedCreateAboveUndoesNoLaterDelete(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.CarriedCommands-1)
 	s.abandonCreate()
 	s.succeeded(s.ask(remove(99)))
 	s.settle()

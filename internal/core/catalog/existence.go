@@ -81,16 +81,24 @@ func (c *Catalog) noteUncompared() {
 	c.Uncompared = sortedSet(begun)
 }
 
-// compares reports whether the record of a command says truly which of its tenants it left unchanged.
+// spansFinalize reports whether op is a Create whose first attempt may have made tenants at a version that kept no record of it.
+// noteUncompared misses one whose event had been dropped.
+func (c *Catalog) spansFinalize(op Operation) bool {
+	finalizes := func(a Accepted) bool { return a.Kind == Finalize && !a.Failed }
+	return op.Kind == Create && op.To != 0 && op.Began != nil && c.acceptedAs(op.ID) == nil &&
+		slices.ContainsFunc(c.Accepted[c.firstAcceptedAfter(*op.Began):], finalizes)
+}
+
+// compares reports whether the record of an accepted command says truly which of its tenants it left unchanged.
 func (c *Catalog) compares(id uint64) bool {
 	_, uncompared := slices.BinarySearch(c.Uncompared, id)
-	return c.Version >= version.CommandOutcomes && !uncompared
+	return c.Version >= version.CommandOutcomes && !uncompared && !c.acceptedAs(id).Uncompared
 }
 
 // changedBy returns the tenants that earlier attempts at a command set out to change, and no other command has since.
 func (c *Catalog) changedBy(id uint64) []ids.TenantID {
 	earlier := c.acceptedAs(id)
-	if earlier == nil {
+	if earlier == nil || earlier.Tenants == nil {
 		return nil
 	}
 	own := difference(earlier.Tenants, earlier.Unchanged)

@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func withID(id uint64, op Operation) Operation {
@@ -81,7 +80,7 @@ func TestACommandThatMustChangeItsTenantsChangesAllOrNone(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoImportsOfATenantIsToldThatItIsNew(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.CarriedCommands-1) // See TestOnlyOneOfTwoCarriedImportsMakesItsTenant.
 	imported := create(0, 20)
 	imported.To = dawn + hour
 	s.ask(mustChange(1, imported))
@@ -187,9 +186,6 @@ func TestAClusterThatKeepsNoDeletionsGivesEveryBoundAndTakesNoDemand(t *testing.
 
 // The first answer is lost, and other commands take the room of this one's record before it is tried again.
 func TestARetryIsKnownThoughManyCommandsCameBetween(t *testing.T) {
-	if knownbug.Expect(t, `left \[20\] unchanged`) {
-		return
-	}
 	s := small(t)
 	s.leavesUnchanged(withID(1, create(0, 20)))
 	for id := range uint64(queuedCommands) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // churn has servers at new addresses register and leave, all within one moment.
@@ -84,7 +85,7 @@ func TestDrainOutlastsADayAwayAndAFullTableOfServers(t *testing.T) {
 
 // A server takes back the groups that it led last, unless others have taken them first.
 func TestDrainIsNotDoneWhileTheServersGroupsAreVacant(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.CarriedCommands-1) // See TestDrainOutlastsARestartOfTheStore.
 	s.newEra()
 	if request := s.ask(Operation{Kind: Drain, Server: "s1"}); !s.isBusy(request) {
 		t.Errorf("the drain ended with %s", show(s.outcomes[request]))

@@ -120,4 +120,5 @@ func (c *Catalog) restart(r *Restart) {
 	c.Horizon.AfterRestart = floor + restartReserve
 	c.Watermark = max(c.Watermark, floor)
 	c.settleAnnounced()
+	c.restartWaits()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // The large catalog has the longest IDs and names. Its groups are numbered from firstGroup:
@@ -127,7 +128,9 @@ func Largest(t testing.TB) *Catalog {
 	s.register(longName(ids.MaxServers), "")
 
 	advanced.To = stamp.Max
-	s.ask(advanced) // An announcement makes an offset's record longer.
+	s.Version = version.CarriedCommands - 1 // There the advance takes no place in the queue.
+	s.ask(advanced)                         // An announcement makes an offset's record longer.
+	s.Version = version.Newest
 	s.fillQueue(firstGroup + 20_000)
 	s.refuses(remove(s.Tenants(plainGroup)[0]), "queued already")
 

@@ -27,6 +27,8 @@ const (
 	// maxAccepted is how many commands are remembered, and maxAcceptedNames how many tenants and groups they may name in all.
 	maxAccepted      = 16_384
 	maxAcceptedNames = maxTransferTenants
+	// maxKeptUnchanged is the longest list of unchanged tenants that a record keeps when it gives up its names.
+	maxKeptUnchanged = 8
 	// maxDeletions is how many deleted tenants are remembered, so that a repeated delete is told from one in the wrong cluster.
 	maxDeletions = maxTransferTenants
 )

@@ -92,7 +92,7 @@ func TestSplitsSideBySideCannotPassTheLimitOnGroups(t *testing.T) {
 }
 
 func TestDrainOfMoreGroupsThanOneCommandChangesGoesOnUntilItIsDone(t *testing.T) {
-	s := formed(t, "", "")
+	s := formedAt(t, version.CarriedCommands-1, "", "") // See TestAbandonedDrainOfManyGroupsIsFinished.
 	s.apply = s.Apply
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: 2 * (MaxCommandGroups + 1)}})
 	drain := Operation{Kind: Drain, Server: "s1", ID: 5}

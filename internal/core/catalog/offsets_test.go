@@ -33,7 +33,7 @@ func TestAdvanceMovesNoOtherTenantByMoreThanAFailover(t *testing.T) {
 }
 
 func TestOffsetIsUsedOnlyOnceEnoughMembersHaveSavedItsAnnouncement(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.CarriedCommands-1) // Later the second advance waits; see TestCarriedAdvanceWaitsForItsAnnouncement.
 	s.ask(advance(2, dawn+hour))
 	first := s.Applied.Revision
 	s.commit(Command{Saved: &Saved{ByEnough: first - 1}})

@@ -17,7 +17,9 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	if command.Proposal != nil {
 		m.servers().NoteClaimant(command.Proposal)
 	}
-	m.Outcomes = append(m.Outcomes, result.Outcomes...)
+	for _, outcome := range result.Outcomes {
+		m.Outcomes = append(m.Outcomes, m.catalog.Confirm(outcome))
+	}
 	if result.Delta != nil {
 		m.publish(result.Delta)
 	}

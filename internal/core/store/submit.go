@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -31,6 +33,8 @@ const (
 	// backlogLimit is how long submissions may keep waiting before all of them are refused as busy. If operators outpace
 	// a slow disk, the queue would otherwise grow until every command's caller had given up before its turn.
 	backlogLimit = 2 * time.Second
+	// removalMemory is how long the leader remembers a RemoveServer, which is time for many repeats even among many commands.
+	removalMemory = time.Minute
 )
 
 // submissions are operators' commands that the leader has taken, and the catalog does not show yet.
@@ -39,10 +43,15 @@ type submissions struct {
 	waitingSince      clock.Instant // When waiting was last empty.
 }
 
+// any reports whether one of them matches.
+func (s *submissions) any(match func(*catalog.Operation) bool) bool {
+	matches := func(submit *catalog.Submit) bool { return match(&submit.Operations[0]) }
+	return slices.ContainsFunc(s.waiting, matches) || slices.ContainsFunc(s.proposed, matches)
+}
+
 // concernBalancer reports whether a round of the balancer could undo any of them.
 func (s *submissions) concernBalancer() bool {
-	concerns := func(submit *catalog.Submit) bool { return !submit.Operations[0].Churn() }
-	return slices.ContainsFunc(s.waiting, concerns) || slices.ContainsFunc(s.proposed, concerns)
+	return s.any(func(op *catalog.Operation) bool { return !op.Churn() })
 }
 
 // sharers returns how many of the first waiting submissions may share an entry, and whether that leaves room for another.
@@ -57,12 +66,14 @@ func (s *submissions) sharers() (count int, hasRoom bool) {
 	return count, count < maxSharers
 }
 
-// mayBeSuperseded reports whether a command other than op names op's address, and the catalog does not show it yet.
+// mayBeSuperseded reports whether a command other than op names one of op's addresses, and the catalog does not show it yet.
 func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
-	rival := func(other *catalog.Submit) bool {
-		return other.Operations[0].Server == op.Server && other.Operations[0].ID != op.ID
+	named := func(address ids.Address) bool {
+		return address != "" && (address == op.Server || address == op.Replacement)
 	}
-	return slices.ContainsFunc(s.waiting, rival) || slices.ContainsFunc(s.proposed, rival)
+	return s.any(func(other *catalog.Operation) bool {
+		return other.ID != op.ID && (named(other.Server) || named(other.Replacement))
+	})
 }
 
 // Submit proposes an operator's operation. The outcome appears in Outcomes, unless this member stops leading first, in
@@ -86,6 +97,23 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if m.catalog.MustWait(op) {
 		return m.deferRestore(op)
 	}
+	if op.Replacement != "" && !m.caughtUp() {
+		return m.NotLeader() // It is judged by the steps that earlier leaders took.
+	}
+	op, outcome := m.catalog.Review(op)
+	switch {
+	case outcome == nil:
+	case !m.caughtUp():
+		return m.NotLeader()
+	case m.logsRefusal(op, outcome.Err):
+		op.Refusal = outcome.Err
+		m.submit(request, op)
+		return nil
+	default:
+		outcome.Request = request
+		m.Outcomes = append(m.Outcomes, *outcome)
+		return nil
+	}
 	if op.Kind == catalog.RemoveServer && m.keepsRenewing(op) {
 		op.Reason = fmt.Sprintf("server %s is running", op.Server)
 	}
@@ -95,6 +123,11 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	}
 	m.submit(request, op)
 	return nil
+}
+
+// logsRefusal reports whether the leader's own refusal of an attempt must go through the log.
+func (m *Member) logsRefusal(op catalog.Operation, err *catalog.Error) bool {
+	return err != nil && err.Final() && m.catalog.KeepsRefusalOf(op)
 }
 
 // ErrRestoreMustWait tells the submitter of a Restore to let catalog.RestoreWait pass, and to submit it again with
@@ -131,11 +164,13 @@ func (m *Member) Note(now clock.Instant, e catalog.Event) {
 // came. The catalog alone cannot tell, since a server that has just stopped is live there too.
 func (m *Member) keepsRenewing(op catalog.Operation) bool {
 	d := &m.duties
-	if d.removing != op.ID || d.removingSince == 0 {
-		d.removing, d.removingSince = op.ID, m.now
+	if d.removals == nil {
+		d.removals = map[uint64]clock.Instant{}
 	}
+	maps.DeleteFunc(d.removals, func(_ uint64, since clock.Instant) bool { return !since.Within(removalMemory, m.now) })
+	d.removals[op.ID] = cmp.Or(d.removals[op.ID], m.now)
 	return slices.ContainsFunc(m.detector.All(), func(c *detector.Server) bool {
-		return c.Address == op.Server && c.Heard.Sub(d.removingSince) > time.Second
+		return c.Address == op.Server && c.Heard.Sub(d.removals[op.ID]) > time.Second
 	})
 }
 
@@ -148,6 +183,10 @@ func (m *Member) caughtUp() bool {
 func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
 	if refusal := m.refuseForMembers(op); refusal != nil {
 		return nil, refusal
+	}
+	op, outcome := m.catalog.Review(op)
+	if outcome != nil && outcome.Err != nil && !outcome.Err.Busy {
+		return nil, outcome.Err
 	}
 	return m.catalog.Plan(m.withMemberBuilds(op), "")
 }
@@ -227,12 +266,15 @@ func (m *Member) proposeWaiting() {
 	for len(s.proposed) < maxProposed && len(s.waiting) > 0 {
 		next := s.waiting[0]
 		// The check comes now, since the members may have changed while the command waited.
-		if refusal := cmp.Or(m.refuseForMembers(next.Operations[0]), m.refuseForClocks(next.Operations[0])); refusal != nil {
+		refusal := cmp.Or(m.refuseForMembers(next.Operations[0]), m.refuseForClocks(next.Operations[0]))
+		if m.logsRefusal(next.Operations[0], refusal) {
+			next.Operations[0].Refusal = refusal
+		} else if refusal != nil {
 			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: next.Request, Err: refusal})
 			s.waiting = slices.Delete(s.waiting, 0, 1)
 			continue
 		}
-		next.Operations[0] = m.withMemberBuilds(m.catalog.Trim(next.Operations[0]))
+		next.Operations[0] = m.withMemberBuilds(m.catalog.ForLog(next.Operations[0]))
 		if next.Operations[0].Kind == catalog.Restore && (len(s.proposed) > 0 || !m.caughtUp()) {
 			return // The log may hold a copy of this restore already, and has room for only one whole backup.
 		}

@@ -25,9 +25,10 @@ func (m *Member) withMemberBuilds(op catalog.Operation) catalog.Operation {
 
 // refuseToFinalize says why the store's members keep an upgrade from being finalized, or returns nil. Release 0.1.0 counted no
 // vacant seat. So in an odd store, or until a change has settled, what it did may rest on fewer members than the later rules assume.
+// And a replacement that is half done is not yet in the membership, where version.RecordedReplacements looks for it.
 func (m *Member) refuseToFinalize() *catalog.Error {
 	switch current := &m.catalog.Membership; {
-	case m.catalog.Version >= version.Third:
+	case m.catalog.Version >= version.Newest:
 		return nil
 	case quorum.Of(len(current.Members)).HasVacantSeat() || len(current.Members) < quorum.FewestMembers:
 		return &catalog.Error{

@@ -49,7 +49,7 @@ var storeBugs = []bug{
 		caughtBy(simulator+"restarts", "TestOldDisksWaitOutALeaseThatTheyNeverKnew").
 		caughtBy(simulator+"clones", "TestServerRestoredWithinTheReplyWindowRepeatsNothing"),
 	plant("an even store confirms a command only when every member has saved it", "core/store/apply.go",
-		"m.Outcomes = append(m.Outcomes, result.Outcomes...)", "if m.peers.Every(m.peers.Voter) { m.Outcomes = append(m.Outcomes, result.Outcomes...) }").
+		"m.Outcomes = append(m.Outcomes, m.catalog.Confirm(outcome))", "if m.peers.Every(m.peers.Voter) { m.Outcomes = append(m.Outcomes, outcome) }").
 		caughtBy(simulator+"simulator", "TestPromisesHoldUnderSeededFaults"),
 	plant("an even store waits for its clocks", "core/store/walltime/median.go",
 		"doubt == c.lag(now)", "true").

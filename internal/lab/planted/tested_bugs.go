@@ -82,7 +82,7 @@ var testedBugs = []bug{
 		and("core/catalog/operation.go", "outcome.Group, outcome.Repeat = c.acceptedAs(op.ID).Made, true", "if op.Kind == Split { c.splitResult(op) }").
 		caughtBy("test/commands", "TestIDThatReturnsWithAnotherCommandIsRefusedAndStopsNoMember"),
 	plant("the operator's client names no basis", "api/admin/client.go",
-		"attempt.Id, attempt.BasedOn = id, reached.Position", "attempt.Id, _ = id, reached").
+		"attempt.Id, attempt.BasedOn, attempt.Began =", "attempt.Id, _, _ =").
 		caughtBy("test/commands", "TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne"),
 
 	// Changes of the store's members. A seed rarely lines up two changes with the right cut.
@@ -311,8 +311,7 @@ var testedBugs = []bug{
 		" || contains(op.Groups, a.Target)", "").
 		caughtBy("internal/core/catalog", "TestLateCommandUndoesNoLaterOneEvenIfThatChangedNothing"),
 	plant("of several forgotten commands, the oldest is noted", "core/catalog/accepted.go",
-		"c.LastDropped = c.Accepted[0].At", "if first { c.LastDropped = c.Accepted[0].At }; first = false").
-		and("core/catalog/accepted.go", "\tfor len(c.Accepted) > c.maxAccepted()", "first := true\nfor len(c.Accepted) > c.maxAccepted()").
+		"if c.LastDropped.Before(a.At) {", "if c.LastDropped == (ids.Position{}) {").
 		caughtBy(simulator+"commands", "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
 	plant("a majority of the listed servers' clocks is enough", "core/store/walltime/servers.go",
 		" + len(unlisted)", "").caughtBy(simulator+"clocks", "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),

@@ -64,6 +64,8 @@ type Leader struct {
 	Peers   *peers.Table
 	Spread  Spread
 
+	Replacing catalog.Replacement // The latest, whether or not the cluster's version lets the membership hold it.
+
 	Hears        func(ids.Address) bool // Whether a process sends heartbeats, though it may be no peer yet.
 	ServersHeard int                    // How many live servers renew with the leader.
 	LongestLease time.Duration
@@ -80,7 +82,24 @@ const handingOver = "the leader is handing over to another member"
 
 // Toward returns the next step of an AddMember or a RemoveMember.
 func (l *Leader) Toward(op catalog.Operation) Step {
-	current, waitsFor := l.Catalog.Membership, ""
+	current := l.Catalog.Membership
+	current.Replacing = l.Replacing
+	if op.Replacement != "" && waitsForAnother(op, &current) {
+		return Step{WaitsFor: fmt.Sprintf("the replacement of %s by %s is half done. Repeat that one to see what it waits for", l.Replacing.Old, l.Replacing.New)}
+	}
+	current.Replacing.CalledOff = l.Replacing.CalledOff || callsOff(op, &current)
+	step := l.stepFrom(current, op)
+	switch {
+	case step.Propose == nil && current.Replacing != l.Replacing: // Otherwise the leader might finish it while op waits.
+		return Step{Propose: &current}
+	case step.Propose != nil && op.Replacement != "":
+		step.Propose.Replacing = catalog.Replacement{Old: op.Server, New: op.Replacement}
+	}
+	return step
+}
+
+func (l *Leader) stepFrom(current catalog.Membership, op catalog.Operation) Step {
+	waitsFor := ""
 	next := withoutUnsaved(current, func(address ids.Address) bool {
 		return slices.Contains(op.Members, address) && !l.Peers.HealthyVoter(address)
 	})

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,8 @@ func TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten(t *testing.T) {
 	}
 	s.Perform(scene.Remove(strangers...))
 	s.Perform(scene.Remove(strangers...))
-	s.Expect(len(s.Catalog().Accepted) == 2, "the create is remembered, so this test proves nothing")
+	s.Expect(!slices.ContainsFunc(s.Catalog().Accepted, func(a catalog.Accepted) bool { return slices.Contains(a.Tenants, 2) }),
+		"the create is remembered, so this test proves nothing")
 	deliver()
 	s.Run(time.Second)
 	s.Served()

@@ -376,8 +376,10 @@ func (*PositionRequest) Descriptor() ([]byte, []int) {
 }
 
 type PositionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The member believes that it leads, and so may take a change.
+	Leads         bool `protobuf:"varint,2,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *PositionResponse) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *PositionResponse) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
 }
 
 type RevokedRequest struct {
@@ -503,14 +512,17 @@ type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check the operation and return its plan, but change nothing.
 	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// An idempotency key: random, and the same in every attempt at one change. Once the change is complete, a duplicate
-	// succeeds and does nothing. A different change with the same id is refused. The store remembers the latest 16,384
-	// changes, or fewer if they name over 200,000 tenants and groups. With zero, every attempt is a change of its own.
+	// An idempotency key: random, and the same in every attempt at one change. Once the store has accepted the change, a
+	// duplicate does nothing, and gets its outcome. A different change with the same id is refused. The store remembers
+	// the latest 16,384 changes. With zero, every attempt is a change of its own.
 	Id uint64 `protobuf:"fixed64,17,opt,name=id,proto3" json:"id,omitempty"`
 	// What Position returned before this attempt was sent. The attempt is refused if, since then, another change has named
 	// one of its tenants, groups, servers or members, or if both pause or resume the balancer. The field is required
 	// unless dry_run is set, since an attempt that timed out and arrives late could otherwise undo a later change.
 	BasedOn *Position `protobuf:"bytes,19,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
+	// The lowest based_on so far that came from a member which leads. With it, the store refuses an attempt if it may have
+	// forgotten an earlier one, and a change of members if a later one has called it off.
+	Began *Position `protobuf:"bytes,100,opt,name=began,proto3" json:"began,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*ChangeRequest_Init
@@ -518,6 +530,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_DeleteTenants
 	//	*ChangeRequest_CreateNewTenants
 	//	*ChangeRequest_DeleteExistingTenants
+	//	*ChangeRequest_CreateTenantsAbove
 	//	*ChangeRequest_MoveTenants
 	//	*ChangeRequest_AdvanceTenant
 	//	*ChangeRequest_LimitTenants
@@ -534,6 +547,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_FinalizeUpgrade
 	//	*ChangeRequest_AddMember
 	//	*ChangeRequest_RemoveMember
+	//	*ChangeRequest_ReplaceMember
 	//	*ChangeRequest_RemoveServer
 	//	*ChangeRequest_ForgetReplaced
 	//	*ChangeRequest_RevokeCertificate
@@ -593,6 +607,13 @@ func (x *ChangeRequest) GetBasedOn() *Position {
 	return nil
 }
 
+func (x *ChangeRequest) GetBegan() *Position {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetOperation() isChangeRequest_Operation {
 	if x != nil {
 		return x.Operation
@@ -640,6 +661,15 @@ func (x *ChangeRequest) GetDeleteExistingTenants() *DeleteTenants {
 	if x != nil {
 		if x, ok := x.Operation.(*ChangeRequest_DeleteExistingTenants); ok {
 			return x.DeleteExistingTenants
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetCreateTenantsAbove() *CreateTenants {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_CreateTenantsAbove); ok {
+			return x.CreateTenantsAbove
 		}
 	}
 	return nil
@@ -789,6 +819,15 @@ func (x *ChangeRequest) GetRemoveMember() *RemoveMember {
 	return nil
 }
 
+func (x *ChangeRequest) GetReplaceMember() *RemoveMember {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_ReplaceMember); ok {
+			return x.ReplaceMember
+		}
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetRemoveServer() *RemoveServer {
 	if x != nil {
 		if x, ok := x.Operation.(*ChangeRequest_RemoveServer); ok {
@@ -840,6 +879,11 @@ type ChangeRequest_CreateNewTenants struct {
 type ChangeRequest_DeleteExistingTenants struct {
 	// Like delete_tenants, but fails and changes nothing if one of the tenants does not exist. It needs cluster version 3.
 	DeleteExistingTenants *DeleteTenants `protobuf:"bytes,81,opt,name=delete_existing_tenants,json=deleteExistingTenants,proto3,oneof"`
+}
+
+type ChangeRequest_CreateTenantsAbove struct {
+	// The same as create_tenants. Releases before 0.3.0, which would advance a tenant that exists, refuse it.
+	CreateTenantsAbove *CreateTenants `protobuf:"bytes,101,opt,name=create_tenants_above,json=createTenantsAbove,proto3,oneof"`
 }
 
 type ChangeRequest_MoveTenants struct {
@@ -906,6 +950,11 @@ type ChangeRequest_RemoveMember struct {
 	RemoveMember *RemoveMember `protobuf:"bytes,61,opt,name=remove_member,json=removeMember,proto3,oneof"`
 }
 
+type ChangeRequest_ReplaceMember struct {
+	// The same as remove_member with a replacement. Release 0.1.0 would ignore that field, and refuses this operation.
+	ReplaceMember *RemoveMember `protobuf:"bytes,102,opt,name=replace_member,json=replaceMember,proto3,oneof"`
+}
+
 type ChangeRequest_RemoveServer struct {
 	RemoveServer *RemoveServer `protobuf:"bytes,62,opt,name=remove_server,json=removeServer,proto3,oneof"`
 }
@@ -927,6 +976,8 @@ func (*ChangeRequest_DeleteTenants) isChangeRequest_Operation() {}
 func (*ChangeRequest_CreateNewTenants) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_DeleteExistingTenants) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_CreateTenantsAbove) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_MoveTenants) isChangeRequest_Operation() {}
 
@@ -959,6 +1010,8 @@ func (*ChangeRequest_FinalizeUpgrade) isChangeRequest_Operation() {}
 func (*ChangeRequest_AddMember) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_RemoveMember) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_ReplaceMember) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_RemoveServer) isChangeRequest_Operation() {}
 
@@ -1129,9 +1182,9 @@ type CreateTenants struct {
 	Tenants []uint64               `protobuf:"varint,1,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
 	// The group to create the tenants in. Zero spreads them over the smallest groups.
 	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	// The tenants' timestamps will exceed this value. A tenant that exists already is advanced to it.
+	// The tenants' timestamps will exceed this value. The change is refused if a tenant exists, and has not passed it.
 	Above uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
-	// As in AdvanceTenant. A new tenant never needs it.
+	// Has no effect.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2724,7 +2777,7 @@ type RemoveMember struct {
 	// As in AddMember. To remove a member that is down, list it here too.
 	Destroyed []string `protobuf:"bytes,2,rep,name=destroyed,proto3" json:"destroyed,omitempty"`
 	// A newcomer that must catch up before the member is removed. It is also added first, unless that would leave the store
-	// depending on it, or there is no seat for both. Follow with an AddMember for it.
+	// depending on it, or there is no seat for both. Send it as replace_member, and follow with an AddMember for it.
 	Replacement   string `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2845,21 +2898,24 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\r\n" +
 	"\vUnconfirmed\"\x11\n" +
-	"\x0fPositionRequest\"K\n" +
+	"\x0fPositionRequest\"a\n" +
 	"\x10PositionResponse\x127\n" +
-	"\bposition\x18\x01 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\bposition\"\x10\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\bposition\x12\x14\n" +
+	"\x05leads\x18\x02 \x01(\bR\x05leads\"\x10\n" +
 	"\x0eRevokedRequest\"S\n" +
 	"\x0fRevokedResponse\x12@\n" +
-	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xce\x0e\n" +
+	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xa1\x10\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
 	"\x02id\x18\x11 \x01(\x06R\x02id\x126\n" +
-	"\bbased_on\x18\x13 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\abasedOn\x12-\n" +
+	"\bbased_on\x18\x13 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\abasedOn\x121\n" +
+	"\x05began\x18d \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x05began\x12-\n" +
 	"\x04init\x18\x02 \x01(\v2\x17.ledgerline.tso.v1.InitH\x00R\x04init\x12I\n" +
 	"\x0ecreate_tenants\x18\x03 \x01(\v2 .ledgerline.tso.v1.CreateTenantsH\x00R\rcreateTenants\x12I\n" +
 	"\x0edelete_tenants\x18\x04 \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\rdeleteTenants\x12P\n" +
 	"\x12create_new_tenants\x18P \x01(\v2 .ledgerline.tso.v1.CreateTenantsH\x00R\x10createNewTenants\x12Z\n" +
-	"\x17delete_existing_tenants\x18Q \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\x15deleteExistingTenants\x12C\n" +
+	"\x17delete_existing_tenants\x18Q \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\x15deleteExistingTenants\x12T\n" +
+	"\x14create_tenants_above\x18e \x01(\v2 .ledgerline.tso.v1.CreateTenantsH\x00R\x12createTenantsAbove\x12C\n" +
 	"\fmove_tenants\x18\x05 \x01(\v2\x1e.ledgerline.tso.v1.MoveTenantsH\x00R\vmoveTenants\x12I\n" +
 	"\x0eadvance_tenant\x18\x06 \x01(\v2 .ledgerline.tso.v1.AdvanceTenantH\x00R\radvanceTenant\x12F\n" +
 	"\rlimit_tenants\x18\x1e \x01(\v2\x1f.ledgerline.tso.v1.LimitTenantsH\x00R\flimitTenants\x12C\n" +
@@ -2879,7 +2935,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x10finalize_upgrade\x18( \x01(\v2\".ledgerline.tso.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgrade\x12=\n" +
 	"\n" +
 	"add_member\x18< \x01(\v2\x1c.ledgerline.tso.v1.AddMemberH\x00R\taddMember\x12F\n" +
-	"\rremove_member\x18= \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\fremoveMember\x12F\n" +
+	"\rremove_member\x18= \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\fremoveMember\x12H\n" +
+	"\x0ereplace_member\x18f \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\rreplaceMember\x12F\n" +
 	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12L\n" +
 	"\x0fforget_replaced\x18R \x01(\v2!.ledgerline.tso.v1.ForgetReplacedH\x00R\x0eforgetReplaced\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
@@ -3070,57 +3127,60 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	46, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
 	47, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
 	46, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
-	13, // 3: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
-	14, // 4: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	15, // 5: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	14, // 6: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	15, // 7: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	16, // 8: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
-	17, // 9: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
-	18, // 10: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
-	19, // 11: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
-	20, // 12: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
-	21, // 13: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
-	23, // 14: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
-	24, // 15: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
-	25, // 16: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
-	26, // 17: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
-	27, // 18: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
-	28, // 19: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	29, // 20: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	30, // 21: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	43, // 22: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	44, // 23: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	45, // 24: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
-	2,  // 25: ledgerline.tso.v1.ChangeRequest.forget_replaced:type_name -> ledgerline.tso.v1.ForgetReplaced
-	22, // 26: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	32, // 27: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
-	33, // 28: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
-	31, // 29: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	35, // 30: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
-	41, // 31: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
-	7,  // 32: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	9,  // 33: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
-	11, // 34: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	37, // 35: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	39, // 36: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	3,  // 37: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
-	0,  // 38: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
-	34, // 39: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	36, // 40: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
-	42, // 41: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	8,  // 42: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	10, // 43: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
-	12, // 44: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	38, // 45: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	40, // 46: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	4,  // 47: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
-	1,  // 48: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
-	39, // [39:49] is the sub-list for method output_type
-	29, // [29:39] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	46, // 3: ledgerline.tso.v1.ChangeRequest.began:type_name -> ledgerline.tso.v1.Position
+	13, // 4: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
+	14, // 5: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	15, // 6: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	14, // 7: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	15, // 8: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	14, // 9: ledgerline.tso.v1.ChangeRequest.create_tenants_above:type_name -> ledgerline.tso.v1.CreateTenants
+	16, // 10: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
+	17, // 11: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
+	18, // 12: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
+	19, // 13: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
+	20, // 14: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
+	21, // 15: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
+	23, // 16: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
+	24, // 17: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
+	25, // 18: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
+	26, // 19: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
+	27, // 20: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
+	28, // 21: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
+	29, // 22: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	30, // 23: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	43, // 24: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	44, // 25: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	44, // 26: ledgerline.tso.v1.ChangeRequest.replace_member:type_name -> ledgerline.tso.v1.RemoveMember
+	45, // 27: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	2,  // 28: ledgerline.tso.v1.ChangeRequest.forget_replaced:type_name -> ledgerline.tso.v1.ForgetReplaced
+	22, // 29: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	32, // 30: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
+	33, // 31: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
+	31, // 32: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	35, // 33: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
+	41, // 34: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	7,  // 35: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
+	9,  // 36: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
+	11, // 37: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	37, // 38: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	39, // 39: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	3,  // 40: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
+	0,  // 41: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
+	34, // 42: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	36, // 43: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
+	42, // 44: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	8,  // 45: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
+	10, // 46: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
+	12, // 47: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	38, // 48: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	40, // 49: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	4,  // 50: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
+	1,  // 51: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
+	42, // [42:52] is the sub-list for method output_type
+	32, // [32:42] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -3135,6 +3195,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_DeleteTenants)(nil),
 		(*ChangeRequest_CreateNewTenants)(nil),
 		(*ChangeRequest_DeleteExistingTenants)(nil),
+		(*ChangeRequest_CreateTenantsAbove)(nil),
 		(*ChangeRequest_MoveTenants)(nil),
 		(*ChangeRequest_AdvanceTenant)(nil),
 		(*ChangeRequest_LimitTenants)(nil),
@@ -3151,6 +3212,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_FinalizeUpgrade)(nil),
 		(*ChangeRequest_AddMember)(nil),
 		(*ChangeRequest_RemoveMember)(nil),
+		(*ChangeRequest_ReplaceMember)(nil),
 		(*ChangeRequest_RemoveServer)(nil),
 		(*ChangeRequest_ForgetReplaced)(nil),
 		(*ChangeRequest_RevokeCertificate)(nil),

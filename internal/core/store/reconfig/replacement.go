@@ -1,0 +1,69 @@
+package reconfig
+
+import (
+	"fmt"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/quorum"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+)
+
+// A replacement is two changes, and between them both of its addresses count, or neither does. The members alone do not show
+// whose first half that was, so each step records its replacement. Otherwise two that shared an address would each take the other's
+// first half for its own, and leave a seat vacant.
+
+// is reports whether op is the replacement r, and no later command has called that off.
+func is(r catalog.Replacement, op catalog.Operation) bool {
+	return r == catalog.Replacement{Old: op.Server, New: op.Replacement}
+}
+
+// callsOff reports whether a change of members would undo a part of the latest replacement, or asks for only one half of it
+// before either is done.
+func callsOff(op catalog.Operation, current *catalog.Membership) bool {
+	r := current.Replacing
+	undoes := op.Newcomer() == r.Old || op.Kind == catalog.RemoveMember && op.Server == r.New
+	halves := op.Replacement == "" && (op.Server == r.Old || op.Server == r.New) && current.Has(r.Old) && !current.Has(r.New)
+	return r.Old != "" && (undoes || halves)
+}
+
+// RestOf returns the change that finishes a replacement, if that is half done.
+func RestOf(r catalog.Replacement, current *catalog.Membership) (rest catalog.Operation, halfDone bool) {
+	destroyed := []ids.Address{r.Old}
+	switch {
+	case r.Old == "" || r.CalledOff:
+	case current.Has(r.New) && current.Follows(r.Old):
+		return catalog.Operation{Kind: catalog.RemoveMember, Server: r.Old, Members: destroyed}, true
+	case current.Joining == r.New && !current.Has(r.Old):
+		return catalog.Operation{Kind: catalog.AddMember, Server: r.New, Members: destroyed}, true
+	}
+	return rest, false
+}
+
+// waitsForAnother reports whether a replacement must wait until another has removed its old member. One that has yet to add
+// its newcomer holds the place of Joining.
+func waitsForAnother(op catalog.Operation, current *catalog.Membership) bool {
+	rest, halfDone := RestOf(current.Replacing, current)
+	return halfDone && rest.Kind == catalog.RemoveMember && !is(current.Replacing, op)
+}
+
+// CheckReplacement refuses a replacement that would not leave the store at its size, given the latest one. It lets one finish
+// what an operator has begun with an addition or a removal.
+func CheckReplacement(op catalog.Operation, latest catalog.Replacement, current *catalog.Membership, members *peers.Table) *catalog.Error {
+	old, newcomer := op.Server, op.Replacement
+	refuse := func(next, problem string, args ...any) *catalog.Error {
+		return &catalog.Error{Problem: "nothing was replaced: " + fmt.Sprintf(problem, args...), Next: next}
+	}
+	vacant := quorum.Of(len(current.Members)).HasVacantSeat()
+	stands := !latest.CalledOff && (current.Has(latest.New) || latest.New == current.Joining && members.ReachableAt(latest.New))
+	switch {
+	case !current.Has(old) && !current.Has(newcomer) && !vacant:
+		return refuse("see `tso member list`", "%s is not among the store's members, which are %v", old, current.Members)
+	case is(latest, op):
+	case current.Has(old) && current.Has(newcomer) && (!vacant || latest.New == newcomer):
+		return refuse(fmt.Sprintf("to do without %s, use `tso member remove`", old), "%s is a member already", newcomer)
+	case stands && (latest.Old == old || latest.New == newcomer):
+		return refuse(fmt.Sprintf("to call that off, run `tso member remove %s`", latest.New), "another command is putting, or has put, %s in the place of %s", latest.New, latest.Old)
+	}
+	return nil
+}
