@@ -2,9 +2,13 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -12,10 +16,11 @@ import (
 // CreateOptions are the flags of `tso tenant create`. The zero value is the usual one.
 type CreateOptions struct {
 	Group GroupID // Zero is the smallest.
-	// Above is a value that all the tenants' timestamps must exceed, as when a database moves in from another oracle. A
-	// tenant that exists is advanced to it. Nothing can undo that.
+	// Above is a value that all the tenants' timestamps must exceed, as when a database moves in from another oracle.
+	// Nothing can undo that. The change is refused if a tenant exists and has not passed the value: use AdvanceTenant for that.
 	Above tso.Timestamp
-	Force bool // Allow an Above that is a jump of over a day for a tenant that exists.
+	// Deprecated: Force has no effect.
+	Force bool
 	// MustBeNew refuses the whole change if one of the tenants exists. The client's own retries never count as that.
 	MustBeNew bool
 }
@@ -30,10 +35,18 @@ type Creation struct {
 
 // CreateTenants makes tenants. One that was deleted continues above every timestamp that it had.
 func (c *Client) CreateTenants(ctx context.Context, options CreateOptions, tenants ...tso.TenantID) (Creation, error) {
-	create := &tsov1.CreateTenants{Tenants: numbers(tenants), Group: uint64(options.Group), Above: uint64(options.Above), Force: options.Force}
+	create := &tsov1.CreateTenants{Tenants: numbers(tenants), Group: uint64(options.Group), Above: uint64(options.Above)}
 	req := &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_CreateTenants{CreateTenants: create}}
 	if options.MustBeNew {
 		req.Operation = &tsov1.ChangeRequest_CreateNewTenants{CreateNewTenants: create}
+	} else if options.Above != 0 {
+		plan, _, err := c.preview(ctx, req)
+		if err != nil {
+			return Creation{}, err
+		}
+		if len(tenantsIn(plan, catalog.Advance)) > 0 { // Some exist, so a leader that would advance them must refuse.
+			req.Operation = &tsov1.ChangeRequest_CreateTenantsAbove{CreateTenantsAbove: create}
+		}
 	}
 	done, err := c.submit(ctx, req)
 	if !done.GetCompared() {
@@ -51,22 +64,32 @@ type DeleteOptions struct {
 // Deletion is what DeleteTenants has done. Its lists are in order.
 type Deletion struct {
 	Deleted, DeletedBefore []tso.TenantID
-	Unknown                []tso.TenantID // The cluster has no record of these. Check the IDs, and the cluster.
+	Unknown                []tso.TenantID // The cluster has no record of these, so DeleteTenants has failed.
 	Compared               bool           // As in Creation.
 
-	// Bound is a value that no timestamp of the tenants exceeded. It is zero if one is Unknown, or has been created again.
-	Bound        tso.Timestamp
+	Bound        tso.Timestamp // No timestamp of the tenants exceeded it. It is zero only beside an error, or in a dry run.
 	FirstDeleted tso.Timestamp // When the first of DeletedBefore was deleted.
 }
 
 // DeleteTenants stops serving tenants. To move a database to another oracle, start that one above the result's Bound.
+//
+// If the cluster has no record of a tenant, it can give no bound. The error then matches both ErrRefused and ErrNotFound,
+// and nothing is deleted.
 func (c *Client) DeleteTenants(ctx context.Context, options DeleteOptions, tenants ...tso.TenantID) (Deletion, error) {
 	remove := &tsov1.DeleteTenants{Tenants: numbers(tenants)}
 	req := &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DeleteTenants{DeleteTenants: remove}}
 	if options.MustExist {
 		req.Operation = &tsov1.ChangeRequest_DeleteExistingTenants{DeleteExistingTenants: remove}
+	} else {
+		unknown, err := c.checkKnown(ctx, req)
+		if err != nil {
+			return Deletion{Unknown: unknown}, err
+		}
 	}
 	done, err := c.submit(ctx, req)
+	if err == nil && done.Bound == 0 && c.plan == nil {
+		err = errNoBound
+	}
 	d := Deletion{Compared: done.GetCompared(), Bound: tso.Timestamp(done.GetBound())}
 	if d.Compared {
 		d.Deleted, d.DeletedBefore, d.Unknown = except(remove.Tenants, done.Unchanged), except(done.Unchanged, done.Unknown), except(done.Unknown, nil)
@@ -75,6 +98,50 @@ func (c *Client) DeleteTenants(ctx context.Context, options DeleteOptions, tenan
 		d.FirstDeleted = tso.Timestamp(done.DeletedAt)
 	}
 	return d, err
+}
+
+var errNoBound = errors.New("the tenants were deleted, but the cluster can give no bound: another command has created one of them again, or its record is gone")
+
+// checkKnown refuses a delete that the cluster could give no true bound for. Below version 3 a cluster remembers no deletion, and
+// would give a bound for any ID.
+func (c *Client) checkKnown(ctx context.Context, req *tsov1.ChangeRequest) (unknown []tso.TenantID, _ error) {
+	plan, answer, err := c.preview(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	next := "check the ID, and that this is the right cluster"
+	unknown = except(answer.Unknown, nil)
+	if !answer.Compared {
+		unknown = except(req.GetDeleteTenants().Tenants, tenantsIn(plan, catalog.Delete))
+		next += ". Until `tso upgrade finalize`, it does not remember the tenants that it has deleted"
+	}
+	if len(unknown) == 0 {
+		return nil, nil
+	}
+	return unknown, unknownTenants(fmt.Sprintf("nothing was deleted: this cluster has no record of %s, and so can give no bound; %s", report.Some("tenant", unknown), next))
+}
+
+// unknownTenants is the refusal of such a delete.
+type unknownTenants string
+
+func (u unknownTenants) Error() string { return string(u) }
+func (unknownTenants) Unwrap() []error { return []error{ErrRefused, ErrNotFound} }
+
+// preview makes a dry run of a request, and returns its transfers and its answer.
+func (c *Client) preview(ctx context.Context, req *tsov1.ChangeRequest) (plan []report.Transfer, answer *tsov1.ChangeResponse, err error) {
+	answer, err = (&Client{c.sessions, &plan}).submit(ctx, req)
+	return plan, answer, err
+}
+
+// tenantsIn returns, in order, the tenants that a plan has transfers of one kind for.
+func tenantsIn(plan []report.Transfer, kind catalog.Kind) (tenants []uint64) {
+	for _, t := range plan {
+		if t.Kind == string(kind) {
+			tenants = append(tenants, numbers(t.Tenants)...)
+		}
+	}
+	slices.Sort(tenants)
+	return tenants
 }
 
 // MoveTenants takes tenants to another group. They wait for a moment; other tenants do not.

@@ -65,10 +65,10 @@ func TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne(t *testing.T) {
 	r := rig.Start(t, rig.Shape{Idle: true})
 	r.Operate("tenant create 1000")
 	path, deliver := stallingPath(t, r.Leader().Address)
-	rig.Rejects(t, r.Cluster, "tenant delete 1000 --timeout 2s --store "+path, "gave up waiting")
+	rig.Rejects(t, r.Cluster, "tenant delete 1000 --must-exist --timeout 2s --store "+path, "gave up waiting")
 	r.Operate("tenant create 1000")
 	deliver()
-	rig.Eventually(t, "the late delete is in the history", func() bool { return strings.Contains(r.Operate("events"), "delete tenants 1000") })
+	rig.Eventually(t, "the late delete is in the history", func() bool { return strings.Contains(r.Operate("events"), "delete existing tenants 1000") })
 	r.Operate("tenant limit 1000 --requests 1000") // This waits for any transfer of the tenant.
 	r.Serves(1000)
 }

@@ -15,9 +15,9 @@ import (
 
 // tenantOutcome is what `tso tenant create` and `tso tenant delete` print.
 type tenantOutcome struct {
-	Bound                              uint64 `json:"bound,string"`
-	Created, Existed, Deleted, Unknown []uint64
-	DeletedBefore                      []uint64 `json:"deleted_before"`
+	Bound                     uint64 `json:"bound,string"`
+	Created, Existed, Deleted []uint64
+	DeletedBefore             []uint64 `json:"deleted_before"`
 }
 
 func TestADeleteInTheWrongClusterGivesNoBound(t *testing.T) {
@@ -28,13 +28,11 @@ func TestADeleteInTheWrongClusterGivesNoBound(t *testing.T) {
 	last := source.Get(500)
 
 	for range 2 {
-		if out := destination.Prints("tenant delete 500", "no record of tenant 500"); rig.PrintedBound.MatchString(out) {
-			t.Errorf("the wrong cluster printed %s", out)
-		}
-		if said := rig.Printed[tenantOutcome](destination, "tenant delete 500"); said.Bound != 0 || !slices.Equal(said.Unknown, []uint64{500}) {
-			t.Errorf("the wrong cluster printed %+v", said)
+		for _, command := range []string{"tenant delete 500", "tenant delete 1 500 --json", "tenant delete 500 --dry-run"} {
+			rig.Rejects(t, destination.Cluster, command, "no record of tenant 500")
 		}
 	}
+	destination.Get(1)
 	rig.Rejects(t, destination.Cluster, "tenant delete 500 --must-exist", "has no tenant 500")
 
 	if said := rig.Printed[tenantOutcome](source, "tenant delete 500 --must-exist"); said.Bound < last || len(said.Deleted) != 1 {
@@ -56,7 +54,15 @@ func TestACreateSaysWhichTenantsExisted(t *testing.T) {
 	if said := rig.Printed[tenantOutcome](r, "tenant create 1 500"); !slices.Equal(said.Created, []uint64{500}) || !slices.Equal(said.Existed, []uint64{1}) {
 		t.Errorf("the command printed %+v", said)
 	}
-	r.Prints(fmt.Sprint("tenant create 500 --above ", r.Get(1)+rig.Hour), "advanced tenant 500, which existed already")
+	r.Prints(fmt.Sprint("tenant create 500 --above ", r.Get(500)), "changed nothing: tenant 500 existed already")
+	ahead := r.Get(1) + rig.Hour
+	for _, flag := range []string{"", "--dry-run", "--force"} {
+		rig.Rejects(t, r.Cluster, fmt.Sprintf("tenant create 500 501 --above %d %s", ahead, flag), "tso tenant advance")
+	}
+	if r.Get(500) > ahead {
+		t.Error("a create has advanced a tenant that existed")
+	}
+	r.Operate("tenant create 501 --must-be-new")
 }
 
 func TestOneOfManyCreatesWinsATenantThoughLeadersDie(t *testing.T) {

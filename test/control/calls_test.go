@@ -81,9 +81,12 @@ func TestAProgramTakesTenantsThroughTheirLives(t *testing.T) {
 	if !slices.Equal(gone.Deleted, []tso.TenantID{huge}) || gone.Bound < last {
 		t.Errorf("after %d, the deletion is %+v", last, gone)
 	}
-	gone = assert.Must(c.DeleteTenants(ctx, admin.DeleteOptions{}, 100, huge, 555))
-	equal(t, [][]tso.TenantID{gone.Deleted, gone.DeletedBefore, gone.Unknown}, [][]tso.TenantID{{100}, {huge}, {555}})
-	equal(t, gone.Bound, 0)
+	gone, err = c.DeleteTenants(ctx, admin.DeleteOptions{}, 100, huge, 555)
+	fails(t, err, admin.ErrRefused, "tenant 555")
+	fails(t, err, admin.ErrNotFound, "tenant 555")
+	equal(t, gone, admin.Deletion{Unknown: []tso.TenantID{555}})
+	gone = assert.Must(c.DeleteTenants(ctx, admin.DeleteOptions{}, 100, huge))
+	equal(t, [][]tso.TenantID{gone.Deleted, gone.DeletedBefore}, [][]tso.TenantID{{100}, {huge}})
 
 	r.Must(c.PauseBalancer(ctx))
 	status := assert.Must(c.Status(ctx))

@@ -39,11 +39,11 @@ func TestAClientGetsNeitherAnOperatorsLargeMessagesNorOtherTenantsMetrics(t *tes
 func TestPaddingHidesNothingFromTheAuditLog(t *testing.T) {
 	r := rig.Start(t, rig.Shape{Config: rig.Secure, Idle: true})
 	const hidden = "987654321"
-	r.Operate("tenant create %s", hidden)
 	padding := rig.UpTo(100)
 	for i := range padding {
-		padding[i] += 100_000_000 // These never existed, and come first in any order.
+		padding[i] += 100_000_000 // These come first in any order.
 	}
+	r.Operate("tenant create %s %s", rig.Join(padding, " "), hidden)
 	r.Operate("tenant delete %s %s", rig.Join(padding, " "), hidden)
 	line := regexp.MustCompile(`operator command.*delete_tenants.*` + hidden)
 	rig.Eventually(t, "a member's log says who deleted the tenant", func() bool {

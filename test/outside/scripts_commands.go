@@ -26,8 +26,8 @@ func commandsRace(c *cluster) {
 	says(words("tenant create %d", huge-2), created, fmt.Sprint(huge-2))
 	says(words("tenant create %d", huge), created, fmt.Sprintf(`"%d"`, huge))
 	says(words("tenant delete %d", huge), func(p printed) []json.RawMessage { return p.Deleted }, fmt.Sprintf(`"%d"`, huge))
-	out := says(words("tenant delete %d", never), func(p printed) []json.RawMessage { return p.Unknown }, fmt.Sprint(never))
-	c.expect(truthful, out.Bound == 0, "a tenant that never existed has the bound %d", out.Bound)
+	out, confirmed := c.give(words("tenant delete %d --timeout 20s", never))
+	c.expect(truthful, !confirmed && out.Bound == 0, "the delete of a tenant that never existed succeeded, with the bound %d", out.Bound)
 
 	for round := range 8 {
 		order := []string{"create %d --must-be-new", "delete %d --must-exist"}[round%2]

@@ -101,9 +101,13 @@ func TestReleasedClusterIsRestoredByTheCommandThatItsDocumentsGive(t *testing.T)
 func TestReleasedClusterIsNotSaidToKnowWhichTenantsExisted(t *testing.T) {
 	released, _ := rig.BuildRelease(t, firstRelease)
 	old := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released}, Idle: true})
+	old.Operate("tenant create 200 300")
+	ahead := fmt.Sprint(" --above ", old.Get(1)+rig.Hour)
 	for command, want := range map[string]string{
-		"tenant create 1 --json": `^{"done":true}`, "tenant delete 500 --json": `^{"bound":"\d+","done":true}`,
-		"tenant delete 500": "cannot tell", "tenant create 1 --must-be-new": "older than this command",
+		"tenant create 1 --json": `^{"done":true}`, "tenant delete 200 --json": `^{"bound":"\d+","done":true}`,
+		"tenant delete 300": "cannot tell", "tenant create 1 --must-be-new": "older than this command",
+		"tenant delete 500": "no record of tenant 500", "tenant create 1" + ahead: "older than this command",
+		"tenant create 600" + ahead: "^created tenant 600",
 	} {
 		said, _ := exec.Command(rig.Binary, rig.Words("%s --store %s", command, old.StoreFlag())...).CombinedOutput()
 		if !regexp.MustCompile(want).Match(said) {

@@ -32,14 +32,10 @@ func created(tenants []uint64, above stamp.Timestamp, done public.Creation) resu
 	}
 	if len(done.Existed) > 0 {
 		existed := report.Some("tenant", done.Existed)
-		switch {
-		case above != 0:
-			lines = append(lines, "advanced "+existed+", which existed already,"+beyond)
-		case len(made) == 0:
-			lines = append(lines, "changed nothing: "+existed+" existed already")
-		default:
-			lines = append(lines, existed+" existed already")
+		if len(made) == 0 {
+			existed = "changed nothing: " + existed
 		}
+		lines = append(lines, existed+" existed already"+beyond)
 	}
 	return result{strings.Join(lines, "\n"), map[string]any{"done": true, "created": tenantsJSON(made), "existed": tenantsJSON(done.Existed)}}
 }
@@ -58,10 +54,6 @@ func deleted(tenants []uint64, done public.Deletion) result {
 	if len(earlier) > 0 {
 		since := done.FirstDeleted.Time().UTC().Format(millisecondLayout)
 		clauses = append(clauses, fmt.Sprintf("%s had been deleted already, as early as %s", report.Some("tenant", earlier), since))
-	}
-	if len(done.Unknown) > 0 {
-		clauses = append(clauses, fmt.Sprintf("this cluster has no record of %s, and so gives no bound\n"+
-			"check the ID, and that --store or TSO_STORE names the right cluster", report.Some("tenant", done.Unknown)))
 	}
 	if done.Bound != 0 {
 		clauses, fields["bound"] = append(clauses, "no timestamp exceeded "+withTime(stamp.Timestamp(done.Bound))), strconv.FormatUint(uint64(done.Bound), 10)
