@@ -78,6 +78,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [An advance belongs to its tenant](decisions/offsets.md) †
 - [Commands in order, and of bounded size](decisions/commands.md) †
 - [Commands that arrive late](decisions/late-commands.md) †
+- [The store carries a command to its end](decisions/carried-commands.md)
 
 ### A request
 
@@ -451,6 +452,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 - [A member that missed an advance never logged it](bugs/advance-missing-from-a-log.md)
 - [`--log-level warn` hid the advances that a restore must be told of](bugs/advance-hidden-by-log-level.md)
+- [A create ran twice, and undid a confirmed delete](bugs/retry-planned-afresh.md)
+- [A restart left a tenant both unknown and existing](bugs/create-left-in-limbo.md)
+- [A drain succeeded, and had moved nothing](bugs/drain-confirmed-and-not-done.md)
+- [A replacement of a member undid a removal, or was left half done](bugs/replacement-unknown-to-the-store.md)
+- [A create advanced another's tenant, and a delete of nothing succeeded](bugs/success-that-vouched-for-nothing.md)
+- [The balancer moved tenants after their pin was confirmed](bugs/pin-before-the-move-ended.md)
+- [A split did nothing, or its group was given new tenants](bugs/split-group-not-kept-apart.md)
+- [Two removals of running servers got no refusal](bugs/removals-shared-a-timer.md)
+- [An odd store could be finalized from version 3](bugs/odd-store-finalized.md)
 - [A create was refused after it had taken effect](bugs/refused-create-took-effect.md)
 - [A stale status denied a tenant that exists](bugs/stale-status-denied-a-tenant.md)
 - [`tso upgrade finalize` raised the version, and said that it had not](bugs/change-worded-from-a-stale-status.md)
