@@ -17,22 +17,22 @@ const simulator = "internal/lab/sim/"
 // testedBugs are those that the simulator's seeds cannot catch: most are in shells, which it replaces.
 var testedBugs = []bug{
 	// Disks.
-	plant("no write to the log is synced", "node/disk/disk.go",
-		"\treturn durable.SyncData(file)\n", "\treturn nil\n").
+	plant("no write to the log is synced", "node/disk/file.go",
+		"err := durable.SyncData(f.File);", "err := error(nil);").
 		caughtBy("internal/node/disk", everySync).caughtBy("test/disks", "TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere"),
 	plant("a new log's name is not synced", "node/disk/room.go",
 		"err := durable.SyncDir(d.dir)", "var err error").caughtBy("internal/node/disk", everySync),
-	plant("a new log is not synced", "node/disk/disk.go", ", durable.SyncData(spare))", ")").caughtBy("internal/node/disk", everySync),
-	plant("a spare file keeps its earlier records", "node/disk/room.go",
-		"file.WriteAt(piece, from)", "file.WriteAt(nil, from)").caughtBy("internal/node/disk", "TestNoRecordOfAnEarlierLogComesBack"),
+	plant("a new log is not synced", "node/disk/file.go", ", durable.SyncData(f.File))", ")").caughtBy("internal/node/disk", everySync),
+	plant("a spare file keeps its earlier records", "node/disk/file.go",
+		"f.WriteAt(piece, from)", "f.WriteAt(nil, from)").caughtBy("internal/node/disk", "TestNoRecordOfAnEarlierLogComesBack"),
 	plant("a new data directory's name is not synced", "base/durable/durable.go",
 		"return SyncDir(parent)", "return nil").caughtBy("internal/node/disk", everySync),
 	plant("a killed member's last write is used but not synced", "node/disk/disk.go",
-		"unpaced), d.file.Sync(),", "unpaced),").caughtBy("internal/node/disk", killedMidSave),
+		"unpaced), f.File.Sync(),", "unpaced),").caughtBy("internal/node/disk", killedMidSave),
 	plant("a killed member's last rename is used but not synced", "node/disk/disk.go",
-		"d.file.Sync(), durable.SyncDir(d.dir))", "d.file.Sync())").caughtBy("internal/node/disk", killedMidSave),
-	plant("a failed sync counts as a save", "node/disk/disk.go",
-		"\treturn durable.SyncData(file)\n", "\tdurable.SyncData(file)\n\treturn nil\n").caughtBy("internal/node/disk", failedSync),
+		"f.File.Sync(), durable.SyncDir(d.dir))", "f.File.Sync())").caughtBy("internal/node/disk", killedMidSave),
+	plant("a failed sync counts as a save", "node/disk/file.go",
+		"durable.SyncData(f.File); err != nil", "durable.SyncData(f.File); err != nil && false").caughtBy("internal/node/disk", failedSync),
 	plant("a backup is not synced", "base/durable/durable.go",
 		"next.Sync(), ", "").caughtBy("internal/api/backup", backupSyncs),
 	plant("a backup's name is not synced", "base/durable/durable.go",
@@ -274,11 +274,11 @@ var testedBugs = []bug{
 		"Logical: int64(ts.Counter())", "Logical: int64(uint16(ts))").caughtBy("internal/api/pd", "TestEveryBitOfATimestampReachesTheClient"),
 	plant("a stream's reply loses its cluster", "net/convert/convert.go",
 		"Cluster: ids.ClusterID(p.Cluster), Verdict: verdict,", "Verdict: verdict,").caughtBy("internal/net/convert", "TestEveryFieldSurvivesTheRoundTrip"),
-	plant("a failed append moves the end of the log", "node/disk/disk.go",
-		"if err := writeSynced(d.file, record, d.size); err != nil {", "if err := writeSynced(d.file, record, d.size); err != nil { d.size += int64(len(record))").
+	plant("a failed append moves the end of the log", "node/disk/file.go",
+		"errors.Join(err, f.noteOwnChange()); err != nil {", "errors.Join(err, f.noteOwnChange()); err != nil { f.Used += f.torn").
 		caughtBy("internal/node/disk", "TestASaveAfterAFullDiskLeavesNoGapInTheLog"),
 	plant("the directory is synced before the rename", "node/disk/disk.go",
-		"durable.SyncData(spare))", "durable.SyncData(spare), durable.SyncDir(d.dir))").
+		"spare.fill(w, unpaced)", "errors.Join(spare.fill(w, unpaced), durable.SyncDir(d.dir))").
 		and("node/disk/room.go", "err := durable.SyncDir(d.dir)", "var err error").caughtBy("internal/node/disk", everySync),
 	plant("a deposed leader confirms the commands that it holds", "node/member.go",
 		"n.conclude(request, submission{err: m.NotLeader()})", "n.conclude(request, submission{err: m.Err()})").
