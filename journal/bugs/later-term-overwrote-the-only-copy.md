@@ -7,8 +7,8 @@ Date: 2027-01-09. Found by independent tests of the store and of the operator's 
   the file that had the advance, and a restore sent the tenant back 3,562 s. `tso backup ca.key` replaced the key.
 - **Cause.** Logs and backups were compared by term and revision. A restart has the latest term on any history.
 - **Fix.** [One comparison of histories](../decisions/histories.md). A member keeps a log that has a command which the
-  other lacks, and halts the store with its own mark. Once overruled, it sets the log aside. `Save` refuses such a
-  backup, and any other file. Both keep a copy where they cannot tell.
+  other lacks, and halts the store with its own mark. Once overruled, or if the store serves and no advance is lost, it
+  sets the log aside. `Save` refuses such a backup, and any other file. Both keep a copy where they cannot tell.
 - **Cost.** After two old disks, a returning member can stop the store until an operator decides. Kept copies take room
   until somebody deletes them. A backup that holds a command which never committed needs another name for the next.
 - **Test.** `TestHaltedStoreOverwritesNoLogThatHasTheLostCommand`, `TestOverruledMemberKeepsACopyOfItsLog`,

@@ -42,6 +42,7 @@ func (r *Replica) persist(request *pb.Message) {
 			r.log.Store(*w)
 		}
 		if next != nil {
+			r.objectToSnapshot(next)
 			r.replaceCatalog(next)
 		}
 		if r.node == node { // A member that has left Raft meanwhile must still know what its disk holds.

@@ -74,21 +74,31 @@ func (r *Replica) keepsLogFrom(image raftlog.Image, c *catalog.Catalog) bool {
 	if c.Cluster != r.catalog.Cluster {
 		return false
 	}
-	mark := r.catalog.Mark()
-	lacksApplied := func(c *catalog.Catalog) bool {
-		return !r.overruled(r.config.Self) && !c.HasCommandsOf(mark) && !c.Admits(mark)
-	}
-	if !lacksApplied(c) && !r.hearsay.NeedsOperator(c) {
+	if !r.provesLossIn(c) && !r.hearsay.NeedsOperator(c) {
 		return false
 	}
 	theirs := replayWhole(c, image.Entries)
-	if lacksApplied(theirs) && (len(r.peers.Committing()) == 0 || r.hasAdvanceBeyond(theirs)) {
+	if r.provesLossIn(theirs) && (len(r.peers.Committing()) == 0 || r.hasAdvanceBeyond(theirs)) {
+		mark := r.catalog.Mark()
 		r.hearsay.kept = keptLog{mark: mark, from: storage.LastOf(image)}
 		r.shareLoss(&msg.Loss{Witness: r.config.Self, Mark: mark})
 		return true
 	}
 	// This member may not know that its last entries were committed, but a server's mark does.
 	return r.hearsay.Prefers(r.catalogForMarks(r.log.LastSaved()), theirs)
+}
+
+// objectToSnapshot halts the store if a snapshot that Raft has taken lacks an advance. The log that had it is set aside by now.
+func (r *Replica) objectToSnapshot(next *catalog.Catalog) {
+	if r.provesLossIn(next) && r.hasAdvanceBeyond(next) {
+		r.hearsay.NoteLoss(r.now, msg.Loss{Witness: r.config.Self, Mark: r.catalog.Mark()})
+	}
+}
+
+// provesLossIn reports whether a catalog lacks a command that this member has applied, and whose loss nobody has accepted.
+func (r *Replica) provesLossIn(c *catalog.Catalog) bool {
+	mark := r.catalog.Mark()
+	return !r.overruled(r.config.Self) && !c.HasCommandsOf(mark) && !c.Admits(mark)
 }
 
 func (r *Replica) hasAdvanceBeyond(other *catalog.Catalog) bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -64,6 +65,31 @@ func TestMemberWithTheOnlyCopyOfACommandHaltsTheStoreUntilItIsOverruled(t *testi
 			s.Until("every member serves", func() bool { return m.Member().Serving() })
 		}
 	})
+}
+
+// The member never stops, so it does not join. The leader has compacted its log, and sends it a snapshot.
+func TestMemberWhoseAdvanceASnapshotReplacesHaltsTheStore(t *testing.T) {
+	s := scene.NewStory(t, func(s *sim.Setup) { s.CompactBytes = 1024 })
+	old := scene.Together(s.Members[1:])
+	good, disks := s.Members[0], old.Backup()
+	s.Confirmed(s.Advance(2, time.Hour))
+	s.Run(time.Second)
+	heal := s.CutOff(good)
+	scene.Each(s.Others(good, s.Clients[0]), (*sim.Machine).PowerOff)
+	s.Run(time.Second)
+	old.SwapDisk(disks)
+	clear(s.Judge.Terms)
+	clear(s.Judge.Checksums)
+	clear(s.Judge.Wanted)
+	old.Start()
+	s.Until("the store restarts", func() bool { return old[0].Member().Serving() })
+	for range 2000 {
+		s.Perform(catalog.Operation{Kind: catalog.Pause})
+	}
+	s.AddNoise(good, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Detour != nil) }})
+	heal()
+	s.Run(2 * time.Second)
+	expectHalted(s, proved)
 }
 
 func TestHaltedStoreStaysHaltedWhenItsMembersStartAgain(t *testing.T) {
