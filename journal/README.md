@@ -521,6 +521,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Dial could panic on a late reply to an earlier client](bugs/dial-race.md)
 - [`tso status` cut a bracket off an IPv6 standby](bugs/ipv6-standbys.md)
 - [A client kept a goroutine for every server that it had ever asked on a stream](bugs/streams-links-never-freed.md)
+- [Groups stayed sealed where large datagrams were dropped](bugs/large-confirmations-never-arrived.md)
 
 ### Overload and memory
 

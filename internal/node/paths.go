@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/net/udp"
 )
 
 // paths is a fallback.Paths with a lock of its own, so that a grant can be sent without the core's lock.
@@ -63,10 +64,23 @@ func (s *shell) postInParts(now clock.Instant, batch *transport.Batch, to ids.Ad
 	payload, half := message.Encode(), len(message.Replies)/2
 	if len(payload) <= transport.MaxPostBytes || half == 0 {
 		s.post(now, batch, to, payload, false)
+		if needsCopy(message, len(payload)) {
+			s.endpoint.Send(string(to), payload)
+		}
 		return
 	}
 	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[:half]})
 	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[half:]})
+}
+
+// smallPayloadBytes leaves room for the sender's address and encryption in the 512 bytes that any path should take.
+const smallPayloadBytes = 256
+
+// needsCopy reports whether a posted message goes on the link too. A path may drop only large datagrams. The peer then gets
+// the renewals, and so reports no trouble. A forwarder finds that out by itself, but each repeat of a proposal would be lost.
+// A message that fits no datagram has gone on the link already.
+func needsCopy(m *msg.Message, bytes int) bool {
+	return m.Proposal != nil && bytes > smallPayloadBytes && bytes < udp.MaxPacketBytes
 }
 
 // post adds a datagram for a peer to a batch. If the peer has reported that our datagrams do not arrive, a copy goes on

@@ -11,4 +11,4 @@ Date: 2027-01-09. Found by an independent test of the agent.
   200 ms, however many connections there are (`core/client/crowd.go`). The gap between a connection's searches for
   timeouts grows with its backlog.
 - **Cost.** On a full connection a timeout may be answered 5 ms late.
-- **Test.** `TestBusyAgentWorksOffTheBacklogOfAnOutage`.
+- **Tests.** `TestBusyAgentWorksOffTheBacklogOfAnOutage`, and the episode `busy-agent` of the outside check.

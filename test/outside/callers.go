@@ -89,6 +89,10 @@ func (l *load) furtherSources(ctx context.Context) []source {
 		sources[slices.IndexFunc(sources, func(s source) bool { return s.kind == "bounds-http" })].rate = 40
 	case faultyCaller:
 		go neglect(ctx, l.Agents[0])
+	case busyAgent:
+		if strings.HasSuffix(l.Machine, "1") {
+			keepBusy(ctx, l.Agents[0], uint64(l.Tenants))
+		}
 	}
 	return sources
 }

@@ -156,11 +156,13 @@ func episodes() []episode {
 		{name: "upgrade-crashes", about: "blackouts change the build forward, back and forward; primaries die as it is finalized", script: crashBackAndForth, shows: upgrades, extra: largeRanges, needsOlder: true},
 		{name: "admin-churn", about: "a program creates and deletes tenants, while each kind of fault hits the store's leader", script: programChurns, shows: changesOnce},
 		{name: "faulty-caller", about: "a caller leaks connections to an agent, and reads no answers; a primary dies", script: serverDies, shows: agentIsFair, extra: faultyCaller},
+		{name: "busy-agent", about: "an agent with 10,000 calls a second for 40,000 tenants, and some for unknown ones, is cut off for 6 s", script: busyAgentIsCutOff, groups: 2000, extra: busyAgent, extraSlots: 1},
 		{name: "memory-store-bounds", about: "memory-store-behind, while servers are asked for the bounds far more often", script: storeResumesBehind, shows: haltsGoneBack, extra: manyBounds, noOperator: true, dialled: true},
 
 		{name: "compactions", about: "large commands fill the logs, and power fails as they are compacted, at last on full volumes", script: compactionsAreCut, shows: compactsSafely, dialled: true, extraSlots: 1},
 		{name: "thin-link", about: "a member with an empty disk and a restarted server fetch 60,000 tenants over a thin link", script: catchUpThinly, shows: thinLinkWorks},
 		{name: "client-lossy", about: "a client machine loses half of its packets each way, and a primary dies", script: clientLosesHalf, shows: bearsLoss, onlyUDP: true},
+		{name: "small-datagrams", about: "datagrams of over 512 bytes are dropped within the cluster; a server is drained, and a zone's servers die", script: onlySmallDatagramsPass, servers: 18, goClients: 6, groups: 900, noOperator: true, extraSlots: 1},
 
 		{name: "secrets-lost-no-udp", about: "after 20 s a bare majority returns without its secrets; no UDP passes between clients and members", script: secretsAreLostWithoutUDP, extra: quietCallers, needsTLS: true, onlyUDP: true, goClients: 12, memberCores: 4},
 		{name: "secrets-lost-slow-links", about: "the same with UDP, but each packet to a client takes 20 to 150 ms", script: secretsAreLostOnSlowLinks, extra: quietCallers, needsTLS: true, onlyUDP: true, goClients: 12, memberCores: 4},

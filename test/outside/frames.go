@@ -140,3 +140,26 @@ func neglect(ctx context.Context, agent string) {
 		}()
 	}
 }
+
+// keepBusy gives an agent 10,000 unrecorded calls a second, on 32 connections. A tenth are for tenants that do not exist.
+func keepBusy(ctx context.Context, agent string, tenants uint64) {
+	const connections, gap, stride = 32, 100 * time.Microsecond, 7919
+	began := time.Now()
+	for id := range uint64(connections) {
+		conn := must(net.Dial("tcp", agent))
+		context.AfterFunc(ctx, func() { conn.Close() })
+		go io.Copy(io.Discard, conn)
+		go func() {
+			_, err := conn.Write(hello[:])
+			for ; err == nil; time.Sleep(20 * time.Millisecond) {
+				var requests []byte
+				for ; time.Duration(id)*gap < time.Since(began); id += connections {
+					request := callFrame(reserveFrame, 1+id*stride%(tenants+tenants/9), 1)
+					little.PutUint64(request[8:], id)
+					requests = append(requests, request[:]...)
+				}
+				_, err = conn.Write(requests)
+			}
+		}()
+	}
+}

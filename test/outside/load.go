@@ -41,6 +41,7 @@ const (
 	manyBounds   extra = "many bounds"  // So that servers hold some such requests at every moment of an outage.
 	localCalls   extra = "local calls"
 	faultyCaller extra = "faulty caller" // See neglect.
+	busyAgent    extra = "busy agent"    // See keepBusy.
 	quietCallers extra = "quiet callers" // See callQuietly.
 )
 

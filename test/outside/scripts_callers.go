@@ -90,3 +90,11 @@ func storeIsHidden(c *cluster) {
 	c.heal()
 	sleep(3)
 }
+
+func busyAgentIsCutOff(c *cluster) {
+	sleep(5)
+	c.cut(c.clients[:1], c.nodes())
+	sleep(6)
+	c.heal()
+	hold()
+}

@@ -26,3 +26,13 @@ func clientLosesHalf(c *cluster) {
 	sleep(6)
 	serverDies(c)
 }
+
+// A confirmation of seals grows with the groups, and a member's heartbeat with the servers that have died.
+func onlySmallDatagramsPass(c *cluster) {
+	c.drop(&rule{c.nodes(), c.nodes(), "udp length > 520"})
+	sleep(2)
+	c.insist(words("server drain %s", c.primary().address))
+	sleep(3)
+	c.powerOff(those(c.zone(c.primary()), (*machine).isServer)...)
+	hold()
+}
