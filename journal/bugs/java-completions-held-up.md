@@ -8,5 +8,7 @@ Date: 2027-01-09. Found by an independent test of the clients (CL5, CL6).
   ended the connection's thread.
 - **Fix.** `Completer` adds a thread whenever its queue is held up, whatever the reason. One thread never retires, and a
   failure to start another leaves the call queued.
+- **Attacked.** An independent test found that a full heap still ended that thread (NL3). A turn that runs out of memory
+  now drops the connection, and loses no call: `TestAJavaClientOutlivesAFullHeap`.
 - **Cost.** One more idle thread for each client.
 - **Tests.** `TestJavaStagesMayWaitForCallsUnderOneLock`, `TestAJavaClientServesOnWhileNoThreadCanBeStarted`.

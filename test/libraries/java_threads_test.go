@@ -3,6 +3,7 @@ package libraries
 import (
 	"bufio"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +23,7 @@ func runScenario(t *testing.T, jvm, scenario string) {
 		go listen(t, socket).serveAll()
 		// The common pool has threads of its own only if the machine seems to have three cores.
 		cmd := exec.CommandContext(rig.Deadline(t, 2*rig.Patience), jvm,
-			"-XX:-UsePerfData", "-XX:ActiveProcessorCount=3", "-cp", assert.Must(l.program())+".d", "Threads", socket, scenario)
+			"-XX:-UsePerfData", "-XX:ActiveProcessorCount=3", "-Xmx16m", "-cp", assert.Must(l.program())+".d", "Threads", socket, scenario)
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("%v\n%s", err, out)
 		}
@@ -30,10 +31,16 @@ func runScenario(t *testing.T, jvm, scenario string) {
 }
 
 func (m mock) serveAll() {
-	conn, err := m.Accept()
-	if err != nil {
-		return
+	for {
+		conn, err := m.Accept()
+		if err != nil {
+			return
+		}
+		go serveConnection(conn)
 	}
+}
+
+func serveConnection(conn net.Conn) {
 	defer conn.Close()
 	var f frame.Frame
 	calls := bufio.NewReader(conn)
@@ -65,8 +72,14 @@ func TestAJavaClientServesOnWhileNoThreadCanBeStarted(t *testing.T) {
 	runScenario(t, "java", "no-threads")
 }
 
+func TestAJavaClientOutlivesAFullHeap(t *testing.T) {
+	rig.LongTest(t)
+	runScenario(t, "java", "full-heap")
+}
+
 // Java 21 is the one release with long support in which a monitor ties a virtual thread to its carrier.
 func TestVirtualThreadsMayCallWithinMonitors(t *testing.T) {
+	rig.LongTest(t)
 	home := os.Getenv("JAVA_21_HOME")
 	if home == "" {
 		lacking.Skip(t, "JAVA_21_HOME names no JDK")

@@ -28,6 +28,7 @@ final class Threads {
         }
     };
     private static int inside;
+    private static Object hoard;
 
     private Threads() {}
 
@@ -63,9 +64,10 @@ final class Threads {
 
     private static CompletableFuture<Void> virtualSessions(Client client) throws Exception {
         Executor threads = (Executor) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
+        long began = System.nanoTime();
         return many(() -> CompletableFuture.runAsync(() -> {
             Object own = new Object();
-            for (int i = 0; i < 1000; i++) {
+            while (System.nanoTime() - began < TimeUnit.SECONDS.toNanos(10)) {
                 call(() -> client.next(1));
                 synchronized (own) {
                     call(() -> client.next(1));
@@ -74,7 +76,41 @@ final class Threads {
         }, threads));
     }
 
+    /** A query takes all the memory and fails, again and again, while other sessions call. */
+    private static CompletableFuture<Void> fillHeap(Client client) throws InterruptedException {
+        for (int i = 0; i < 16; i++) {
+            Thread session = new Thread(() -> keepCalling(client));
+            session.setDaemon(true);
+            session.start();
+        }
+        for (int i = 0; i < 10; i++) {
+            Thread.sleep(100);
+            try {
+                while (true) {
+                    hoard = new Object[] {hoard};
+                }
+            } catch (OutOfMemoryError e) {
+                Thread.sleep(100);
+                hoard = null;
+            }
+        }
+        return client.nextAsync(1).exceptionallyCompose(e -> client.nextAsync(1)).thenRun(() -> {});
+    }
+
+    private static void keepCalling(Client client) {
+        while (true) {
+            try {
+                client.next(1);
+            } catch (Throwable e) {
+                // Only the calls after the last query must succeed.
+            }
+        }
+    }
+
     private static CompletableFuture<Void> begin(Client client, String scenario) throws Exception {
+        if (scenario.equals("full-heap")) {
+            return fillHeap(client);
+        }
         Callable<Timestamp> way = switch (scenario.substring(scenario.indexOf('-') + 1)) {
             case "blocking" -> () -> client.next(1);
             case "stage" -> () -> client.nextAsync(1).thenApply(first -> first).join();

@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -80,10 +81,21 @@ final class Completer {
                     return;
                 }
                 lastTakenNanos = Connection.now();
-                complete.accept(call);
+                while (!tryToComplete(call)) {
+                    LockSupport.parkNanos(HELD_UP);
+                }
             }
         } finally {
             threads.remove(Thread.currentThread());
+        }
+    }
+
+    private boolean tryToComplete(Call call) {
+        try {
+            complete.accept(call);
+            return true;
+        } catch (OutOfMemoryError e) {
+            return false;
         }
     }
 

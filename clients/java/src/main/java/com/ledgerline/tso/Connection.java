@@ -45,6 +45,8 @@ final class Connection {
     /** So many tries for the lock take about as long as waking a thread does. */
     private static final int LOCK_TRIES = 500;
     private static final long ORIGIN = System.nanoTime();
+    /** Naming it here initializes its class, which would stay broken if that first happened under a full heap. */
+    private static final Kind WHEN_TORN = Kind.DISCONNECTED;
 
     /** One socket. A writer that is late for its end can harm no later one. */
     private static final class Link {
@@ -99,6 +101,8 @@ final class Connection {
     private final Completer completer;
     /** The completer has calls queued, and must be tended. */
     private boolean completing;
+    /** A full heap has cut a turn short, perhaps in the middle of a frame. Each call is still in one of the lists. */
+    private boolean torn;
 
     private Connection(UnixDomainSocketAddress address, long cluster) throws IOException {
         this.address = address;
@@ -140,7 +144,13 @@ final class Connection {
             Thread.onSpinWait();
         }
         synchronized (gate) {
-            lock.lock();
+            try {
+                lock.lock();
+            } catch (OutOfMemoryError e) { // To queue takes memory, and those who call this cannot go on without the lock.
+                while (!lock.tryLock()) {
+                    Thread.yield();
+                }
+            }
         }
     }
 
@@ -167,6 +177,7 @@ final class Connection {
         try {
             call.resumed = true;
             if (call.woken) {
+                call.woken = false;
                 gatherUntil = --woken == 0 ? 0 : gatherUntil;
                 offerToWrite();
             }
@@ -200,17 +211,10 @@ final class Connection {
         acquire();
         try (selector) {
             while (!closing) {
-                if (awaitWork()) {
-                    read();
-                }
-                endLateCalls();
-                deliver();
-                if (wantsConnection() && now() >= nextDial) {
-                    dial();
-                }
-                gatherUntil = now() < gatherUntil ? gatherUntil : 0;
-                if (canWrite()) {
-                    write(link);
+                try {
+                    takeTurn();
+                } catch (OutOfMemoryError e) {
+                    torn = true;
                 }
             }
         } catch (IOException e) {
@@ -221,6 +225,26 @@ final class Connection {
                 LockSupport.parkNanos(MILLISECOND);
             }
             completer.close();
+        }
+    }
+
+    private void takeTurn() throws IOException {
+        if (torn) {
+            earliest = 0;
+            disconnect(WHEN_TORN);
+            torn = false;
+        }
+        if (awaitWork()) {
+            read();
+        }
+        endLateCalls();
+        deliver();
+        if (wantsConnection() && now() >= nextDial) {
+            dial();
+        }
+        gatherUntil = now() < gatherUntil ? gatherUntil : 0;
+        if (canWrite()) {
+            write(link);
         }
     }
 
@@ -377,7 +401,8 @@ final class Connection {
         if (!answer.wellFormed() || answer.id() < 1 || answer.id() > lastWritten) {
             return false;
         }
-        Call call = calls.get(answer.id());
+        Long id = answer.id();
+        Call call = calls.get(id);
         if (call == null) {
             return true; // It is late.
         }
@@ -399,7 +424,8 @@ final class Connection {
         } else {
             call.failure = new TsoException(answer.failure(), answer.retryable(), answer.reason(), null);
         }
-        ended.add(calls.remove(answer.id()));
+        ended.add(call);
+        calls.remove(id);
         return true;
     }
 
@@ -449,9 +475,9 @@ final class Connection {
 
     private void deliver() {
         for (Call call : ended) {
-            call.woken = !call.resumed;
-            if (call.woken && woken++ == 0) {
-                gatherUntil = now() + GATHER_LIMIT;
+            if (!call.resumed && !call.woken) {
+                call.woken = true;
+                gatherUntil = woken++ == 0 ? now() + GATHER_LIMIT : gatherUntil;
             }
         }
         lock.unlock();

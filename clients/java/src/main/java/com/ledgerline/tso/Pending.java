@@ -44,7 +44,7 @@ final class Pending extends Stage<Timestamp> {
         return super.join();
     }
 
-    /** Stages that are chained to it must not run inside the waiter's locks. */
+    /** Whoever completes it runs its stages, which is better done outside the waiter's locks. */
     private boolean isWaitersToComplete() {
         return !isDone() && getNumberOfDependents() == 0;
     }
