@@ -25,6 +25,8 @@ import (
 // indented, or that follows a file with no last newline.
 var boundaries = strings.NewReplacer("\r\n", "\n", "\r", "\n", "-----BEGIN ", "\n-----BEGIN ", "-----END ", "\n-----END ")
 
+var blockStart = []byte("-----BEGIN")
+
 // readText returns a file as UTF-8. Windows saves text with a byte order mark, and often as UTF-16.
 func readText(path string) ([]byte, error) {
 	file, err := os.ReadFile(path)
@@ -32,6 +34,10 @@ func readText(path string) ([]byte, error) {
 		return nil, err
 	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
+	// Without its zeros, ASCII reads the same in any of those. A block that went unseen might be a revocation.
+	if bytes.Count(bytes.ReplaceAll(file, []byte{0}, nil), blockStart) != bytes.Count(text, blockStart) {
+		return nil, fmt.Errorf("%s is in more than one encoding, or in UTF-16 with no byte order mark; save it all as UTF-8", path)
+	}
 	return text, err
 }
 

@@ -4,7 +4,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 )
@@ -33,6 +36,20 @@ func TestADamagedRegisterIsRefused(t *testing.T) {
 	assert.NoError(os.WriteFile(path, whole[:len(whole)/2], 0o644))
 	if _, err := Register(dir).Issued(); err == nil {
 		t.Error("half a certificate was accepted")
+	}
+}
+
+// Windows PowerShell appends in UTF-16, whatever the file holds.
+func TestACertificateInASecondEncodingIsNotOverlooked(t *testing.T) {
+	dir := t.TempDir()
+	issue(assert.Must(OpenAuthority(dir)), Identity{Role: Client, Name: "app"})
+	plain := assert.Must(os.ReadFile(filepath.Join(dir, IssuedFile)))
+	wide := assert.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(plain))
+	for _, mixed := range [][]byte{slices.Concat(plain, wide), slices.Concat(wide, plain)} {
+		assert.NoError(os.WriteFile(filepath.Join(dir, RevokedFile), mixed, 0o644))
+		if revoked, err := RevokedIn(dir); err == nil {
+			t.Errorf("%d certificates of two were read, with no error", len(revoked))
+		}
 	}
 }
 
