@@ -447,6 +447,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Servers that remembered another cluster's revocation dropped every datagram](bugs/remembered-revocation.md)
 - [After 16 revocations, each further one voided the tickets in use](bugs/revocations-lost-their-grace.md)
 - [Revoking a server that shared a member's key took the majority](bugs/key-shared-with-a-member.md)
+- [A certificate that was appended in UTF-16 was not revoked](bugs/mixed-encodings.md)
 
 ### Commands, status and events
 
@@ -590,6 +591,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A tenant without a primary stopped the others on its connection](bugs/unserved-group-filled-a-connection.md)
 - [A flood of unknown tenants held up other callers' first calls](bugs/unknown-tenants-held-up-first-calls.md)
 - [A busy agent stayed ready while the whole store was down](bugs/agent-ready-without-a-store.md)
+- [A move failed calls of TiKV's client, up to a minute later](bugs/pd-move-failed-calls.md)
 
 ### Deployment files and examples
 

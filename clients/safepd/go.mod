@@ -3,7 +3,10 @@ module github.com/ledgerline/tso/clients/safepd
 
 go 1.26.0
 
-require github.com/tikv/pd/client v0.0.0-20260609141937-b01426f6b08b
+require (
+	github.com/tikv/pd/client v0.0.0-20260609141937-b01426f6b08b
+	google.golang.org/grpc v1.85.0
+)
 
 require (
 	github.com/benbjohnson/clock v1.3.0 // indirect
@@ -28,7 +31,6 @@ require (
 	golang.org/x/sys v0.50.0 // indirect
 	golang.org/x/text v0.42.0 // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20260817212433-ac3dfec99bb1 // indirect
-	google.golang.org/grpc v1.85.0 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
 	gopkg.in/natefinch/lumberjack.v2 v2.2.1 // indirect
 )

@@ -13,6 +13,8 @@ import (
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // maxCalls bounds the calls that are inside TiKV's client, since those whose callers have given up stay until it ends them.
@@ -59,6 +61,8 @@ func (c *client) Close() {
 	c.Client.Close()
 }
 
+func (c *client) ended() bool { return c.closed.Load() || c.life.Err() != nil }
+
 func (c *client) begin(ctx context.Context, get func(context.Context) (int64, int64, error)) *call {
 	begun := &call{ctx: ctx, ended: make(chan struct{})}
 	go func() {
@@ -69,8 +73,12 @@ func (c *client) begin(ctx context.Context, get func(context.Context) (int64, in
 		}
 		defer func() { <-c.places }()
 		begun.physical, begun.logical, begun.err = get(context.WithoutCancel(ctx))
+		// TiKV's client cancels its own stream when it is told of another server, as after a move.
+		if status.Code(begun.err) == codes.Canceled && !c.ended() && ctx.Err() == nil {
+			begun.physical, begun.logical, begun.err = get(context.WithoutCancel(ctx))
+		}
 		// The end of the client spoils its pool just as the end of a call does, so nothing that comes later is believed.
-		if c.closed.Load() || c.life.Err() != nil {
+		if c.ended() {
 			begun.physical, begun.logical, begun.err = 0, 0, errors.Join(ErrClosed, begun.err)
 		}
 	}()

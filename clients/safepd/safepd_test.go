@@ -9,6 +9,8 @@ import (
 	"time"
 
 	pd "github.com/tikv/pd/client"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // stalled answers no call until it is released. test/pdclient has the tests with TiKV's real client.
@@ -61,5 +63,25 @@ func TestNoValueIsBelievedOnceTheClientHasEnded(t *testing.T) {
 		if physical, _, err := call.Wait(); physical != 0 || !errors.Is(err, ErrClosed) {
 			t.Errorf("a call of a client that was %s got %d, %v", how, physical, err)
 		}
+	}
+}
+
+// moving fails its first call as TiKV's client does when it changes servers.
+type moving struct {
+	pd.Client
+	moved bool
+}
+
+func (m *moving) GetTS(context.Context) (physical, logical int64, err error) {
+	if m.moved {
+		return 7, 8, nil
+	}
+	m.moved = true
+	return 0, 0, status.Error(codes.Canceled, context.Canceled.Error())
+}
+
+func TestAChangeOfServersFailsNoCall(t *testing.T) {
+	if physical, _, err := Wrap(t.Context(), new(moving)).GetTS(t.Context()); physical != 7 || err != nil {
+		t.Errorf("a call got %d, %v", physical, err)
 	}
 }

@@ -1,0 +1,9 @@
+# A move failed calls of TiKV's client, up to a minute later
+
+Date: 2027-01-09. Found by an independent test of the clients (NL1).
+
+- **How it showed.** A minute after a move, the calls under way failed as cancelled. The documents promise no error.
+- **Cause.** At its routine lookup the client is told of the new primary, and cancels its own stream.
+- **Fix.** [The wrapper](pd-context-ended.md) repeats such a call once. The bare client still fails it.
+- **Cost.** None.
+- **Test.** `TestAChangeOfServersFailsNoCall`.
