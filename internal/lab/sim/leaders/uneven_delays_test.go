@@ -1,0 +1,41 @@
+package leaders
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+func datagram(m *msg.Message) bool { return m != nil && m.Urgent() }
+
+func onALink(m *msg.Message) bool { return !datagram(m) }
+
+// serveThrough demands service while the paths between processes have some noise, and a failover too.
+func serveThrough(t *testing.T, noise sim.Noise) {
+	s := scene.NewScenario(t, scene.WithMembers(6), scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.Fallback = true })
+	processes := s.Others(s.Clients...)
+	s.Disturb(processes, processes, noise)
+	for _, m := range s.Servers {
+		s.Run(sim.RecoveryLimit)
+		m.PowerOff()
+		s.Served()
+		m.Start()
+	}
+}
+
+func TestFailoversAreInTimeThoughUDPIsLateBesidePromptTCP(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	serveThrough(t, sim.Noise{Lag: 1500 * sim.Milli, Only: datagram})
+}
+
+func TestFailoversAreInTimeThoughTCPIsLateBesidePromptUDP(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	serveThrough(t, sim.Noise{Lag: 1500 * sim.Milli, Only: onALink})
+}
