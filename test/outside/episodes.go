@@ -130,6 +130,7 @@ func episodes() []episode {
 		{name: "clock-one-wrong-careful", about: "clock-one-wrong, with callers that ask silent members last", script: oneClockWrong, shows: carefulCallers, careful: true, dialled: true},
 
 		{name: "commands", about: "creates and deletes race one another, while the store's leader dies", script: commandsRace},
+		{name: "commands-interrupted", about: "deletes meet imports; then blackouts interrupt drains and imports", script: commandsInterrupted, noOperator: true},
 		{name: "calm-requests", about: "every process is asked for many tenants, and agents are given unsafe directories", script: func(c *cluster) { askEveryProcess(c); offerUnsafeSockets(c) }, storeFlags: steady, noOperator: true},
 		{name: "other-cluster", about: "the addresses of a member and a primary pass to another cluster", script: addressesPassOn, shows: namesCluster, spares: 3, careful: true},
 		{name: "no-tcp", about: "TCP is blocked everywhere; a primary dies; then everything restarts", script: noTCP, shows: withoutTCP, onlyUDP: true},

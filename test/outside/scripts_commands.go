@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os/exec"
 	"slices"
 	"strings"
@@ -39,6 +40,38 @@ func commandsRace(c *cluster) {
 	out = says(remove(kept), func(p printed) []json.RawMessage { return p.DeletedBefore }, fmt.Sprint(kept))
 	c.expect(truthful, out.Bound != 0, "a repeated delete gives no bound")
 	sleep(3)
+}
+
+func commandsInterrupted(c *cluster) {
+	far := timestampAt(time.Now().Add(time.Hour))
+	imports := func(tenant int) command { return words("tenant create %d --above %d --must-be-new", tenant, far) }
+	exists := func(tenant int) bool { return c.try(words("tenant show %d --timeout 20s", tenant)) }
+	for tenant := 300_000; tenant < 300_030; tenant++ {
+		var importing sync.WaitGroup
+		importing.Go(func() { c.insist(imports(tenant)) })
+		sleep(0.01 * c.random.Float64())
+		deleted := c.try(words("tenant delete %d --must-exist --timeout 20s", tenant))
+		importing.Wait()
+		c.expect(staysDone, exists(tenant) != deleted, "tenant %d was imported, and deleted is %t, but the store says otherwise", tenant, deleted)
+	}
+	c.expect(truthful, !c.try(words("tenant create %d --above %d", kept, far)), "a create has advanced a tenant that exists")
+
+	for tenant := 300_100; tenant < 300_103; tenant++ {
+		drained := c.primary()
+		var working sync.WaitGroup
+		c.pause(drained) // So the drain waits for its fence.
+		working.Go(func() { c.insist(words("server drain %s", drained.address)) })
+		working.Go(func() { c.try(imports(tenant).with("--timeout 300ms")) })
+		sleep(0.01 + 0.04*c.random.Float64())
+		c.blackout(c.nodes()...)
+		working.Wait()
+		leads := slices.ContainsFunc(slices.Collect(maps.Values(c.look().groups)), func(g *group) bool { return c.machine(g.Members[0]) == drained })
+		c.expect(staysDone, !leads, "%s has been drained, and has groups", drained.name)
+		made := exists(tenant)
+		c.expect(truthful, c.try(imports(tenant).with("--timeout 20s")) != made, "tenant %d both exists and does not", tenant)
+		c.insist(words("server undrain %s", drained.address))
+		sleep(4)
+	}
 }
 
 // race gives one command four times at once while a member restarts, and returns how many succeeded.
