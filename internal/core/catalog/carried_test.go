@@ -360,3 +360,13 @@ func TestClusterThatRemembersNoDeletionGivesNoBoundForAStranger(t *testing.T) {
 		s.leadSucceeds(own)
 	}
 }
+
+func TestRefusedRemovalOfAMemberCallsNoOtherOff(t *testing.T) {
+	s := small(t)
+	waiting, refused := s.sent(Operation{Kind: RemoveMember, Server: "m1"}), s.sent(Operation{Kind: RemoveMember, Server: "m2"})
+	waiting.Began, refused.Began, refused.Refusal = waiting.Basis, refused.Basis, refuse("add one first", "too few members")
+	s.refuses(refused, "too few")
+	if _, outcome := s.Review(waiting); outcome != nil {
+		t.Errorf("the other removal gave %v", outcome.Err)
+	}
+}

@@ -152,7 +152,8 @@ func (c *Catalog) reviewMemberChange(op Operation) *Error {
 		since := op
 		since.Basis = op.Began
 		for later := range c.rivalsOf(since) {
-			if op.Kind == RemoveMember && later.Kind == AddMember && later.Server == op.Server || later.Kind == RemoveMember && later.Server == op.Newcomer() {
+			opposes := op.Kind == RemoveMember && later.Kind == AddMember && later.Server == op.Server || later.Kind == RemoveMember && later.Server == op.Newcomer()
+			if opposes && !later.Failed {
 				return refuse("see `tso member list`, and give the command anew if it is still wanted", "it was called off by a later `tso %s %s`", later.Kind, later.Server)
 			}
 		}

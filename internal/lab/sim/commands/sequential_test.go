@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
-var modelSeeds = flag.Uint64("model.seeds", 8, "how many histories to check against each sequential model")
+var modelSeeds = flag.Uint64("model.seeds", 32, "how many histories to check against each sequential model")
 
 func forModelSeeds(t *testing.T, run func(scene.Scenario), changes ...func(*sim.Setup)) {
 	for seed := range *modelSeeds {
