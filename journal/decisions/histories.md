@@ -19,7 +19,7 @@ An undecided mark must be admitted. Otherwise a server that was down for long, o
 healthy store. `spec/histories.pml` shows that as the rule `aged`.
 
 Before version 4 there is only the last command's digest, and the entry of the last restart. Those suffice unless a
-command has followed. Backups have neither, but no entry lowers an offset, so a lost advance still shows.
+command has followed. Backups have neither, but a lost advance still shows in their offsets.
 
 ## What else was considered
 

@@ -156,8 +156,15 @@ func (b *Backup) Contains(other *Backup) Containment {
 		return Lacking
 	}
 	if len(commands) == 0 || len(h.Commands) == 0 || commands[len(commands)-1].Revision < h.Commands[0].Revision {
-		// No digest can be compared. But no entry lowers an offset, so a lost advance still shows.
-		return min(h.findPosition(end), containedIf(!h.last.Before(end) && b.hasOffsetsOf(other)))
+		// No digest can be compared, but a lost advance still shows. If no restart can have lost it, it may have been withdrawn.
+		found := min(h.findPosition(end), containedIf(!h.last.Before(end)))
+		switch {
+		case b.hasOffsetsOf(other):
+			return found
+		case found == Contained:
+			return Undecided
+		}
+		return Lacking
 	}
 	command := commands[len(commands)-1]
 	switch older := h.last.Before(end) && command == h.Commands[len(h.Commands)-1]; {

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func (c trailed) command(name string) Mark { return c.write(1, Command{Saved: &Saved{}}, name) }
@@ -123,5 +124,32 @@ func TestBackupThatKnowsOfAJumpOfTheClocksIsKept(t *testing.T) {
 	good.Time = later.Time + 1000*stamp.Millisecond
 	if got := later.Contains(good); got != Undecided {
 		t.Errorf("with a jump lost, Contains = %v", got)
+	}
+}
+
+// A backup holds an offset that is only announced, and the store may withdraw that.
+func TestWithdrawnAdvanceStopsNoLaterBackup(t *testing.T) {
+	for v, want := range map[version.Cluster]Containment{version.Witnesses: Undecided, version.Lineages: Contained} {
+		c, _ := forked(v)
+		during := c.saved()
+		during.Offsets = map[ids.TenantID]stamp.Timestamp{42: 1000 * stamp.Millisecond}
+		c.serve(1)
+		if got := c.saved().Contains(during); got != want {
+			t.Errorf("at version %d, Contains = %v; want %v", v, got, want)
+		}
+	}
+}
+
+// The store resumed from snapshots of memory, so no restart shows where its history parted from the mark's.
+func TestLaterCommandHidesNoLossBelowVersion4(t *testing.T) {
+	if knownbug.Expect(t, "the loss is not seen") {
+		return
+	}
+	original, restored := forked(version.Lineages - 1)
+	mark := original.command("advance")
+	restored.serve(4 * minTrail)
+	restored.command("later")
+	if restored.Admits(mark) {
+		t.Error("the loss is not seen")
 	}
 }
