@@ -316,6 +316,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A slow path to the store stopped service for good](bugs/slow-store.md)
 - [A new store waited for a member with a hung disk](bugs/name-on-a-hung-disk.md)
 - [On slow disks, hasty elections kept a failover from ending](bugs/hasty-elections.md) (**open**)
+- [A leader with a somewhat slow disk kept the lead](bugs/somewhat-slow-leader.md)
 - [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)

@@ -100,6 +100,12 @@ func (t *Table) KeepsUp(syncTime time.Duration) bool {
 	return syncTime < SlowSync || t.Count(quicker) < t.Majority()
 }
 
+// Lags reports whether a majority's disks are four times as quick as this member's, which has long taken so much for each save.
+func (t *Table) Lags(syncTime time.Duration) bool {
+	quicker := func(p *Peer) bool { return t.Reachable(p) && InRaft(p) && p.Heartbeat.SyncTime < syncTime/4 }
+	return t.Count(quicker) >= t.Majority()
+}
+
 // LinkedWithMajority reports whether this member has steady links both ways with a majority. Patience is as in HeardSteadily.
 func (t *Table) LinkedWithMajority(patience time.Duration) bool {
 	linked := func(p *Peer) bool {

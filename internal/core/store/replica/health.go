@@ -13,7 +13,8 @@ func (r *Replica) patience() time.Duration { return min(r.log.LastSaveTime(), ti
 
 // selfHealthy reports whether this member's disk keeps up, it has steady links with a majority, and it is no useless leader.
 func (r *Replica) selfHealthy() bool {
-	return r.peers.KeepsUp(r.log.SyncTime(r.now)) && r.peers.LinkedWithMajority(r.patience()) && !r.leadsInVain()
+	keepsUp := r.peers.KeepsUp(r.log.SyncTime(r.now)) && !r.peers.Lags(r.log.LastingDelay())
+	return keepsUp && r.peers.LinkedWithMajority(r.patience()) && !r.leadsInVain()
 }
 
 // leadsInVain reports whether this member leads and commits nothing, though the disks of a majority without it could save

@@ -42,6 +42,8 @@ const (
 	// maxBatchBytes bounds the entries of a batch of several writes, so that a long catch-up fits into the disk's room piece by piece.
 	maxBatchBytes = 1 << 20
 
+	// A disk is slow for good once each save has taken lastingSync for lastingSpell. A shorter delay is not worth an election.
+	lastingSync, lastingSpell = 50 * time.Millisecond, 5 * time.Second
 	// lossNotice is how long the status tells of a log that was lost.
 	lossNotice = 10 * time.Minute
 )
@@ -63,6 +65,7 @@ type Log struct {
 	queued, saving []step // The steps that wait for the next batch, and the batch being saved.
 	savingSince    clock.Instant
 	saveTime       time.Duration // How long the last batch took to save.
+	slowSince      clock.Instant // When the present run of saves began that each took lastingSync, or zero.
 	lostAt         clock.Instant // See NoteLoss.
 
 	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -47,6 +48,14 @@ func (l *Log) SavingFor(d time.Duration, now clock.Instant) bool {
 // LastSaveTime returns how long the last batch took to save.
 func (l *Log) LastSaveTime() time.Duration { return l.saveTime }
 
+// LastingDelay is LastSaveTime if all saves have been slow for seconds, and otherwise zero.
+func (l *Log) LastingDelay() time.Duration {
+	if l.slowSince == 0 || l.slowSince.Within(lastingSpell, l.savingSince) {
+		return 0
+	}
+	return l.saveTime
+}
+
 // Full reports whether so many steps are queued that appends must be dropped.
 func (l *Log) Full() bool { return len(l.queued) >= maxQueuedSteps }
 
@@ -88,6 +97,10 @@ func (l *Log) TakeBatch(now clock.Instant, writes []raftlog.Write) []raftlog.Wri
 func (l *Log) Saved(now clock.Instant) {
 	saved := l.saving
 	l.saving, l.saveTime = nil, now.Sub(l.savingSince)
+	l.slowSince = cmp.Or(l.slowSince, l.savingSince)
+	if l.saveTime < lastingSync {
+		l.slowSince = 0
+	}
 	for _, s := range saved {
 		s.then()
 	}
