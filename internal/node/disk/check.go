@@ -69,7 +69,7 @@ func (d *Disk) nothingToKeep() bool {
 // directory, which `tso backup --from-data` can read, and which no member touches again.
 func (d *Disk) keep(why string) error {
 	if !d.nothingToKeep() {
-		dir := d.path(keptPrefix + time.Now().UTC().Format("20060102-150405.000000"))
+		dir := d.path(keptPrefix + timeInName())
 		if err := os.Mkdir(dir, 0o700); err != nil {
 			return err
 		}
@@ -93,3 +93,5 @@ func (d *Disk) keep(why string) error {
 	d.keptUnsynced = err != nil
 	return err
 }
+
+func timeInName() string { return time.Now().UTC().Format("20060102-150405.000000") }

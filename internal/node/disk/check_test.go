@@ -140,3 +140,13 @@ func TestALogThatNobodyMayOpenIsWrittenAnew(t *testing.T) {
 		t.Errorf("the log's mode is %v", mode)
 	}
 }
+
+func TestADamagedLogDoesNotReplaceAnEarlierOne(t *testing.T) {
+	dir := t.TempDir()
+	for _, damaged := range []string{"the first", "the second"} {
+		must(t, open(t, plant(t, dir, []byte(damaged)), "empty").Close())
+	}
+	if kept := assert.Must(filepath.Glob(filepath.Join(dir, damagedName+"*"))); len(kept) != 2 {
+		t.Errorf("of two damaged logs, there are left %v", kept)
+	}
+}
