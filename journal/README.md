@@ -257,6 +257,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Elections, restarts and the members of the store
 
+- [After small commands on large groups, a blackout lasted 19 s](bugs/replay-was-estimated.md)
 - [One old disk undid commands and sent timestamps back](bugs/old-disk-lost-entries.md) (**limit**)
 - [Removing a member declared its disk destroyed](bugs/removal-assumed-a-disk-destroyed.md)
 - [A restart counted members whose logs it had not compared](bugs/restart-compared-too-little.md)

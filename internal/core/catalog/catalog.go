@@ -32,7 +32,6 @@ type Catalog struct {
 	led       map[ids.Address]map[ids.GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
 	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
 	archive   archive                              // The offsets of deleted tenants; see archive.go.
-	effort    int                                  // See Effort.
 	change    change                               // What the entry being applied has done so far.
 
 	highestOffset stamp.Timestamp // Of those that are in use.
@@ -139,10 +138,6 @@ func (c *Catalog) setTenants(group ids.GroupID, tenants owners.List) {
 	c.tenants[group] = tenants
 	c.bySize.set(group, tenants.Len())
 }
-
-// Effort grows with the time that commands have taken since the catalog was loaded, and would take to replay. The unit is about
-// what one tenant adds to a command, which is a microsecond or two.
-func (c *Catalog) Effort() int { return c.effort }
 
 // Restarting reports whether the log has entered an era that no Restart command has opened yet. Until then the catalog
 // may lack committed writes, so Apply ignores every other command.

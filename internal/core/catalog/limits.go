@@ -46,9 +46,6 @@ const (
 	maxWork       = 512 * groupWork
 	groupWork     = 64
 	copiesPerWork = 16
-
-	// commandEffort is the Effort of a command that names nothing.
-	commandEffort = 24
 )
 
 // maxTenants returns the limit that is in force.

@@ -89,7 +89,7 @@ func (r *Replica) TakeWrites() (writes []raftlog.Write) {
 	if !r.log.HasBatch() {
 		return nil
 	}
-	due := r.log.Outgrows(0) || r.log.SlowToReplay(r.catalog)
+	due := r.log.Outgrows(0) || r.log.SlowToReplay()
 	if due && r.life.InRaft() && r.catalog.Applied.Revision > r.log.SnapshotRevision() {
 		writes = append(writes, r.log.Compact(r.catalog, r.snapshotOf(r.catalog)))
 	}

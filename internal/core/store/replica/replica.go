@@ -55,6 +55,7 @@ type Config struct {
 	Strict       bool
 	BuildName    string
 	CompactBytes int
+	ReplayClock  func() clock.Instant
 	MilestoneKey ids.MilestoneKey
 	Rand         *rand.Rand
 	Log          *slog.Logger
@@ -99,6 +100,7 @@ func New(config Config, now clock.Instant) *Replica {
 	r := &Replica{config: config, outsiders: map[ids.Address]clock.Instant{}}
 	r.Advance(now)
 	r.log.CompactBytes, r.log.Place = config.CompactBytes, max(slices.Index(config.Peers, config.Self), 0)
+	r.log.Clock = config.ReplayClock
 	r.start = start{nonce: r.newNonce()}
 	r.hearsay.Evidence = witness.New()
 	r.latest.Members = config.Peers
@@ -110,7 +112,7 @@ func (r *Replica) Open(image raftlog.Image) (recent []*catalog.Delta, _ error) {
 	if image.Snapshot == nil {
 		image = r.emptyImage()
 	}
-	c, recent, err := storage.ReplayWithDeltas(image)
+	c, recent, err := r.log.ReplayWithDeltas(image)
 	if err != nil {
 		return nil, err
 	}

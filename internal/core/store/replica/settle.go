@@ -104,7 +104,8 @@ func (r *Replica) apply(e *pb.Entry) {
 		return
 	}
 	command, membership := assert.Must(storage.CommandOf(e)), r.catalog.Membership
-	result := r.catalog.ApplyEntry(storage.PositionOf(e), command, e.Data)
+	var result catalog.Result
+	r.log.Timed(func() { result = r.catalog.ApplyEntry(storage.PositionOf(e), command, e.Data) })
 	r.stopIfTooNew(r.catalog.Version.Check())
 	if r.catalog.Membership.Updated != membership.Updated {
 		r.applyMembership(membership)

@@ -27,17 +27,19 @@ func PositionOf(e interface {
 
 // Replay returns the catalog as of an image's commit index.
 func Replay(image raftlog.Image) (*catalog.Catalog, error) {
-	c, _, err := ReplayWithDeltas(image)
+	c, _, err := new(Log).ReplayWithDeltas(image)
 	return c, err
 }
 
 // ReplayWithDeltas is Replay, and also returns the deltas since the snapshot, which some servers may not have received.
-func ReplayWithDeltas(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
+// It is for the image that is to become this log, since the entries are Timed.
+func (l *Log) ReplayWithDeltas(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
 	c, err := catalog.Load(raftlog.Write(image).WithData().Snapshot.Data)
 	if err != nil {
 		return nil, nil, err
 	}
-	return replayOn(c, image)
+	l.Timed(func() { c, recent, err = replayOn(c, image) })
+	return c, recent, err
 }
 
 // ReplayFrom is Replay for a caller that has the catalog as of some committed entry of the image, or nil. That one is left alone.

@@ -27,10 +27,10 @@ const (
 	defaultCompactBytes = 2 << 20
 	compactRatio        = 4
 	entryOverheadBytes  = 128
-	// However large the snapshot, the log must be quick to replay. It is compacted at maxGrownBytes, which may all be ceilings,
-	// or once its commands have taken maxEffort. Either is replayed in under a second.
+	// However large the snapshot, the log must be quick to replay. It is compacted at maxGrownBytes, or once its entries
+	// have taken maxReplayTime to apply.
 	maxGrownBytes = 32 << 20
-	maxEffort     = 400_000
+	maxReplayTime = time.Second
 
 	// keptEntries is how many entries stay in memory behind a snapshot, so that a slightly slow member needs no
 	// snapshot.
@@ -57,6 +57,8 @@ type Log struct {
 	CompactBytes int
 	// Place is the member's among the members. Each compacts a large log at its own pace, so that few do at once.
 	Place int
+	// Clock times the applying of entries, and decides nothing but when to compact. Without it they take no time, as in the simulator.
+	Clock func() clock.Instant
 
 	saved *raft.MemoryStorage // What the disk holds, but for the snapshot's data: a member that needs it is sent a new one.
 	hard  *pb.HardState       // The latest term, vote and commit index, saved or not.
@@ -68,8 +70,8 @@ type Log struct {
 	slowSince      clock.Instant // When the present run of saves began that each took lastingSync, or zero.
 	lostAt         clock.Instant // See NoteLoss.
 
-	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
-	compactedEffort           int // The catalog's Effort at that snapshot.
+	grownBytes, snapshotBytes int           // The size of the entries since the last snapshot, and of that snapshot.
+	replayTime                time.Duration // How long the entries since the last compaction have taken to apply.
 }
 
 // Load makes an image, which the disk holds, the whole log.
@@ -129,9 +131,18 @@ func (l *Log) growthLimit() int {
 	return max(cmp.Or(l.CompactBytes, defaultCompactBytes), min(compactRatio*l.snapshotBytes, l.staggered(maxGrownBytes)))
 }
 
-// SlowToReplay reports whether the log is due to be compacted for its commands. The catalog is the one that it has led to.
-func (l *Log) SlowToReplay(c *catalog.Catalog) bool {
-	return c.Effort()-l.compactedEffort > l.staggered(maxEffort)
+// Timed runs a function that applies some of the log's entries, and counts its time toward SlowToReplay.
+func (l *Log) Timed(apply func()) {
+	if l.Clock != nil {
+		began := l.Clock()
+		defer func() { l.replayTime += l.Clock().Sub(began) }()
+	}
+	apply()
+}
+
+// SlowToReplay reports whether the log is due to be compacted for the time that its entries take.
+func (l *Log) SlowToReplay() bool {
+	return l.replayTime.Milliseconds() > int64(l.staggered(int(maxReplayTime.Milliseconds())))
 }
 
 func (l *Log) staggered(limit int) int { return limit - l.Place%8*limit/16 }
@@ -153,7 +164,7 @@ func (l *Log) Compact(c *catalog.Catalog, snapshot raftlog.Image) raftlog.Write 
 	w, applied := raftlog.Write(l.Image(snapshot)), uint64(c.Applied.Revision)
 	w.Compacts = true
 	assert.Must(l.saved.CreateSnapshot(applied, w.Snapshot.Metadata.ConfState, nil))
-	l.grownBytes, l.snapshotBytes, l.compactedEffort = 0, len(w.Snapshot.Data)+w.DataBytes, c.Effort()
+	l.grownBytes, l.snapshotBytes, l.replayTime = 0, len(w.Snapshot.Data)+w.DataBytes, 0
 	first := assert.Must(l.saved.FirstIndex())
 	if kept := l.entriesToKeep(first, applied); applied > first+kept {
 		assert.NoError(l.saved.Compact(applied - kept))
@@ -195,7 +206,7 @@ func (l *Log) Holds(entry ids.Position) bool {
 func (l *Log) Store(w raftlog.Write) {
 	if w.Snapshot != nil {
 		assert.NoError(l.saved.ApplySnapshot(&pb.Snapshot{Metadata: w.Snapshot.Metadata}))
-		l.grownBytes, l.snapshotBytes, l.compactedEffort = 0, len(w.Snapshot.Data)+w.DataBytes, 0
+		l.grownBytes, l.snapshotBytes = 0, len(w.Snapshot.Data)+w.DataBytes
 	}
 	assert.NoError(l.saved.Append(w.Entries))
 	assert.NoError(l.saved.SetHardState(w.HardState))
