@@ -1,10 +1,11 @@
 /* A cluster loses power, and is restored elsewhere, perhaps twice in a row. It regains and loses power at any time, in or out
  * of its successor's reach. A value from it is out of order once the restore's wait has begun, unless that restore is called
- * off. Nothing is promised of a start out of reach, until a call has arrived.
+ * off. Nothing is promised of a start out of reach, until a call has arrived. Its log need show no outage at the time of
+ * the restore, since its clocks may have stood still.
  *
  * Meanwhile another cluster serves, which nobody has replaced. A thief has one of its members' keys, and it may take over the
- * old cluster's addresses. Its backup is restored in a drill, and by an operator who says falsely that it has stopped. It may
- * have been down at any other time. To halt that cluster counts as a wrong answer, and so does holding up its restart.
+ * old cluster's addresses. Its backup is restored in a drill. It may have been down at any time. To halt that cluster counts
+ * as a wrong answer, and so does holding up its restart.
  *
  * A tick is the time in which a call is made and arrives. */
 
@@ -16,8 +17,8 @@ mtype = {
 	repeat,      /* The successor's members call at every tick, even once they have been heard. */
 	latch,       /* A wait or a halt lasts though its witnesses fall silent. */
 	inherit,     /* A backup lists the clusters that its own has replaced. */
-	outages,     /* A running store halts if its log shows that it was stopped during the restore. */
-	only_outages, /* A store that served through the restore neither halts nor waits. */
+	real,        /* A store halts for a real restore, whatever its log shows. */
+	sibling,     /* A cluster that was itself restored is also replaced by a later restore of the same file. */
 	two_members, /* It takes two members to halt a store. */
 	named,       /* A call counts only against the cluster that it names. */
 	quiet_drill  /* A drill is no witness. */
@@ -33,12 +34,12 @@ bool promised; /* The old cluster has started in reach, or been in reach for a t
 byte listened;
 bool servedInWait;
 bool calling; /* The successor's members call the old cluster. */
+bool sameFile; /* The old cluster was restored from the file too, which therefore does not name it. */
+bool showsOutage; /* The old cluster's log does. */
 bool other_cluster_halted;
 
-#define stops(starting, wasOut) (wasOut -> (starting || kept(outages)) : !kept(only_outages))
-
-inline tellOther(members, namesIt, wasOut) {
-	other_cluster_halted = members >= (kept(two_members) -> 2 : 1) && (namesIt || !kept(named)) && stops(true, wasOut);
+inline tellOther(members, namesIt) {
+	other_cluster_halted = members >= (kept(two_members) -> 2 : 1) && (namesIt || !kept(named));
 	assert(!other_cluster_halted)
 }
 
@@ -50,6 +51,8 @@ end:
 	:: d_step { !up -> start(true) }
 	:: d_step { !up && restore == RESTORED -> start(false) }
 	:: d_step { up -> up = false }
+	:: d_step { restore == NONE -> sameFile = true }
+	:: d_step { !up && restore == WAITING -> showsOutage = true }
 	:: d_step { up && halted -> inReach = false }
 	:: d_step { up -> inReach = true }
 	:: d_step { restore == NONE && !up -> restore = WAITING; servedInWait = false }
@@ -65,7 +68,7 @@ end:
 	:: d_step { /* A tick. */
 		if
 		:: restore == WAITING && up && kept(watch) -> restore = NONE
-		:: calling && up && inReach -> halted = halted || stops(listened < 2, true); calling = kept(repeat)
+		:: calling && up && inReach -> halted = halted || (showsOutage || kept(real)) && (!sameFile || kept(sibling)); calling = kept(repeat)
 		:: else -> halted = halted && kept(latch)
 		fi;
 		promised = promised || inReach;
@@ -78,9 +81,8 @@ end:
 		:: else -> servedInWait = true
 		fi
 	}
-	:: d_step { tellOther(1, true, true) }                            /* The thief. */
-	:: d_step { tellOther((kept(quiet_drill) -> 0 : 4), true, true) } /* The drill. */
-	:: d_step { tellOther(4, true, false) }                           /* The false word. */
-	:: d_step { calling && !up -> tellOther(4, false, true) }         /* It has the old addresses. */
+	:: d_step { tellOther(1, true) }                            /* The thief. */
+	:: d_step { tellOther((kept(quiet_drill) -> 0 : 4), true) } /* The drill. */
+	:: d_step { calling && !up -> tellOther(4, false) }         /* It has the old addresses. */
 	od
 }

@@ -33,14 +33,14 @@ func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Cr
 		for _, p := range predecessors {
 			calls.Go(func() {
 				found := supersede(ctx, credentials, p.Member, &tsov1.SupersedeRequest{
-					Replaced: uint64(p.Cluster), Successor: uint64(own), Member: string(n.self), Stopped: uint64(p.Stopped),
+					Replaced: uint64(p.Cluster), Successor: uint64(own), Member: string(n.self), Stopped: uint64(p.Stopped), Real: true,
 				})
 				if found != p.Cluster {
 					return
 				}
 				n.do(func(now clock.Instant) {
 					if warnedAt.TryReset(warnInterval, now) {
-						n.log.Warn("a cluster that this one has replaced is running; stop it for good, or stop this one if it is only a rehearsal",
+						n.log.Warn("a cluster that this one has replaced is running, and has been told to halt; stop it for good",
 							"cluster", found.Hex(), "member", p.Member)
 					}
 				})
@@ -53,7 +53,7 @@ func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Cr
 func supersede(ctx context.Context, credentials *trust.Credentials, to ids.Address, request *tsov1.SupersedeRequest) ids.ClusterID {
 	ctx, cancel := context.WithTimeout(ctx, dial.HandshakeTimeout)
 	defer cancel()
-	conn, err := stream.Connect(string(to), credentials, trust.Store)
+	conn, err := stream.Connect(string(to), credentials.IgnoringRevocations(), trust.Store) // The keys of lost machines are often revoked.
 	if err != nil {
 		return 0
 	}

@@ -106,17 +106,19 @@ func TestAReplacedClusterThatRegainsPowerWaitsForAnOperator(t *testing.T) {
 	old.ServesAll()
 }
 
+// withSameAuthority starts an empty cluster, whose certificates another accepts.
+func withSameAuthority(t *testing.T, old *rig.Rig) *cluster.Cluster {
+	config := cluster.Config{Secure: true, Binary: rig.Binary, Env: rig.Environment, Dir: rig.EvidenceDir(t)}
+	old.Must(os.CopyFS(filepath.Join(config.Dir, "certs", trust.AuthorityDir), os.DirFS(filepath.Join(old.CertDir(), trust.AuthorityDir))))
+	c := assert.Must(cluster.Start(rig.Deadline(t, rig.Patience), config))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
 func TestAReplacedClusterIsHaltedUnderTLSByItsSuccessorsSuccessor(t *testing.T) {
 	rig.LongTest(t)
 	old := rig.Start(t, rig.Shape{Config: cluster.Config{Secure: true}, Idle: true})
-	withSameAuthority := func() *cluster.Cluster {
-		config := cluster.Config{Secure: true, Binary: rig.Binary, Env: rig.Environment, Dir: rig.EvidenceDir(t)}
-		old.Must(os.CopyFS(filepath.Join(config.Dir, "certs", trust.AuthorityDir), os.DirFS(filepath.Join(old.CertDir(), trust.AuthorityDir))))
-		c := assert.Must(cluster.Start(rig.Deadline(t, rig.Patience), config))
-		t.Cleanup(func() { c.Close() })
-		return c
-	}
-	last := old.ReplaceBy(withSameAuthority()).ReplaceBy(withSameAuthority())
+	last := old.ReplaceBy(withSameAuthority(t, old)).ReplaceBy(withSameAuthority(t, old))
 	startsHalted(old)
 	last.Get(1)
 	old.Tenants = nil
@@ -149,32 +151,72 @@ func TestAReplacedClusterThatStartedOutOfReachHaltsOnceItIsReached(t *testing.T)
 	halts(old)
 }
 
-// The operator says that the cluster has stopped, and cannot reach it. The copy's members can, later on.
-func TestARehearsalWithoutDrillDoesNotHaltTheLiveCluster(t *testing.T) {
+// The operator says that the cluster has stopped, and cannot reach it. The new members can, later on.
+func TestAReplacedClusterThatWasOnlyCutOffHaltsOnceItIsReached(t *testing.T) {
 	rig.LongTest(t)
-	live := rig.Start(t, rig.Shape{})
-	rehearsal, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, live.TakeBackup()
-	heal, absent := hideMembers(t, file), live.Members()[0]
-	absent.Kill()
-	rehearsal.Operate(rig.RestoreCommand, file, "none")
+	old := rig.Start(t, rig.Shape{Idle: true})
+	next, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, old.TakeBackup()
+	heal, tenants := hideMembers(t, file), old.Tenants
+	next.Operate(rig.RestoreCommand, file, "none")
 	heal()
-	live.Restart(absent)
-	live.StatusSays("if that one is only a rehearsal")
-	for _, member := range live.Members() {
-		live.AwaitVoters()
-		member.Kill()
-		live.Restart(member)
-	}
-	live.ServesAll()
-	rig.KillAll(live.Members())
-	live.Restart(live.Members()...)
-	live.ServesAll()
+	halts(old)
 
-	rig.KillAll(rehearsal.Processes())
-	live.EveryMemberReports("no successor", func(s report.Status) bool { return s.Store.ReplacedBy == "" })
-	rig.KillAll(live.Members())
-	live.Restart(live.Members()...)
-	live.ServesAll()
+	rig.KillAll(next.Processes()) // It was the restore that was the mistake.
+	old.Operate("member overrule %s", strings.Join(next.Store(), " "))
+	old.Tenants = tenants
+	old.ServesAll()
+}
+
+// The file names neither the cluster that was first restored from it, nor its addresses unless they were the old ones.
+func TestASecondRestoreOfAFileReplacesTheFirst(t *testing.T) {
+	rig.LongTest(t)
+	t.Run("by its receipt", func(t *testing.T) {
+		old := rig.Start(t, rig.Shape{Idle: true})
+		file := old.TakeBackup()
+		old.Tenants = nil
+		rig.KillAll(old.Processes())
+		first, second := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, rig.StartCluster(t, cluster.Config{})
+		first.Operate(rig.RestoreCommand, file, "none")
+		rig.Rejects(t, second, fmt.Sprintf(rig.RestoreCommand, file, "none"), "the old cluster is still running")
+		isReplacedBy(first, second, file)
+	})
+	t.Run("at the old addresses", func(t *testing.T) {
+		first, file, last := loseStoreAfterAnAdvance(t)
+		formAgain(first, first.Servers()...)
+		first.Operate(rig.RestoreCommand, file, last+rig.Hour)
+		elsewhere := filepath.Join(t.TempDir(), "copy")
+		first.Must(os.Rename(file, elsewhere))
+		isReplacedBy(first, rig.StartCluster(t, cluster.Config{}), elsewhere)
+	})
+}
+
+func isReplacedBy(first *rig.Rig, empty *cluster.Cluster, file string) {
+	rig.KillAll(first.Processes())
+	(&rig.Rig{Cluster: empty, T: first.T}).Operate(rig.RestoreCommand, file, "none")
+	for _, p := range first.Processes() {
+		first.Must(p.Start())
+	}
+	if said, err := first.Run(rig.Deadline(first.T, rig.Patience), "get", "1", "--timeout", "10s"); err == nil {
+		first.T.Fatalf("the replaced cluster gave %s", said)
+	}
+	first.Prints("status", "was restored in place of this one")
+}
+
+func TestAClusterWhoseKeysAreRevokedIsNotTakenForGone(t *testing.T) {
+	rig.LongTest(t)
+	old := rig.Start(t, rig.Shape{Config: cluster.Config{Secure: true}, Idle: true})
+	next, file := &rig.Rig{Cluster: withSameAuthority(t, old), T: t}, old.TakeBackup()
+	var revoked string
+	for _, member := range old.Members() {
+		revoked += rig.ReadFile(t, rig.CertificateIn(rig.CertificatesOf(member)))
+	}
+	old.Must(os.WriteFile(filepath.Join(next.Credentials().Dir(), trust.RevokedFile), []byte(revoked), 0o600))
+	rig.Rejects(t, next.Cluster, fmt.Sprintf(rig.RestoreCommand+" --dry-run", file, "none"), "the old cluster is still running")
+
+	rig.KillAll(old.Processes())
+	next.Operate(rig.RestoreCommand, file, "none")
+	startsHalted(old)
+	old.Tenants = nil
 }
 
 func TestARestoreIsCalledOffIfTheOldClusterStartsDuringItsWait(t *testing.T) {

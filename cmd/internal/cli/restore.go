@@ -82,5 +82,5 @@ next:
   - revoke again any key revoked since, unless it is in your revoked.crt or the members'
   - restart clients, which refuse a cluster with a new ID
   - take a backup of this cluster
-  - destroy the old members' disks, and then run tso member forget-replaced; until then this cluster keeps the stopped
-    store from starting again. If this was only a rehearsal, run it now`
+  - destroy the old members' disks, and then run tso member forget-replaced; until then this cluster halts the old
+    store whenever it can reach it. If this was only a rehearsal, run it now`

@@ -35,6 +35,9 @@ type testCluster struct {
 
 	oldBuild bool  // Its leader is of release 0.1.0, which takes any restore of the same origin for a repeat.
 	lostWith error // What the caller of a restore gets in place of its success.
+
+	interrupted bool // The operator gives a restore up during its wait.
+	remembered  []report.Recollection
 }
 
 func (w *world) newCluster() *testCluster {
@@ -96,15 +99,18 @@ func (c *testCluster) must(op catalog.Operation) {
 }
 
 func (c *testCluster) Summary(context.Context, ids.Address) (report.Status, error) {
-	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time()}
+	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered}
 	return report.Status{Store: store, Groups: make([]report.Group, len(c.Groups))}, nil
 }
 
 func (c *testCluster) Survivors(context.Context, *catalog.Backup) []string { return nil }
-func (c *testCluster) OverruleAll(context.Context) error                   { return nil }
+func (c *testCluster) OverruleWitnesses(context.Context) error             { return nil }
 
 func (c *testCluster) Restore(_ context.Context, file []byte, to stamp.Timestamp, force bool) error {
 	op := catalog.Operation{Kind: catalog.Restore, Backup: assert.Must(backup.Decode(file)), To: to, Force: force}
+	if c.interrupted {
+		return context.Canceled
+	}
 	if c.MustWait(op) {
 		c.run(catalog.RestoreWait)
 		op.Waited = catalog.RestoreWait

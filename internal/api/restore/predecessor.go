@@ -1,21 +1,63 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // lookInterval is store.SupersedeInterval. To import that would link Raft into every program that uses package admin.
 const lookInterval = 250 * time.Millisecond
 
-// checkStopped returns an error if a member of a backup's cluster answers.
-func checkStopped(ctx context.Context, client cluster, b *catalog.Backup) error {
-	if survivors := client.Survivors(ctx, b); len(survivors) > 0 {
+// maxSiblings leaves room among a cluster's predecessors for the backup's own.
+const maxSiblings = 2
+
+func membersOf(store report.Store) []ids.Address {
+	return report.List(store.Members, func(m report.Member) ids.Address { return m.Address })
+}
+
+// replaceEarlierRestores makes the restore treat the latest clusters that only receipts name as it does the backup's own: they
+// must have stopped, and the new members will keep calling them.
+func (a *attempt) replaceEarlierRestores(ctx context.Context) error {
+	known, own := lineageOf(a.file), membersOf(a.before.Store)
+	for _, f := range slices.SortedFunc(slices.Values(a.receipts), func(x, y filed) int { return cmp.Compare(y.At, x.At) }) {
+		into, _ := ids.ParseCluster(f.Into)
+		if f.Members == nil {
+			f.Members = a.file.Peers // Release 0.2.0 recorded none.
+		}
+		members := slices.DeleteFunc(slices.Clone(f.Members), func(m ids.Address) bool { return slices.Contains(own, m) })
+		if into == 0 || slices.Contains(known, into) || len(members) == 0 || len(a.siblings) == maxSiblings {
+			continue
+		}
+		known, a.siblings = append(known, into), append(a.siblings, &catalog.Backup{Cluster: into, Peers: members})
+		if a.before.Store.ClusterVersion >= version.Witnesses {
+			a.sent.Predecessors = slices.Concat(a.sent.Predecessors, report.List(members, func(m ids.Address) catalog.Predecessor {
+				return catalog.Predecessor{Cluster: into, Member: m, Stopped: a.now}
+			}))
+		}
+	}
+	return checkStopped(ctx, a.into, a.siblings...)
+}
+
+// checkStopped returns an error if a member of any backup's cluster answers.
+func checkStopped(ctx context.Context, client cluster, backups ...*catalog.Backup) error {
+	var asking sync.WaitGroup
+	found := make([][]string, len(backups))
+	for i, b := range backups {
+		asking.Go(func() { found[i] = client.Survivors(ctx, b) })
+	}
+	asking.Wait()
+	if survivors := slices.Concat(found...); len(survivors) > 0 {
 		return refusal(fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
 			"stop all of it for good, then retry; or to rehearse, give --drill in place of --old-cluster-stopped", strings.Join(survivors, ", ")))
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const (
@@ -38,15 +39,29 @@ type receipt struct {
 	After    Advances        `cbor:"7,keyasint"` // What a restore of another must.
 
 	Leads   *catalog.Leads  `cbor:"8,keyasint,omitempty"`
-	Lineage []ids.ClusterID `cbor:"9,keyasint,omitempty"` // The clusters that had the same tenants before.
+	Lineage []ids.ClusterID `cbor:"9,keyasint,omitempty"`  // The clusters that had the same tenants before.
+	Members []ids.Address   `cbor:"10,keyasint,omitempty"` // Of Into.
+	Pending bool            `cbor:"11,keyasint,omitempty"` // The command did not see the restore take effect.
 }
 
 func (p plan) receipt(into string) receipt {
-	_, given := p.given.split(p.file.Time)
 	return receipt{
-		Format: receiptFormat, Into: into, At: p.now, Revision: p.file.Revision, Taken: p.file.Time, Given: given, After: p.after(),
+		Format: receiptFormat, Into: into, At: p.now, Revision: p.file.Revision, Taken: p.file.Time, Given: p.givenFromDate(), After: p.after(),
 		Leads: &p.leads, Lineage: lineageOf(p.file),
 	}
+}
+
+// givenFromDate returns the value that gives the plan's offsets in release 0.2.0, which counts every advance from the file's date.
+func (p plan) givenFromDate() Advances {
+	_, given := p.given.split(p.file.CompleteUntil())
+	doubt := p.file.Time - p.file.CompleteUntil()
+	if given.Any != 0 {
+		given.Any += doubt
+	}
+	for tenant := range given.Tenants {
+		given.Tenants[tenant] += doubt
+	}
+	return given
 }
 
 // lineageOf returns a backup's cluster, and those that it knows to have come before.
@@ -173,6 +188,15 @@ func findReceipts(dirs []string, b *catalog.Backup) (related []filed, _ error) {
 		}
 	}
 	return related, nil
+}
+
+// withoutCalledOff leaves out the receipts of restores that never took effect: their cluster is still empty, or took another restore.
+func withoutCalledOff(all []filed, empty report.Status) []filed {
+	return slices.DeleteFunc(slices.Clone(all), func(f filed) bool {
+		into, _ := ids.ParseCluster(f.Into)
+		tookAnother := slices.ContainsFunc(all, func(other filed) bool { return other.Into == f.Into && !other.Pending })
+		return f.Pending && into != 0 && (tookAnother || f.Into == empty.Store.Cluster && !empty.Unconfirmed)
+	})
 }
 
 // draft is the receipt of a restore that is under way. It is written first, since a command that fails may still take effect.

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 func stopped(advancedTo string, args ...any) Request {
@@ -157,4 +158,62 @@ func TestADrillHasNoRecordOfTheLiveServers(t *testing.T) {
 	if next.Servers["live:1"] != nil {
 		t.Error("the drill has a record of the drained server")
 	}
+}
+
+// Release 0.2.0 skips the time since which a backup is in doubt, and holds a restore to the receipt's Given.
+func TestAReceiptHoldsTheLastReleaseToTheSameOffsets(t *testing.T) {
+	l := newLife(t, 0)
+	l.now += minute
+	l.restart()
+	l.run(hour)
+	l.backUp()
+	next, b := l.newCluster(), l.files[1].read()
+	next.restores(stopped("%d,2=%d,3=%d", l.now+minute, l.now+hour, l.now-minute), l.files[1])
+	b.InDoubtSince = 0
+	released := assert.Must(newPlan(b, assert.Must(readReceipt(newDraft(l.dir, b).path)).Given, l.now))
+	for tenant := range next.Owners.All() {
+		if had, _ := next.OffsetOf(tenant); released.leads.OffsetOf(tenant) != had {
+			t.Errorf("tenant %d had the offset %d, and would get %d", tenant, had, released.leads.OffsetOf(tenant))
+		}
+	}
+}
+
+func TestARestoreCoversWhateverServersRemember(t *testing.T) {
+	const hourMS = uint64(hour / stamp.Millisecond)
+	for name, remembered := range map[string]report.Recollection{
+		"a lesser advance than the file's": {MostOffsetMS: 5 * hourMS, OffsetsMS: map[ids.TenantID]uint64{2: hourMS}},
+		"an advance of no known tenant":    {MostOffsetMS: 20 * hourMS},
+		"a restore that advanced all":      {MostOffsetMS: hourMS, LeastOffsetMS: hourMS},
+		"fast clocks":                      {GroupsLeadMS: hourMS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLife(t, 0)
+			l.must(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{1}, To: l.now + 6*hour, Force: true})
+			l.backUp()
+			next := l.newCluster()
+			next.remembered = []report.Recollection{remembered}
+			past := l.now + hour
+			if len(remembered.OffsetsMS) == 0 {
+				past = max(past, l.now+stamp.Timestamp(remembered.MostOffsetMS)*stamp.Millisecond)
+			}
+			said := next.refuses(stopped("none"), l.files[1], "by the files of")
+			next.restores(stopped("%s", valueToGive.FindStringSubmatch(said)[1]), l.files[1])
+			if offset, _ := next.OffsetOf(2); next.GroupOf(2).Floor+offset < past {
+				t.Errorf("tenant 2 starts at %d, and had reached %d", next.GroupOf(2).Floor+offset, past)
+			}
+		})
+	}
+}
+
+func TestARestoreThatWasInterruptedBeforeItTookEffectBindsNoOther(t *testing.T) {
+	l := newLife(t, 0)
+	next := l.newCluster()
+	next.interrupted = true
+	if _, err := stopped("%d", l.now+1000*hour).run(t.Context(), next, nil, l.files[0].path); err == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	l.newCluster().refuses(stopped("none"), l.files[0], "was itself an advance") // Only that cluster can tell.
+	next.interrupted = false
+	next.restores(stopped("none"), l.files[0])
+	l.newCluster().restores(stopped("none"), l.files[0])
 }

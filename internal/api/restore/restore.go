@@ -47,13 +47,14 @@ type Outcome struct {
 type cluster interface {
 	Summary(context.Context, ids.Address) (report.Status, error)
 	Survivors(context.Context, *catalog.Backup) []string
-	OverruleAll(context.Context) error
+	OverruleWitnesses(context.Context) error
 	Restore(_ context.Context, file []byte, advancedTo stamp.Timestamp, oldClocksAhead bool) error
 	Backup(context.Context) ([]byte, error)
 }
 
 // Run restores the backup in a file into a new cluster. An error that would come again is an admin.ErrRefused.
 func (r Request) Run(ctx context.Context, client admin.Client, path string) (Outcome, error) {
+	client.OnUnconfirmed = nil // The status is polled during the wait.
 	return r.run(ctx, client, client.Credentials, path)
 }
 
@@ -65,7 +66,8 @@ type attempt struct {
 	before report.Status // Of the new cluster.
 
 	receipts []filed
-	drafts   []*draft // The first is beside the file itself.
+	siblings []*catalog.Backup // See replaceEarlierRestores.
+	drafts   []*draft          // The first is beside the file itself.
 }
 
 func (r Request) run(ctx context.Context, into cluster, credentials *trust.Credentials, path string) (Outcome, error) {
@@ -168,18 +170,19 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 	if err != nil || a.isRepeat() {
 		return err
 	}
+	a.receipts = withoutCalledOff(a.receipts, a.before)
 	if err := checkKeys(ctx, credentials, a.sent.RevokedKeys, a.before.Store.Members); err != nil {
+		return err
+	}
+	if err := a.replaceEarlierRestores(ctx); err != nil {
 		return err
 	}
 	earlier := report.List(a.receipts, func(f filed) evidence { return f.evidence(a.plan) })
 	for _, e := range earlier {
 		a.keepGroupsLead(e.leads.Groups)
 	}
-	return a.check(append(earlier, a.remembered(a.before)...))
+	return a.check(append(earlier, a.recollected(a.before.Store)...))
 }
-
-// remembered returns the evidence that the new cluster's servers have.
-func (a *attempt) remembered(report.Status) []evidence { return nil }
 
 func (a *attempt) outcome(contents backup.Contents) Outcome {
 	o := Outcome{Contents: contents}
@@ -203,16 +206,20 @@ func (a *attempt) outcome(contents backup.Contents) Outcome {
 // carryOut restores the backup, and reads the result back.
 func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	if a.Overrule {
-		if err := a.into.OverruleAll(ctx); err != nil {
+		if err := a.into.OverruleWitnesses(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if !a.isRepeat() {
-		_ = a.record(a.before.Store) // It is tried again below.
+		_ = a.record(a.before.Store, true) // It is tried again below.
 	}
-	err = whileSafe(ctx, a.look, func(ctx context.Context) error {
+	restore := func(ctx context.Context) error {
 		return a.into.Restore(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead)
-	})
+	}
+	stillStopped := func(ctx context.Context) error {
+		return checkStopped(ctx, a.into, append(slices.Clip(a.siblings), a.sent)...)
+	}
+	err = whileSafe(ctx, stillStopped, func(ctx context.Context) error { return whileSafe(ctx, a.checkLateServers, restore) })
 	if errors.Is(err, admin.ErrRefused) && !a.mayHaveRestored(ctx) {
 		for _, d := range a.drafts {
 			d.withdraw()
@@ -225,15 +232,16 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	if err != nil || a.isRepeat() && slices.ContainsFunc(a.receipts, func(f filed) bool { return f.Into == after.Cluster }) {
 		return nil, err
 	}
-	if err := a.record(after); a.leads.Furthest() > 0 {
+	if err := a.record(after, false); a.leads.Furthest() > 0 {
 		return err, nil
 	}
 	return nil, nil
 }
 
-// look returns an error if the restore must be called off during its wait.
-func (a *attempt) look(ctx context.Context) error {
-	return checkStopped(ctx, a.into, a.sent)
+// checkLateServers returns an error if servers that have started since the plan was vetted know better.
+func (a *attempt) checkLateServers(ctx context.Context) error {
+	now, _ := a.into.Summary(ctx, "") // The restore itself reports a store that does not answer.
+	return refusal(a.check(a.recollected(now.Store)))
 }
 
 // mayHaveRestored reports whether a restore that has failed may have taken effect: it can be called off too late.
@@ -243,9 +251,9 @@ func (a *attempt) mayHaveRestored(ctx context.Context) bool {
 }
 
 // record writes the receipt. It returns an error unless that is beside the file itself.
-func (a *attempt) record(into report.Store) (err error) {
+func (a *attempt) record(into report.Store, pending bool) (err error) {
 	r := a.receipt(into.Cluster)
-	r.At = max(r.At, stamp.At(into.Time))
+	r.At, r.Pending, r.Members = max(r.At, stamp.At(into.Time)), pending, membersOf(into)
 	for _, d := range slices.Backward(a.drafts) {
 		err = d.write(r)
 	}

@@ -16,3 +16,14 @@ func (c *Credentials) Handshake(ctx context.Context, member string, hints ...str
 	defer conn.Close()
 	return c.Dialed(conn.(*tls.Conn).ConnectionState())
 }
+
+// IgnoringRevocations returns credentials for one call that must reach its process even if that has a revoked key. The call must
+// give nothing away, and its answer must be harmless if false.
+func (c *Credentials) IgnoringRevocations() *Credentials {
+	if c == nil {
+		return nil
+	}
+	lenient := &Credentials{supplier: c.supplier}
+	lenient.current.Store(c.reload())
+	return lenient
+}

@@ -73,6 +73,8 @@ type Store struct {
 	Witnesses map[ids.Address]string `json:"witnesses,omitempty"`
 	// ReplacedBy is the ID of a cluster whose members say that it was restored in place of this one.
 	ReplacedBy string `json:"replaced_by,omitempty"`
+	// Recollections are listed only while the store has no groups.
+	Recollections []Recollection `json:"recollections,omitempty"`
 
 	ClusterVersion version.Cluster `json:"cluster_version"`
 

@@ -15,4 +15,5 @@ func (s *Server) noteOffsets(d *catalog.Delta) {
 	for _, record := range d.Offsets {
 		s.memory.Offset = max(s.memory.Offset, record.InUse)
 	}
+	s.noteAdvances(d)
 }

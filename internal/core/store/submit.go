@@ -82,7 +82,7 @@ func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
 func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
 	m.begin(now)
 	defer m.replica.Settle()
-	if err := m.refuseIfRemembered(op); err != nil {
+	if err := cmp.Or(m.refuseIfRemembered(op), m.refuseIfRecollected(op)); err != nil {
 		return err
 	}
 	if err := m.replica.RefuseToForm(); err != nil {
@@ -181,7 +181,7 @@ func (m *Member) caughtUp() bool {
 
 // Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
 func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
-	if refusal := m.refuseForMembers(op); refusal != nil {
+	if refusal := cmp.Or(m.refuseForMembers(op), m.refuseIfRecollected(op)); refusal != nil {
 		return nil, refusal
 	}
 	op, outcome := m.catalog.Review(op)

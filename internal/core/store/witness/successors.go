@@ -14,8 +14,8 @@ import (
 // power returns. So the restored cluster's members keep calling the old members' addresses, more often than a store that
 // starts listens for witnesses. A store that hears two of them does not restart, or halts. One may be a thief.
 //
-// That holds only for a store that really was stopped during the restore. Otherwise the operator's word was false, and
-// the restore may be a rehearsal beside the cluster that the databases use. spec/successor.pml models this.
+// A drill makes no such calls. But before release 0.3.0 a rehearsal could also pass for a real restore, and such a copy may still
+// run. So an older member's call counts only against a store that was stopped during the restore. spec/successor.pml models this.
 
 const enoughSuccessors = 2
 
@@ -24,6 +24,14 @@ type Succession struct {
 	From                ids.Address
 	Replaced, Successor ids.ClusterID
 	Stopped             stamp.Timestamp // By when the replaced cluster had stopped, if the operator was right.
+	Real                bool            // The caller vouches that its cluster is no rehearsal.
+}
+
+// replaces reports whether the caller has taken a cluster's place. A later restore of the backup's cluster replaces an earlier one.
+func (s Succession) replaces(own ids.ClusterID, c *catalog.Catalog) bool {
+	replacedByOwn := slices.ContainsFunc(c.Predecessors, func(p catalog.Predecessor) bool { return p.Cluster == s.Successor })
+	later := s.Replaced == c.RestoredFrom.Cluster && s.Successor != own && s.Stopped > c.Horizon.RestoredAt && !replacedByOwn
+	return s.Replaced != 0 && (s.Replaced == own || later)
 }
 
 func (s Succession) witness() Witness {
@@ -54,11 +62,11 @@ func (s successors) corroborated(test func(Succession) bool) (calls []Succession
 // Supersede takes in a call from a member of a restored cluster, and reports whether the calls are now grounds to halt.
 // A member that starts again has forgotten them, and must be told anew.
 func (e *Evidence) Supersede(now clock.Instant, call Succession, own ids.ClusterID, c *catalog.Catalog) (halt bool) {
-	if call.Replaced == 0 || call.Replaced != own || e.Overruled(now, call.From) || len(e.successors) >= maxWitnesses {
+	if !call.replaces(own, c) || e.Overruled(now, call.From) || len(e.successors) >= maxWitnesses {
 		return false
 	}
 	e.successors[call.From] = heardSuccession{call, now}
-	for _, s := range e.successors.corroborated(func(s Succession) bool { return c.WasOutDuringRestore(s.Stopped) }) {
+	for _, s := range e.successors.corroborated(func(s Succession) bool { return s.Real || c.WasOutDuringRestore(s.Stopped) }) {
 		halt = e.Believe(now, s.witness()) || halt
 	}
 	return halt

@@ -15,8 +15,12 @@ import (
 
 // restoreElsewhere lets the time of a restore pass, and then has two members of the restored cluster call this one's for good.
 // A call reaches only a process that has run for the whole of its handshake.
+// The calls are those of release 0.2.0, which do not say that the restore is real.
 func restoreElsewhere(s scene.Story, handshake time.Duration) {
-	call := store.Succession{Replaced: s.Catalog().Cluster, Successor: 1, Stopped: stamp.At(sim.Origin.Add(s.Now()))}
+	restoreAndCall(s, handshake, store.Succession{Replaced: s.Catalog().Cluster, Successor: 1, Stopped: stamp.At(sim.Origin.Add(s.Now()))})
+}
+
+func restoreAndCall(s scene.Story, handshake time.Duration, call store.Succession) {
 	dial := func(m *sim.Machine) {
 		dialled := m.Member()
 		s.After(handshake, func() {
@@ -84,5 +88,17 @@ func TestRehearsalWithoutDrillHoldsUpNoRestart(t *testing.T) {
 			s.PowerOn(s.Bare...)
 			s.ExpectServed(s.Clients[0], 2)
 		})
+	})
+}
+
+// Its log shows no outage at the time that the calls name: it was only cut off, or its clocks stood still, or were wrong.
+func TestReplacedStoreHaltsWhateverItsLogShowsOfTheRestore(t *testing.T) {
+	inFourAndSix(t, func(s scene.Story) {
+		restoreAndCall(s, sim.Milli, store.Succession{Replaced: s.Catalog().Cluster, Successor: 1, Real: true})
+		s.Run(5 * time.Second)
+		expectHalted(s, "was restored in place of this one")
+		s.Blackout()
+		s.PowerOn(s.Members...)
+		expectHalted(s, "was restored in place of this one")
 	})
 }

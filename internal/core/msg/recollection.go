@@ -1,0 +1,31 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+const (
+	// MaxAdvanced is how many advanced tenants a server remembers by name. It keeps the server's file to a few kilobytes.
+	MaxAdvanced = 256
+	// RecollectionInterval is how often a server repeats its Recollections.
+	RecollectionInterval = 250 * time.Millisecond
+)
+
+// Recollection tells a store that has no groups how far ahead the tenants of another cluster were, by a server's file.
+type Recollection struct {
+	Cluster     ids.ClusterID   `cbor:"1,keyasint"`
+	Limit       stamp.Timestamp `cbor:"2,keyasint"`           // No ceiling was higher.
+	Offset      stamp.Timestamp `cbor:"3,keyasint,omitempty"` // The highest of any tenant, which need not be in Advanced.
+	LeastOffset stamp.Timestamp `cbor:"4,keyasint,omitempty"`
+	Advanced    []Advanced      `cbor:"5,keyasint,omitempty"`
+}
+
+// Advanced is a tenant, and an offset that it has had in use.
+type Advanced struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant ids.TenantID
+	Offset stamp.Timestamp
+}

@@ -1,0 +1,63 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// A server's file can outlive its store, and be the only record of an advance. So the server tells each store that has no groups
+// what it remembers of other clusters, and neither `tso init` nor `tso restore` starts a tenant below that.
+
+// noteAdvances remembers the tenants that a delta advances. If there is no room for all, it keeps the latest, which a backup
+// is likeliest to lack, and of those the furthest.
+func (s *Server) noteAdvances(d *catalog.Delta) {
+	m := &s.memory
+	m.LeastOffset = max(m.LeastOffset, s.view.LeastOffset)
+	if len(d.Offsets) == 0 {
+		return
+	}
+	known := make(map[ids.TenantID]stamp.Timestamp, len(m.Advanced))
+	for _, a := range m.Advanced {
+		known[a.Tenant] = a.Offset
+	}
+	var undated, latest []msg.Advanced
+	for tenant, record := range d.Offsets {
+		switch a := (msg.Advanced{Tenant: tenant, Offset: record.InUse}); {
+		case a.Offset <= max(known[tenant], m.LeastOffset):
+		case d.Whole && known[tenant] == 0:
+			undated = append(undated, a)
+		default:
+			latest = append(latest, a)
+			delete(known, tenant)
+		}
+	}
+	byOffset := func(a, b msg.Advanced) int {
+		return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Tenant, b.Tenant))
+	}
+	slices.SortFunc(undated, byOffset)
+	slices.SortFunc(latest, byOffset)
+	kept := slices.DeleteFunc(slices.Clone(m.Advanced), func(a msg.Advanced) bool { return known[a.Tenant] == 0 })
+	all := slices.Concat(undated, kept, latest)
+	m.Advanced = slices.Clone(all[max(0, len(all)-msg.MaxAdvanced):])
+}
+
+// sendRecollections comes before the server registers, so that a store which lists the server has heard them.
+func (s *Server) sendRecollections() {
+	if s.view.Cluster == 0 || len(s.view.Groups) > 0 || !s.marks.recollected.TryReset(msg.RecollectionInterval, s.now) {
+		return
+	}
+	for _, m := range s.config.Memories {
+		if m.Cluster == 0 || m.Cluster == s.view.Cluster {
+			continue
+		}
+		r := &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced}
+		for _, to := range s.store.members {
+			s.send(to.address, &msg.Message{Recollection: r})
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+func TestTheLatestAdvanceIsRememberedAmongAnyNumberOfGreaterOnes(t *testing.T) {
+	s, offsets := new(Server), map[ids.TenantID]catalog.Offset{}
+	for tenant := range ids.TenantID(4 * msg.MaxAdvanced) {
+		offsets[100+tenant] = catalog.Offset{InUse: 9 * stamp.Second}
+	}
+	s.noteOffsets(&catalog.Delta{Offsets: offsets})
+	for _, offset := range []stamp.Timestamp{stamp.Second, 2 * stamp.Second} {
+		offsets[7] = catalog.Offset{InUse: offset}
+		s.noteOffsets(&catalog.Delta{Offsets: map[ids.TenantID]catalog.Offset{7: offsets[7]}})
+	}
+	s.noteOffsets(&catalog.Delta{Whole: true, Offsets: offsets}) // As after a restart.
+
+	all := s.Memory().Advanced
+	own := slices.DeleteFunc(slices.Clone(all), func(a msg.Advanced) bool { return a.Tenant != 7 })
+	if len(all) != msg.MaxAdvanced || !slices.Equal(own, []msg.Advanced{{Tenant: 7, Offset: 2 * stamp.Second}}) {
+		t.Errorf("it remembers %d advances, and of tenant 7 these: %v", len(all), own)
+	}
+}

@@ -1,0 +1,82 @@
+package recovery
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// loseStoreAfterAnAdvance stops a cluster and empties its members' disks. Only the servers' files then know that tenant 1 was
+// advanced. The backup has a greater advance, of another tenant.
+func loseStoreAfterAnAdvance(t *testing.T) (r *rig.Rig, file string, last uint64) {
+	r = &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	r.Operate("init --groups 3 --tenants 9")
+	r.Operate("tenant advance 2 --to %d", r.Get(2)+2*rig.Hour)
+	file = r.TakeBackup()
+	r.Operate("tenant advance 1 --to %d", r.Get(1)+rig.Hour)
+	last = r.Get(1)
+	r.AwaitMemories()
+	rig.KillAll(r.Processes())
+	for _, member := range r.Members() {
+		r.Must(os.RemoveAll(member.DataDir))
+	}
+	return r, file, last
+}
+
+func formAgain(r *rig.Rig, servers ...*cluster.Process) {
+	for _, p := range slices.Concat(r.Members(), servers) {
+		r.Must(p.Start())
+	}
+	rig.Eventually(r.T, "the servers have registered", func() bool { return len(r.StatusNow().Servers) == len(servers) })
+}
+
+func TestARestoreIsHeldToItsServersFiles(t *testing.T) {
+	t.Parallel()
+	r, file, last := loseStoreAfterAnAdvance(t)
+	formAgain(r, r.Servers()...)
+	said, err := r.Run(rig.Deadline(t, rig.Patience), strings.Fields(fmt.Sprintf(rig.RestoreCommand, file, "none"))...)
+	value := regexp.MustCompile(`give --advanced-to (1=\d+);`).FindStringSubmatch(fmt.Sprint(said, err))
+	if err == nil || value == nil {
+		t.Fatalf("a restore that leaves out the advance got %q, %v", said, err)
+	}
+	r.Operate(rig.RestoreCommand, file, value[1])
+	r.GetsAbove(last)
+}
+
+func TestAServerThatStartsDuringARestoreCallsItOffUntilItIsOverruled(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r, file, _ := loseStoreAfterAnAdvance(t)
+	fresh, late := r.Servers()[0], r.Servers()[1]
+	r.Must(os.RemoveAll(rig.StateDirOf(fresh)))
+	formAgain(r, fresh)
+	refused := make(chan struct{})
+	go func() {
+		defer close(refused)
+		rig.Rejects(t, r.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "tso member overrule "+late.Address)
+	}()
+	rig.Eventually(t, "the restore waits", func() bool {
+		return slices.ContainsFunc(r.Members(), func(p *cluster.Process) bool { return strings.Contains(p.Log(), "a restore is waiting") })
+	})
+	r.Must(late.Start())
+	<-refused
+	r.Operate("member overrule %s", late.Address)
+	r.Operate(rig.RestoreCommand, file, "none")
+	r.Get(3)
+}
+
+func TestASecondInitIsHeldToItsServersFiles(t *testing.T) {
+	t.Parallel()
+	r, _, _ := loseStoreAfterAnAdvance(t)
+	formAgain(r, r.Servers()...)
+	rig.Rejects(t, r.Cluster, "init --groups 3 --tenants 9 --dry-run", "would send those timestamps back")
+	rig.Rejects(t, r.Cluster, "init --groups 3 --tenants 9", "would send those timestamps back")
+	r.Operate("init --groups 3 --tenants 9 --overrule")
+	r.Get(3)
+}
