@@ -60,7 +60,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [When the leader or the whole store fails](decisions/store-failures.md) †
 - [A restart of the store in a large fleet](decisions/fleet-restart.md) †
 - [Restoring from a backup](decisions/restore.md) †
-- [A restored cluster is a witness against the one that it replaced](decisions/successor-witness.md)
+- [A restored cluster is a witness against the one that it replaced](decisions/successor-witness.md) †
+- [A restore is compared by the lead that it gives each tenant](decisions/restore-leads.md)
 - [Commands say whether their tenants existed](decisions/command-outcomes.md)
 - [Rolling upgrades, and what a release keeps](decisions/upgrades.md)
 
@@ -378,6 +379,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore advised a value that no restore takes](bugs/restore-advised-too-high-a-value.md)
 - [A log or a backup of a later term overwrote the only copy of a command](bugs/later-term-overwrote-the-only-copy.md)
 - [A backup waited for a disk past its timeout](bugs/backup-ignored-its-timeout.md)
+- [A restore by the guide sent tenants back, since its sums disagreed](bugs/restore-sums-disagreed.md)
+- [A restore and a second init disregarded their own servers' files](bugs/servers-files-ignored.md)
+- [A replaced cluster served on within its successor's reach](bugs/replaced-cluster-served-on.md)
+- [A drill kept calling the live cluster's drained servers](bugs/drill-called-live-servers.md)
 
 ### Second stores, and clients that follow a change of members
 

@@ -2,6 +2,8 @@
 
 Date: 2027-01-08
 
+**Superseded in part:** the old store now [halts whatever its log shows](restore-leads.md).
+
 - **Problem.** A region lost power, was restored elsewhere, and regained power. The shipped units start at boot, so both
   clusters served, and timestamps went back 5.2 s. Both said that all was well.
 - **Choice.** The new members call the old addresses every 250 ms. A store that hears two of them does not restart, or
