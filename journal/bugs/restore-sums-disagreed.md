@@ -14,3 +14,5 @@ Date: 2027-01-09. Found by an independent test of the operator's tools.
 - **Attacked.** An independent test found two faults in the fix. The receipt let 0.2.0's command repeat the same words,
   which give less there: `TestAReceiptHoldsTheLastReleaseToTheSameOffsets`. And the receipt of an interrupted restore
   demanded its mistyped value of the next: `TestARestoreThatWasInterruptedBeforeItTookEffectBindsNoOther`.
+  The check against servers' files then showed that outages of under 10 s went uncounted:
+  `TestAnAdvanceThatWasLostInAShortOutageIsCoveredThoughTheStoreRanOn`.

@@ -217,3 +217,19 @@ func TestARestoreThatWasInterruptedBeforeItTookEffectBindsNoOther(t *testing.T) 
 	next.restores(stopped("none"), l.files[0])
 	l.newCluster().restores(stopped("none"), l.files[0])
 }
+
+func TestAnAdvanceThatWasLostInAShortOutageIsCoveredThoughTheStoreRanOn(t *testing.T) {
+	l := newLife(t, 0)
+	snapshot := l.Clone()
+	l.create(2)
+	had := l.Offsets[2].InUse
+	l.Catalog, l.now = snapshot, l.now+5*stamp.Second
+	l.restart()
+	l.run(minute)
+	l.backUp()
+	next := l.newCluster()
+	next.restores(stopped("2=%d", l.advances[0].to), l.files[1])
+	if has := next.Offsets[2].InUse; has < had {
+		t.Errorf("tenant 2's offset is %d ms less than it was", (had-has)/stamp.Millisecond)
+	}
+}

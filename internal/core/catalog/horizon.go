@@ -103,7 +103,7 @@ func (c *Catalog) restart(r *Restart) {
 		c.Version, c.MilestoneKey = r.Version, r.MilestoneKey
 		return
 	}
-	c.record(Event{Kind: FailoverEvent, What: "the store restarted, and dismissed every server", Reason: "a majority of its members had stopped"})
+	c.record(Event{Kind: FailoverEvent, What: storeRestarted, Reason: "a majority of its members had stopped"})
 	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Dismissed }) {
 		c.dismiss(s)
 	}

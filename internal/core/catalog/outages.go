@@ -19,6 +19,8 @@ const (
 	// doubtTime is how long a store must have run after an outage, before its backups vouch that it lost nothing in it.
 	// A server with a mark halts such a store in a second. This leaves time for people to notice it if there is none.
 	doubtTime = 24 * 3600 * stamp.Second
+
+	storeRestarted = "the store restarted, and dismissed every server" // The words of that event.
 )
 
 // Outage is a time in which the store committed nothing.
@@ -55,7 +57,7 @@ func (c *Catalog) WasOutDuringRestore(began stamp.Timestamp) bool {
 // disks or snapshots writes new entries before it finds that out. The time that it has lost looks like an outage.
 func (c *Catalog) inDoubtSince() (since stamp.Timestamp) {
 	ran, until := stamp.Timestamp(0), c.Time
-	for _, o := range slices.Backward(c.Outages) {
+	for _, o := range slices.Backward(c.outagesOfAnyLength()) {
 		ran, until = ran+until.Past(o.To), o.From
 		if ran >= doubtTime {
 			return since
@@ -66,4 +68,16 @@ func (c *Catalog) inDoubtSince() (since stamp.Timestamp) {
 		return min(since, began)
 	}
 	return since
+}
+
+// outagesOfAnyLength adds to the outages each restart whose gap was too short to be recorded.
+func (c *Catalog) outagesOfAnyLength() []Outage {
+	all := slices.Clone(c.Outages)
+	for _, e := range c.History.ByKind[FailoverEvent] {
+		if e.What == storeRestarted {
+			all = append(all, Outage{From: e.Time.Past(shortestOutage), To: e.Time})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Outage) int { return cmp.Compare(a.From, b.From) })
+	return all
 }
