@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // A queue keeps its order, so it is the network that has held this reply back.
@@ -24,4 +26,25 @@ func TestVeryLateReplyThatALaterOneHasOvertakenShowsNoQueue(t *testing.T) {
 	if patience := s.core.patience(); patience != 0 {
 		t.Errorf("the client has a patience of %v", patience)
 	}
+}
+
+func TestClientIsServedThoughEachRoundTripTakesOverTwoSeconds(t *testing.T) {
+	if knownbug.Expect(t, `calls still wait`) {
+		return
+	}
+	s := newFixture(t, Config{})
+	s.know(1, "primary", "standby")
+	s.call(1)
+	due := map[clock.Instant][]wire.Request{}
+	for range 10 * time.Second / ms {
+		s.live(ms, func(to ids.Address, r wire.Request) {
+			if at := s.at.Add(2200 * ms); to == "primary" {
+				due[at] = append(due[at], r)
+			}
+		})
+		for _, r := range due[s.at] {
+			s.reply(r, s.values(200))
+		}
+	}
+	s.expectAllServed()
 }
