@@ -76,7 +76,8 @@ func (s *steady) expectPrompt(t *testing.T, calls int) {
 func TestBusyAgentWorksOffTheBacklogOfAnOutage(t *testing.T) {
 	rig.LongTest(t)
 	const tenants = 40_000
-	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: rig.WithoutRaceDetector(t)}, Groups: 60, Tenants: tenants, Idle: true, Alone: true})
+	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{Binary: rig.WithoutRaceDetector(t)}), T: t}
+	r.Operate("init --groups 60 --tenants %d", tenants)
 	load := &steady{rate: 10_000, tenant: func(call int) ids.TenantID { return ids.TenantID(1 + call*7919%tenants) }}
 	load.start(r, r.RunAgent(), 32)
 	time.Sleep(time.Until(load.due(tenants)))
