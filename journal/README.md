@@ -531,6 +531,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [`tso status` cut a bracket off an IPv6 standby](bugs/ipv6-standbys.md)
 - [A client kept a goroutine for every server that it had ever asked on a stream](bugs/streams-links-never-freed.md)
 - [Groups stayed sealed where large datagrams were dropped](bugs/large-confirmations-never-arrived.md)
+- [Processes froze under `GODEBUG=asyncpreemptoff=1`](bugs/preemption-off.md)
+- [No command reached a store whose addresses had an IPv6 zone](bugs/zone-in-a-grpc-target.md)
 
 ### Overload and memory
 
@@ -600,6 +602,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A flood of unknown tenants held up other callers' first calls](bugs/unknown-tenants-held-up-first-calls.md)
 - [A busy agent stayed ready while the whole store was down](bugs/agent-ready-without-a-store.md)
 - [A move failed calls of TiKV's client, up to a minute later](bugs/pd-move-failed-calls.md)
+- [PARKED could follow the final response on a stream](bugs/parked-after-the-answer.md)
 
 ### Deployment files and examples
 

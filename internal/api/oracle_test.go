@@ -206,3 +206,24 @@ func TestUnfamiliarClientCanLearnTheAPIByReflection(t *testing.T) {
 		t.Errorf("reflection = %v, %v; want the file that defines Oracle", got, err)
 	}
 }
+
+// overtaken is an oracle whose final answers overtake its acknowledgements, as they can when it has many to deliver.
+type overtaken struct{ always }
+
+func (overtaken) Ask(req wire.Request, reply func(wire.Reply)) {
+	reply(wire.Reply{ID: req.ID, Verdict: wire.UnknownTenant})
+	if req.Acknowledge {
+		reply(wire.Reply{ID: req.ID, Verdict: wire.Parked})
+	}
+}
+
+func TestNothingFollowsAFinalResponseOnAStream(t *testing.T) {
+	s := send(t, serve(t, overtaken{}), 0)
+	for id := uint64(1); id <= 2; id++ {
+		sendErr := s.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: 42, Count: 1, Acknowledge: true})
+		got, err := s.Recv()
+		if got.GetId() != id {
+			t.Fatalf("after request %d came %v, %v", id, got, errors.Join(sendErr, err))
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (w *Waiter) Wait(limit time.Duration, a, b *Socket) (aReady, bReady bool) {
 //go:noinline
 func poll(fds *[3]unix.PollFd, limit time.Duration, idle bool) (errno unix.Errno) {
 	timeout := unix.NsecToTimespec(int64(max(limit, 0)))
-	if idle {
+	if idle || preemptionOff {
 		_, _, errno = unix.Syscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(fds)), uintptr(len(fds)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	} else {
 		_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(fds)), uintptr(len(fds)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
