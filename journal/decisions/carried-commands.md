@@ -31,3 +31,7 @@ would make every tenant wait for the slowest primary.
 `internal/lab/sequential` is a model that carries out one command at a time, and shares no logic with the catalog.
 Porcupine searches for an order that explains what several operators were told, and what they read. The simulator and
 real processes both feed it. A smaller model in the simulator does the same for changes of members.
+
+The second found two faults in this design, in 6 of 1,500 histories. The record of a refused removal named no address,
+and so called off any other removal. And two replacements of a member that had been removed each added a newcomer, since
+the log sees only their removals. The leader now keeps such a one waiting until its newcomer counts.

@@ -117,6 +117,10 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if op.Kind == catalog.RemoveServer && m.keepsRenewing(op) {
 		op.Reason = fmt.Sprintf("server %s is running", op.Server)
 	}
+	if waitsFor := m.fillSeat(op); waitsFor != "" {
+		m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: request, Err: &catalog.Error{Problem: waitsFor, Next: "repeat the command in a moment", Busy: true}})
+		return nil
+	}
 	// A step of a change of members enters the log before the catalog has checked op, so the leader checks instead.
 	if m.catalog.AwaitsMembers(op) && !m.duties.submissions.mayBeSuperseded(op) {
 		op.Reason = m.changeMembers(op)

@@ -226,3 +226,15 @@ func TestOddStoreIsNotFinalizedFromAnyVersion(t *testing.T) {
 	_, err := s.Leader().Member().Plan(catalog.Operation{Kind: catalog.Finalize})
 	s.Expect(err != nil && strings.Contains(err.Problem, "only with 4 or 6"), "the command gave %v", err)
 }
+
+func TestOnlyOneOfTwoReplacementsFillsAVacantSeat(t *testing.T) {
+	atVersions(t, func(s scene.Scenario) {
+		old := s.Follower()
+		s.Perform(scene.RemoveMember(old))
+		first, second := &swap{old: old.Address, newcomer: s.NewMember().Address}, &swap{old: old.Address, newcomer: s.NewMember().Address}
+		first.give(s, 20*time.Second)
+		second.give(s, 20*time.Second)
+		untilAllEnd(s, first, second)
+		s.Expect(len(s.Members) == 4 && (first.result == "done") != (second.result == "done"), "the store has %v after %v%v", s.Members, first, second)
+	})
+}
