@@ -150,3 +150,13 @@ func TestADamagedLogDoesNotReplaceAnEarlierOne(t *testing.T) {
 		t.Errorf("of two damaged logs, there are left %v", kept)
 	}
 }
+
+func TestTheLogFollowsASymbolicLinkThatIsSwappedAndSwappedBack(t *testing.T) {
+	link, first, second := filepath.Join(t.TempDir(), "data"), t.TempDir(), t.TempDir()
+	must(t, os.Symlink(first, link))
+	m := newMember(t, link)
+	for _, dir := range []string{second, first} {
+		must(t, errors.Join(os.Remove(link), os.Symlink(dir, link), m.add(10)))
+		expectLog(t, m.Disk, "catalog", m.last)
+	}
+}
