@@ -139,6 +139,7 @@ func episodes() []episode {
 		{name: "restore-predecessor", about: "a cluster is restored at other addresses, and the old one regains power", script: predecessorReturns, shows: haltsPredecessor, spares: 4, noOperator: true},
 		{name: "restore-named", about: "a tenant is advanced after the backup; two restores name it", script: restoreTwice(true), shows: restoresAdvances, noOperator: true},
 		{name: "restore-advanced", about: "the same, with a bare --advanced-to", script: restoreTwice(false), shows: restoresAdvances, noOperator: true},
+		{name: "restore-untold", about: "an init and a restore leave out an advance that the servers remember", script: restoreUntold, shows: restoresAdvances, noOperator: true},
 		{name: "upgrade", about: "a released build rolls forward, back and forward, and is finalized", script: rollAndFinalize, shows: upgrades, needsOlder: true},
 		{name: "upgrade-disks", about: "this build starts from a released one's disks, and restores its backup", script: openOlderFiles, shows: upgrades, needsOlder: true},
 		{name: "crowd-readers", about: "200 commands at once keep reading a catalog of 400,000 tenants, and a primary dies", script: crowdReads, shows: readersAreFree, groups: 20_000, noOperator: true, extraSlots: alone},

@@ -48,6 +48,11 @@ func restore(fromDisk bool) func(*cluster) {
 
 // restoreBackup empties some disks of a stopped cluster, starts it, restores the backup, and restarts the clients.
 func (c *cluster) restoreBackup(advancedTo string, emptied ...*machine) {
+	c.formAfresh(emptied...)
+	c.restoreAndResume(advancedTo)
+}
+
+func (c *cluster) formAfresh(emptied ...*machine) {
 	if c.restoreBegan == 0 {
 		c.restoreBegan = c.now()
 	}
@@ -58,6 +63,9 @@ func (c *cluster) restoreBackup(advancedTo string, emptied ...*machine) {
 	starting := those(c.nodes(), func(m *machine) bool { return !m.foreign })
 	c.boot(starting...)
 	require(len(c.await(30*time.Second, starting...)) == 0, "the new cluster did not form")
+}
+
+func (c *cluster) restoreAndResume(advancedTo string) {
 	c.insist(words("restore %s --old-cluster-stopped --advanced-to %s", backupFile, advancedTo))
 	sleep(3)
 	c.stopLoad(syscall.SIGINT)
@@ -122,4 +130,19 @@ func (c *cluster) loggedAdvance(m *machine) uint64 {
 		return 0
 	}
 	return must(strconv.ParseUint(string(found[1]), 10, 64))
+}
+
+// The operator forgets an advance, which only the servers' files show.
+func restoreUntold(c *cluster) {
+	c.insist(words("backup %s", backupFile))
+	leap := c.leap(kept)
+	c.insist(leap)
+	sleep(3)
+	c.kill(c.nodes()...)
+	c.formAfresh(c.members...)
+	for _, order := range []command{words("init --groups 4 --tenants 40"), words("restore %s --old-cluster-stopped --advanced-to none", backupFile)} {
+		said, _ := c.tsoCommand(order.args...).CombinedOutput()
+		c.expect(restoresAdvances, bytes.Contains(said, []byte("by the files of")), "tso %v says: %s", order.args, said)
+	}
+	c.restoreAndResume(fmt.Sprintf("%d=%d", kept, leap.above))
 }
