@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -60,7 +61,10 @@ waits for an operator if it starts again within their reach. To rehearse, give -
 func describeRestore(r restore.Request, outcome restore.Outcome) result {
 	report, summary := contentsJSON(outcome.Contents), outcome.Contents.String()+outcome.Advice
 	if outcome.Advice != "" {
-		report["advanced_to"] = outcome.After.String()
+		report["advice"] = strings.TrimSpace(outcome.Advice)
+	}
+	if after := outcome.After.String(); after != "" {
+		report["advanced_to"] = after
 	}
 	switch {
 	case r.DryRun:

@@ -99,7 +99,7 @@ func (c *testCluster) must(op catalog.Operation) {
 }
 
 func (c *testCluster) Summary(context.Context, ids.Address) (report.Status, error) {
-	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered}
+	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered, ClusterVersion: c.Version}
 	return report.Status{Store: store, Groups: make([]report.Group, len(c.Groups))}, nil
 }
 

@@ -233,3 +233,13 @@ func TestAnAdvanceThatWasLostInAShortOutageIsCoveredThoughTheStoreRanOn(t *testi
 		t.Errorf("tenant 2's offset is %d ms less than it was", (had-has)/stamp.Millisecond)
 	}
 }
+
+func TestADryRunRefusesWhatTheStoreWould(t *testing.T) {
+	l := newLife(t, 0)
+	next, r := l.newCluster(), stopped("%d", l.now-minute)
+	r.DryRun, r.ClocksAhead = true, true
+	next.refuses(r, l.files[0], "before the backup's time")
+	r.ClocksAhead = false
+	next.Version--
+	next.refuses(r, l.files[0], "this cluster is at version")
+}

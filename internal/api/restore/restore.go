@@ -159,6 +159,12 @@ func (a *attempt) isRepeat() bool { return len(a.before.Groups) > 0 }
 
 // vet finds the receipts, and returns an error unless the plan may go ahead.
 func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path string) (err error) {
+	if a.ClocksAhead && a.given.Any < a.file.Time {
+		return fmt.Errorf("--advanced-to is before the backup's time, %d; give the timestamp that the old clocks would show now", a.file.Time)
+	}
+	if has := a.before.Store.ClusterVersion; has != 0 && has < a.file.Version {
+		return fmt.Errorf("the backup is of cluster version %d, and this cluster is at version %d; restore it into a new cluster of a newer build", a.file.Version, has)
+	}
 	if capped := a.sent.CheckCoversClocks(a.to); capped != nil && a.ClocksAhead {
 		return capped
 	}
