@@ -492,6 +492,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Advances kept the balancer from a group](bugs/advance-stopped-the-balancer.md)
 - [A stale list exited 0](bugs/stale-list.md)
 - [A space in `--store` removed healthy members](bugs/list-cut-by-the-shell.md)
+- [A call to members that were all paused never gave up](bugs/paused-members-unreachable.md)
 
 ### The Go client's retries
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -30,6 +31,8 @@ const (
 	// unreachableAfter is when a call gives up if every address has failed and none has answered as a store member. A
 	// mistyped address then costs a few seconds instead of the whole timeout.
 	unreachableAfter = 3 * time.Second
+	// silentAfter is when a member that is connected has failed, if it does not answer.
+	silentAfter = 3 * unreachableAfter
 )
 
 // services are the calls of one member.
@@ -73,6 +76,7 @@ func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context
 		failures[member] = status.Convert(err)
 		if err == nil {
 			asking.Go(func() { keepAsking(ctx, c, conn, call, answers) })
+			asking.Go(func() { reportSilence(ctx, conn, answers) })
 		}
 	}
 	found := make(chan string)
@@ -141,6 +145,24 @@ func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func
 		select {
 		case answers <- answer[T]{from: conn.member, value: value, err: err}:
 			dial.Sleep(ctx, max(c.LeastPause, pauseAfter(err, time.Since(began))))
+		case <-ctx.Done():
+		}
+	}
+}
+
+// reportSilence sends a failure if a member stops answering. A paused process keeps its connections, so no call to it fails.
+// The call itself may rightly take minutes, so this makes the shortest one beside it.
+func reportSilence[T any](ctx context.Context, conn namingConn, answers chan<- answer[T]) {
+	conn.from = new(peer.Peer) // The call's own is vetted.
+	for dial.Sleep(ctx, unreachableAfter) {
+		probe, cancel := context.WithTimeout(ctx, silentAfter)
+		_, err := tsov1.NewAdminClient(conn).Position(probe, &tsov1.PositionRequest{})
+		cancel()
+		if status.Code(err) != codes.DeadlineExceeded || !dial.Sleep(ctx, retryPause) { // The deadline may be ctx's own.
+			continue
+		}
+		select {
+		case answers <- answer[T]{from: conn.member, err: status.Errorf(codes.Unavailable, "no answer for %v", silentAfter)}:
 		case <-ctx.Done():
 		}
 	}
