@@ -469,6 +469,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A split did nothing, or its group was given new tenants](bugs/split-group-not-kept-apart.md)
 - [Two removals of running servers got no refusal](bugs/removals-shared-a-timer.md)
 - [An odd store could be finalized from version 3](bugs/odd-store-finalized.md)
+- [Commands that came at once stopped every member of the last release](bugs/later-field-in-a-shared-entry.md)
 - [A create was refused after it had taken effect](bugs/refused-create-took-effect.md)
 - [A stale status denied a tenant that exists](bugs/stale-status-denied-a-tenant.md)
 - [`tso upgrade finalize` raised the version, and said that it had not](bugs/change-worded-from-a-stale-status.md)

@@ -205,7 +205,8 @@ func (s *fixture) lead(op Operation) Outcome {
 	if outcome != nil {
 		return *outcome
 	}
-	request := s.ask(s.ForLog(op))
+	s.Version.OmitLater(&op)
+	request := s.ask(op)
 	s.settle()
 	return s.Confirm(s.outcome(request))
 }

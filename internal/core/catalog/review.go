@@ -202,11 +202,3 @@ func (c *Catalog) Confirm(outcome Outcome) Outcome {
 	}
 	return outcome
 }
-
-// ForLog returns op without what the cluster's version has no field for, and what Trim removes.
-func (c *Catalog) ForLog(op Operation) Operation {
-	if c.Version < version.CarriedCommands {
-		op.Began = nil
-	}
-	return c.Trim(op)
-}

@@ -21,6 +21,9 @@ func (m *Member) propose(command *catalog.Command) bool {
 	if m.replica.MembershipPending(m.duties.membership) || !m.stampTime(&stamped) {
 		return false
 	}
+	if command.Submit != nil || command.Membership != nil { // They hold what operators sent, who know nothing of the version.
+		m.catalog.Version.OmitLater(&stamped)
+	}
 	if command.NamesSuccessors() {
 		stamped.Degraded = m.DegradedServers()
 		stamped.Busy = m.servers().BusyServers(stamped.Degraded)
