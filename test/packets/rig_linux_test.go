@@ -39,11 +39,13 @@ type host byte
 func (h host) address() string { return fmt.Sprintf("10.1.0.%d:7001", h) }
 func (h host) listen() string  { return fmt.Sprintf("10.0.0.%d:7001", h) }
 
-// weather is what the network does. No packet overtakes another on its path.
+// weather is what the network does. No packet overtakes another on its path, except by jitter.
 type weather struct {
 	delay time.Duration
 	// storeDelay is added between the servers and the store's members.
 	storeDelay time.Duration
+	// memberJitter is the longest of the random delays that are added between members.
+	memberJitter time.Duration
 
 	loss float64
 }
@@ -149,10 +151,14 @@ func (r *rig) relay() {
 				continue
 			}
 			buffer[13], buffer[17] = buffer[17], buffer[13]
-			if w.storeDelay > 0 && (serverToMember(from, to) || serverToMember(to, from)) {
-				storeLine <- held{slices.Clone(buffer[:n]), time.Now().Add(w.delay + w.storeDelay)}
-			} else {
-				line <- held{slices.Clone(buffer[:n]), time.Now().Add(w.delay)}
+			data, betweenMembers := slices.Clone(buffer[:n]), slices.Contains(r.members, host(from)) && slices.Contains(r.members, host(to))
+			switch {
+			case w.storeDelay > 0 && (serverToMember(from, to) || serverToMember(to, from)):
+				storeLine <- held{data, time.Now().Add(w.delay + w.storeDelay)}
+			case w.memberJitter > 0 && betweenMembers:
+				time.AfterFunc(w.delay+rand.N(w.memberJitter), func() { tun.Write(data) })
+			default:
+				line <- held{data, time.Now().Add(w.delay)}
 			}
 		}
 	}()

@@ -172,3 +172,24 @@ func TestLateAQuietCallerGetsRoundAHiddenPrimary(t *testing.T) {
 		cancel()
 	}
 }
+
+// The member falls silent just before the clients' first lookup, while it holds none of their polls.
+func TestLateAMemberFallsSilentSoonAfterAServerIsLost(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // Whether a client is late depends on the phase of its poll.
+	for _, after := range []time.Duration{2800 * time.Millisecond, 3100 * time.Millisecond, 3400 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) {
+			t.Parallel()
+			r := startIdle(t, cluster.Config{Network: true, Lease: 500 * time.Millisecond})
+			r.stagger = 3 * time.Second / time.Duration(len(r.served))
+			r.load()
+			time.Sleep(11 * time.Second)
+			member, server := r.clientsMember().Address, r.primary(1).Address
+			r.Network().Cut([]string{server}, r.Network().Others(server))
+			time.AfterFunc(after, func() { r.Network().Cut([]string{cluster.Clients}, []string{member}) })
+			longest := r.longestGap(17 * time.Second)
+			if t.Logf("the longest gap was %v", longest); longest > promise {
+				t.Fail()
+			}
+		})
+	}
+}

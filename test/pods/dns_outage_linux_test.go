@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/faulty"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // owes fails the test unless a client is served within the promise, counted from now.
@@ -117,4 +118,26 @@ func TestCommandsWorkThoughOneNameServerIsSilent(t *testing.T) {
 	r.silenceFirstNameServer()
 	r.operate("status")
 	r.operate("tenant", "create", "1000")
+}
+
+// The group's servers are replaced by one that the client has never looked up. The cluster's processes know its IP.
+func TestLateAClientReachesANewServerWhileDNSIsDown(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It is slow.
+	r := start(t, false)
+	if r == nil {
+		return
+	}
+	const newcomer = "server-3"
+	r.operate("balancer", "pause")
+	r.ips[newcomer] = r.newIP()
+	r.expireDNS()
+	r.startPod(newcomer)
+	r.awaitReady(newcomer)
+	r.cached.Store(&map[string]netip.Addr{})
+	for _, pod := range servers {
+		r.stopPod(pod)
+	}
+	r.owes(r.client, "the old servers left, with DNS down")
+	r.expireDNS()
+	r.owes(r.client, "DNS returned")
 }

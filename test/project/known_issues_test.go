@@ -75,3 +75,16 @@ func TestTheKnownIssuesNameJustTheTestsThatAreExpectedToFail(t *testing.T) {
 	document := rig.ReadFile(t, "../../docs/known-issues.md")
 	expectSame(t, marked, "marked as a known bug", captured(quotedTest, document), "named in the known issues")
 }
+
+// withoutATest lists the known issues that no test shows. Each entry says so, and how the bug is known.
+var withoutATest = []string{"J22", "J33", "O116", "P272", "P285"}
+
+func TestEveryKnownIssueNamesATest(t *testing.T) {
+	var lacking []string
+	for _, entry := range issueEntry.FindAllStringSubmatch(rig.ReadFile(t, "../../docs/known-issues.md"), -1) {
+		if !quotedTest.MatchString(entry[0]) {
+			lacking = append(lacking, entry[1])
+		}
+	}
+	expectSame(t, lacking, "without a test", withoutATest, "listed in withoutATest")
+}

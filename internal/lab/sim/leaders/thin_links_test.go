@@ -1,0 +1,93 @@
+package leaders
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+// narrowLinks makes each connection between members carry so many bytes a second. A message waits for those before it, to the
+// nearest 16 ms and for 16 s at most.
+func narrowLinks(s scene.Scenario, rate time.Duration) {
+	const least, most = 16 * sim.Milli, 8192 * sim.Milli
+	for _, from := range s.Members {
+		for _, to := range s.Members {
+			var idleAt, wait time.Duration
+			for lag := least; lag <= most; lag *= 2 { // Each lag is one binary digit of the wait.
+				s.Disturb([]*sim.Machine{from}, []*sim.Machine{to}, sim.Noise{Lag: lag, Only: func(m *msg.Message) bool {
+					if lag == least && onALink(m) {
+						idleAt = max(idleAt, s.Now()) + time.Duration(len(m.Encode()))*time.Second/rate
+						wait = min(idleAt-s.Now(), 2*most-least)
+					}
+					return onALink(m) && wait/lag%2 == 1
+				}})
+			}
+		}
+	}
+}
+
+// lossyRate is about what TCP CUBIC carries at round trips of 50 ms and a loss of 2%, in bytes a second.
+const lossyRate = 250_000
+
+func createRandom(s scene.Scenario, count int) catalog.Operation {
+	tenants := make([]ids.TenantID, count)
+	for i := range tenants {
+		tenants[i] = ids.TenantID(s.Rand.Int64())
+	}
+	slices.Sort(tenants)
+	return scene.Create(tenants...)
+}
+
+func TestFailoverIsInTimeThoughALargeCommandCrossesThinLinks(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, large bool) {
+		count := 100
+		if large {
+			knownbug.OnlyOnRequest(t) // It is slow.
+			count = 100_000
+		}
+		s := scene.NewScenario(t, scene.WithMembers(6), scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.CompactBytes = 0 })
+		narrowLinks(s, lossyRate)
+		s.Disturb(s.Machines, s.Machines, sim.Noise{Lag: sim.TolerableDelay})
+		s.Run(5 * time.Second)
+		leader, call := s.Leader(), new(sim.Call)
+		s.After(2*time.Second, func() {
+			leader.PowerOff()
+			s.Primary(2).PowerOff()
+			call = s.Clients[0].Call(2, 1, sim.RecoveryLimit)
+		})
+		s.Try(12*time.Second, createRandom(s, count))
+		s.Run(13 * time.Second)
+		s.Expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+	})
+}
+
+// One member of four is down, so the restart needs the one whose disk is empty.
+func TestRestartIsInTimeThoughALargeLogCrossesThinLinks(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, large bool) {
+		count := 100
+		if large {
+			knownbug.OnlyOnRequest(t) // It is slow.
+			count = 100_000
+		}
+		s := scene.NewScenario(t, func(s *sim.Setup) { s.CompactBytes = 0 })
+		for range 5 {
+			s.Perform(createRandom(s, count))
+		}
+		s.Run(time.Second)
+		narrowLinks(s, lossyRate)
+		followers := s.Followers()
+		followers[0].PowerOff()
+		followers[1].SwapDisk(nil)
+		followers[1].Start()
+		s.Run(time.Second)
+		s.Served()
+	})
+}

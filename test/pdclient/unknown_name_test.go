@@ -1,0 +1,21 @@
+package pdclient
+
+import (
+	"testing"
+	"time"
+
+	pd "github.com/tikv/pd/client"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+func TestConstructorWithDefaultOptionsSoonRefusesAnUnknownKeyspace(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It is slow.
+	r := startIdle(t, cluster.Config{Lease: time.Second})
+	began := time.Now()
+	_, err := pd.NewClientWithAPIContext(r.within(2*promise), pd.NewAPIContextV2("999999"), r.Store(), pd.SecurityOption{})
+	if took := time.Since(began); err == nil || took > promise {
+		t.Errorf("the constructor returned %v after %v", err, took)
+	}
+}
