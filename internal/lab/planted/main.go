@@ -44,9 +44,10 @@ var (
 	// off because it plants nothing, and you need not turn it on. See journal/decisions/siblings.md.
 	hunt = flag.Bool("hunt", false, "run the seeds given as arguments on the cores as they were built, and print the first failure")
 
-	by   = flag.String("by", "", `plant only the bugs that the simulator's "seeds" must catch, or its "scenarios", or other "tests"`)
-	only = flag.String("name", "", "plant only the bug of exactly this name")
-	list = flag.Bool("list", false, "plant nothing, and print what must catch each bug, a tab, and its name")
+	by    = flag.String("by", "", `plant only the bugs that the simulator's "seeds" must catch, or its "scenarios", or other "tests"`)
+	only  = flag.String("name", "", "plant only the bug of exactly this name")
+	list  = flag.Bool("list", false, "plant nothing, and print what must catch each bug, a tab, and its name")
+	cache = flag.String("cache", "", "a build cache that several runs share, and the caller removes; by default, a temporary one")
 	// -v shows that a test fails for the right reason; there is nothing to measure. It is off because it is long. Turn
 	// it on after you plant a bug. See journal/decisions/shell-bugs.md.
 	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
@@ -82,6 +83,11 @@ func plantAll() error {
 		}
 		return nil
 	}
+	remove, err := useOwnCache(*cache)
+	if err != nil {
+		return err
+	}
+	defer remove()
 	var tested, seeded errgroup.Group
 	tested.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerTest))
 	tested.Go(func() error { return passWithoutBugs(chosen) })

@@ -44,8 +44,6 @@ func (s *suite) furtherChecks() []queue.Job {
 		s.shell("lint the outside check's builds", 2, "test/outside/run -list"),
 		fillers(s.shell("seeds full size", 1, "go run ./cmd/tso-lab sim --seed 3 --servers 60 --groups 2000 --tenants 40000 --clients 200")),
 		s.shell("seeds 1 to 2000", queue.AllCores, "go run ./cmd/tso-lab sim --seed 1 --count 2000"),
-		// Nobody knows which bug will take thousands of seeds, so these searches share the machine among themselves.
-		s.shell("planted-seeds", queue.AllCores, "go run ./internal/lab/planted -by seeds"),
 		s.models(),
 		s.plantedBugs(),
 	)
@@ -61,14 +59,18 @@ func (s *suite) models() []queue.Job {
 	})
 }
 
-// plantedBugs leads to a job for each bug that names the tests which must catch it.
+// plantedBugs leads to a job for each bug that names the tests which must catch it, and one for all the rest. They share a
+// build cache, which is removed with the suite's other builds.
 func (s *suite) plantedBugs() []queue.Job {
-	planted := filepath.Join(s.builds, "planted")
-	list := queue.Job{Args: []string{"sh", "-c", `go build -o "$0" ./internal/lab/planted && "$0" -list`, planted}, Dir: s.root, Cores: coresToCompile}
-	return s.prepare("the list of planted bugs", list, func(bugs string) (jobs []queue.Job) {
+	planted, cache := filepath.Join(s.builds, "planted"), filepath.Join(s.builds, "planted-cache")
+	const fillAndList = `export GOCACHE="$1" && go build ./... && go build -o "$0" ./internal/lab/planted && "$0" -list`
+	list := queue.Job{Args: []string{"sh", "-c", fillAndList, planted, cache}, Dir: s.root, Cores: coresToCompile}
+	return s.prepare("the list of planted bugs", list, func(bugs string) []queue.Job {
+		// Nobody knows which bug will take thousands of seeds, so these searches share the machine among themselves.
+		jobs := s.check("planted-seeds", queue.Job{Args: []string{planted, "-cache", cache, "-by", "seeds"}, Dir: s.root, Cores: queue.AllCores})
 		for line := range strings.Lines(bugs) {
 			catcher, bug, _ := strings.Cut(strings.TrimSpace(line), "\t")
-			job := queue.Job{Args: []string{planted, "-by", catcher, "-name", bug}, Dir: s.root, Cores: 1}
+			job := queue.Job{Args: []string{planted, "-cache", cache, "-by", catcher, "-name", bug}, Dir: s.root, Cores: 1}
 			switch catcher {
 			case "scenarios":
 				jobs = append(jobs, fillers(s.check("planted-scenarios "+bug, job))...)
