@@ -631,6 +631,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The lab's cuts missed a member's forwarder, and never halved the store](bugs/cuts-missed-the-forwarder.md)
 - [A test assumed that its machine never stalls](bugs/test-assumed-no-stall.md)
 - [Scenarios that still fail under some seeds](decisions/scenarios-that-fail-by-chance.md) (**open**)
+- [CI filled the disk](bugs/ci-filled-the-disk.md)
 
 ## Words that have changed
 

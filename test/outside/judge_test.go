@@ -128,12 +128,13 @@ func TestCommandsAccountOfItsTenantIsJudgedUnlessAnEarlierOneMayHaveChangedIt(t 
 // Go would let this module import the project's internal packages, since its path lies under the project's.
 func TestCheckUsesOnlyWhatAUserCan(t *testing.T) {
 	const project = "github.com/ledgerline/tso"
+	public := []string{project + "/admin", project + "/clients/safepd"}
 	here, err := build.ImportDir(".", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, imported := range slices.Concat(here.Imports, here.TestImports) {
-		if strings.HasPrefix(imported, project+"/") && !strings.HasPrefix(imported, project+"/proto/") && imported != project+"/admin" {
+		if strings.HasPrefix(imported, project+"/") && !strings.HasPrefix(imported, project+"/proto/") && !slices.Contains(public, imported) {
 			t.Errorf("the check imports %s; a bug there could hide itself", imported)
 		}
 	}
