@@ -45,6 +45,8 @@ func (r *Replica) tickJoin() {
 		r.join(committing[r.start.joins%len(committing)], r.start.nonce)
 	} else if partner, _ := r.partnerToCopy(); partner != nil {
 		r.join(partner, 0)
+	} else if holder := r.holderOfLogToCompare(); holder != nil {
+		r.join(holder, 0)
 	}
 }
 
@@ -158,6 +160,7 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 			r.latest = c.Membership // This member's disk was of a lost era: see ofLostEra.
 		}
 	default:
+		r.compareWith(image, c)
 		r.copyPartner(image, c)
 		return
 	}

@@ -88,6 +88,31 @@ func (r *Replica) keepsLogFrom(image raftlog.Image, c *catalog.Catalog) bool {
 	return r.hearsay.Prefers(r.catalogForMarks(r.log.LastSaved()), theirs)
 }
 
+// holderOfLogToCompare returns a member whose log has been through a restart without this member's, or nil. A waiting member
+// asks for that log at once, so that it can object while the others still listen for witnesses.
+func (r *Replica) holderOfLogToCompare() *peers.Peer {
+	holder := r.holderOfLogAfter(r.ownLog())
+	if holder == nil || len(r.catalog.Groups) == 0 || r.refuses(holder.Heartbeat.Last) {
+		return nil
+	}
+	if ids.EraOf(holder.Heartbeat.Committed.Term) <= max(r.catalog.Era, r.hearsay.compared) {
+		return nil
+	}
+	return holder
+}
+
+// compareWith objects to such a log, if it lacks an advance.
+func (r *Replica) compareWith(image raftlog.Image, c *catalog.Catalog) {
+	era := ids.EraOf(c.Applied.Term)
+	if era <= r.catalog.Era { // It may be a late copy of this member's own past.
+		return
+	}
+	objects := r.hasAdvanceBeyond(c) && r.keepsLogFrom(image, c)
+	if !objects {
+		r.hearsay.compared = max(r.hearsay.compared, era)
+	}
+}
+
 // objectToSnapshot halts the store if a snapshot that Raft has taken lacks an advance. The log that had it is set aside by now.
 func (r *Replica) objectToSnapshot(next *catalog.Catalog) {
 	if r.provesLossIn(next) && r.hasAdvanceBeyond(next) {

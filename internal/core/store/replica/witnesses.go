@@ -20,8 +20,9 @@ type hearsay struct {
 	shared  clock.Instant // When it last told them of a loss.
 
 	// See only_copy.go.
-	whole wholeLog
-	kept  keptLog
+	whole    wholeLog
+	kept     keptLog
+	compared ids.Era // Of the latest log that this member has compared with its own while it waited.
 }
 
 // Hear records a testimony. It may also send a heartbeat to the members that the testimony names. They answer with their

@@ -143,3 +143,22 @@ func TestOldDisksThatEndWithTheLastCommandNeedNoOperator(t *testing.T) {
 	s.PowerOn(s.Members...)
 	s.ExpectStillAbove(before, s.Clients[0])
 }
+
+// The member's new process must object before the others have elected a leader.
+func TestStoreThatAMembersLogHasHaltedServesNothingWhenAllStartAgain(t *testing.T) {
+	inFourAndSix(t, func(s scene.Story) {
+		good := s.Members[len(s.Members)-1]
+		loseAnAdvance(s, s.Members[:len(s.Members)-1])
+		good.Start()
+		for range 5 {
+			s.Run(time.Second)
+			expectHalted(s, proved)
+			scene.Each(s.Members, (*sim.Machine).Kill)
+			good.Start()
+			s.Run(time.Second)
+			scene.Each(s.Members[:len(s.Members)-1], (*sim.Machine).Start)
+			served := s.Await(sim.RecoveryLimit, func() bool { return s.Members[0].Member().Serving() })
+			s.Expect(!served, "the store serves again")
+		}
+	})
+}
