@@ -95,3 +95,16 @@ func TestRestoreBesideAnUnreachableOldClusterSendsNoTimestampBack(t *testing.T) 
 	before := next.Get(1)
 	old.GetsAbove(before)
 }
+
+func TestADrillGivesNothingToACallerThatDoesNotNameIt(t *testing.T) {
+	if knownbug.Expect(t, `the drill gave`) {
+		return
+	}
+	live := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	live.Operate("init --groups 3 --tenants 9")
+	drill.Operate("restore %s --drill --advanced-to none", live.TakeBackup())
+	if said, err := drill.Run(rig.Deadline(t, rig.Patience), "get", "1", "--timeout", "10s"); err == nil {
+		t.Errorf("the drill gave %s", said)
+	}
+}
