@@ -93,7 +93,7 @@ func (l *Leader) Toward(op catalog.Operation) Step {
 	case step.Propose == nil && current.Replacing != l.Replacing: // Otherwise the leader might finish it while op waits.
 		return Step{Propose: &current}
 	case step.Propose != nil && op.Replacement != "":
-		step.Propose.Replacing = catalog.Replacement{Old: op.Server, New: op.Replacement}
+		step.Propose.Replacing = recordOf(op, &current)
 	}
 	return step
 }

@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
@@ -15,7 +16,17 @@ import (
 
 // is reports whether op is the replacement r, and no later command has called that off.
 func is(r catalog.Replacement, op catalog.Operation) bool {
-	return r == catalog.Replacement{Old: op.Server, New: op.Replacement}
+	return r.Old == op.Server && r.New == op.Replacement && !r.CalledOff
+}
+
+func recordOf(op catalog.Operation, current *catalog.Membership) catalog.Replacement {
+	r := catalog.Replacement{Old: op.Server, New: op.Replacement}
+	for i, member := range current.Members {
+		if member != r.Old && slices.Contains(op.Members, member) {
+			r.Destroyed[i] = member
+		}
+	}
+	return r
 }
 
 // callsOff reports whether a change of members would undo a part of the latest replacement, or asks for only one half of it
@@ -29,7 +40,7 @@ func callsOff(op catalog.Operation, current *catalog.Membership) bool {
 
 // RestOf returns the change that finishes a replacement, if that is half done.
 func RestOf(r catalog.Replacement, current *catalog.Membership) (rest catalog.Operation, halfDone bool) {
-	destroyed := []ids.Address{r.Old}
+	destroyed := append(slices.DeleteFunc(r.Destroyed[:], func(a ids.Address) bool { return a == "" }), r.Old)
 	switch {
 	case r.Old == "" || r.CalledOff:
 	case current.Has(r.New) && current.Follows(r.Old):
@@ -66,4 +77,15 @@ func CheckReplacement(op catalog.Operation, latest catalog.Replacement, current 
 		return refuse(fmt.Sprintf("to call that off, run `tso member remove %s`", latest.New), "another command is putting, or has put, %s in the place of %s", latest.New, latest.Old)
 	}
 	return nil
+}
+
+// CheckAddition refuses to confirm a member that the leader is about to remove, to finish a replacement.
+func CheckAddition(op catalog.Operation, latest catalog.Replacement, current *catalog.Membership) *catalog.Error {
+	if _, halfDone := RestOf(latest, current); !halfDone || op.Server != latest.Old || !current.Has(op.Server) {
+		return nil
+	}
+	return &catalog.Error{
+		Problem: fmt.Sprintf("%s is being replaced by %s", latest.Old, latest.New),
+		Next:    fmt.Sprintf("to call that off, run `tso member remove %s`", latest.New),
+	}
 }

@@ -238,3 +238,28 @@ func TestOnlyOneOfTwoReplacementsFillsAVacantSeat(t *testing.T) {
 		s.Expect(len(s.Members) == 4 && (first.result == "done") != (second.result == "done"), "the store has %v after %v%v", s.Members, first, second)
 	})
 }
+
+func TestAdditionOfAMemberThatIsHalfReplacedIsRefused(t *testing.T) {
+	atVersions(t, func(s scene.Scenario) {
+		replace := &swap{old: s.Follower().Address, newcomer: s.NewMember().Address}
+		replace.give(s, 20*time.Second)
+		s.Until("both count", func() bool { return len(s.Catalog().Membership.Members) == 5 })
+		add := &swap{newcomer: replace.old}
+		add.give(s, 20*time.Second)
+		untilAllEnd(s, replace, add)
+		s.Expect(replace.result == "done" && add.result != "done" && len(s.Members) == 4, "the store has %v after %v%v", s.Members, replace, add)
+	})
+}
+
+func TestStoreFinishesAReplacementBesideADestroyedMember(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithMembers(6))
+	lost, newcomer := s.Followers()[:2], s.NewMember()
+	scene.Each(lost, (*sim.Machine).PowerOff)
+	replace := scene.RemoveDead(lost[0])
+	replace.Replacement, replace.Members = newcomer.Address, []ids.Address{lost[0].Address, lost[1].Address}
+	for end := s.Now() + sim.RecoveryLimit; len(s.Catalog().Membership.Members) == 6 && s.Now() < end; {
+		s.Try(1, replace)
+	}
+	s.Run(5 * time.Second)
+	s.Expect(s.Catalog().Membership.Has(newcomer.Address), "the store has %+v", s.Catalog().Membership)
+}
