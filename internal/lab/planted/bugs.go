@@ -122,7 +122,7 @@ var bugs = []bug{
 	plant("empty disks form a cluster though servers remember one", "core/store/witness/testimony.go",
 		"(s.Cluster == 0 || s.Serving)", "s.Serving"),
 	plant("a new cluster takes an init though servers remember another", "core/store/submit.go",
-		"m.refuseIfRemembered(op); err != nil", "m.refuseIfRemembered(op); false").
+		"m.refuseIfRecollected(op)); err != nil", "m.refuseIfRecollected(op)); false").
 		caughtBy(simulator+"recovery", "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
 	plant("a store without groups calls tenants unknown", "core/store/requests.go",
 		" || len(m.catalog.Groups) == 0:", ":").
