@@ -470,6 +470,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Two removals of running servers got no refusal](bugs/removals-shared-a-timer.md)
 - [An odd store could be finalized from version 3](bugs/odd-store-finalized.md)
 - [Commands that came at once stopped every member of the last release](bugs/later-field-in-a-shared-entry.md)
+- [A replacement that was half done removed a confirmed member, or never ended](bugs/half-done-replacement.md)
+- [A space before a comma gave a command more to act on](bugs/space-before-a-comma.md)
+- [A renewal emptied a list of revocations that it could not read](bugs/damaged-revocations-replaced.md)
+- [A refused revocation had revoked a key](bugs/revocation-refused-halfway.md)
 - [A create was refused after it had taken effect](bugs/refused-create-took-effect.md)
 - [A stale status denied a tenant that exists](bugs/stale-status-denied-a-tenant.md)
 - [`tso upgrade finalize` raised the version, and said that it had not](bugs/change-worded-from-a-stale-status.md)

@@ -44,9 +44,10 @@ func (v *listValue[Item]) wasCut() bool { return v.cut }
 
 // refuseCutLists catches "--store A, B, C", of which the shell makes a list of one and two arguments for the command to act on.
 func refuseCutLists(cmd *cobra.Command, args []string) (err error) {
+	goesOn := slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, ",") })
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		list, isList := flag.Value.(interface{ wasCut() bool })
-		if isList && list.wasCut() && len(args) > 0 {
+		if isList && (list.wasCut() && len(args) > 0 || goesOn) {
 			err = fmt.Errorf("the list of --%s ends in a comma, so the rest of it would be taken for arguments\n"+
 				"write it without spaces, or put it in quotes", flag.Name)
 		}

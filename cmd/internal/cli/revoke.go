@@ -101,9 +101,14 @@ func howToRepeat(what string, chosen []trust.Certificate) string {
 	return "\nthe name would revoke a new key too, so to repeat the command, run it once with each of these key IDs: " + strings.Join(keys, " ")
 }
 
-// revoke has the store revoke each key until one fails, and returns those that it confirmed. The newest goes first. It is
-// the one in use, so if the store refuses any, it does so before anything has changed.
+// revoke has the store revoke each key until one fails, and returns those that it confirmed. The newest goes first. Any
+// may be the one in use, so a dry run of them all finds a refusal before anything has changed.
 func (r revocation) revoke(ctx context.Context, store admin.Client, chosen []trust.Certificate) (confirmed []trust.Certificate, _ error) {
+	if len(chosen) > 1 && !r.dryRun {
+		if _, err := (revocation{dryRun: true}).revoke(ctx, store, chosen); err != nil {
+			return nil, err
+		}
+	}
 	for _, c := range slices.Backward(chosen) {
 		operation := &tsov1.ChangeRequest_RevokeCertificate{RevokeCertificate: &tsov1.RevokeCertificate{Der: c.X509.Raw}}
 		if _, err := store.Change(ctx, &tsov1.ChangeRequest{Operation: operation, DryRun: r.dryRun}); err != nil {

@@ -56,3 +56,13 @@ func TestAHolderKeepsRevocationsThatTheRegisterHasLost(t *testing.T) {
 		t.Errorf("after a renewal the holder lists %d revoked certificates, and %v; want one", len(held), err)
 	}
 }
+
+func TestARenewalLeavesAHoldersDamagedRevocationsAlone(t *testing.T) {
+	register, app := Register(t.TempDir()), Identity{Role: Client, Name: "app"}
+	issue(assert.Must(OpenAuthority(string(register))), app)
+	path, damaged := filepath.Join(register.dirOf(app), RevokedFile), "-----BEGIN CERTIFICATE-----\nMIIB"
+	assert.NoError(os.WriteFile(path, []byte(damaged), 0o644))
+	if err := register.copyRevokedTo(app); err == nil || string(assert.Must(os.ReadFile(path))) != damaged {
+		t.Errorf("the file was replaced, with the error %v", err)
+	}
+}
