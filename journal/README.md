@@ -295,6 +295,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 ### Full, slow and failing disks
 
 - [Members confirmed commands into deleted files](bugs/saves-into-deleted-files.md)
+- [Keeping and mending logs took a member's room, and displaced a true log](bugs/kept-logs-did-harm.md)
 - [A full volume failed saves, though the member had taken its room](bugs/room-had-two-owners.md)
 - [A server never tried a failed save of its file again](bugs/server-file-not-retried.md)
 - [A record whose sync had failed could be read by the next process](bugs/failed-sync-left-its-record.md)

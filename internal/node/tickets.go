@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -90,8 +89,8 @@ func (n *memberNode) saveSecrets(ctx context.Context, path string) {
 	}
 	for failing := false; path != "" && ctx.Err() == nil; {
 		changed, err := n.keyring.SaveIfChanged(write)
-		if found, _ := os.ReadFile(path); err == nil && latest != nil && !bytes.Equal(found, latest) && n.saving() {
-			err = write(latest) // Something has deleted or changed it.
+		if found, _ := os.ReadFile(path); err == nil && len(latest) > 0 && len(found) == 0 && n.saving() {
+			err = write(latest) // Something has deleted it. Other contents may be another member's.
 		}
 		if err != nil && !failing {
 			n.log.Warn("cannot save the tickets' secrets; this member will keep trying", "reason", err)

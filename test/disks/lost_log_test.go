@@ -70,3 +70,26 @@ func TestMemberThatRunsAlonePutsItsFilesBack(t *testing.T) {
 	}
 	r.Restart(r.Members()...)
 }
+
+// The members start on bare mount points, and form an empty cluster there.
+func TestVolumesThatAppearAfterTheirMembersStartedKeepTheirLogs(t *testing.T) {
+	r := rig.Start(t, rig.Shape{Idle: true})
+	all := slices.Concat(r.Members(), r.Servers())
+	rig.KillAll(all)
+	for _, p := range r.Members() {
+		r.Must(errors.Join(os.Rename(p.DataDir, p.DataDir+".volume"), os.Symlink(t.TempDir(), p.DataDir), p.Start()))
+	}
+	for _, p := range r.Members() {
+		r.Must(p.WaitReady(rig.Deadline(t, rig.Patience)))
+	}
+	for _, p := range r.Members() {
+		r.Must(errors.Join(os.Symlink(p.DataDir+".volume", p.DataDir+".link"), os.Rename(p.DataDir+".link", p.DataDir)))
+		rig.AwaitLog(t, p, "deleted, moved or replaced; this member has locked it again")
+	}
+	for _, p := range r.Members() {
+		rig.AwaitLog(t, p, "restart this member to use that log")
+	}
+	rig.KillAll(r.Members())
+	r.Restart(all...)
+	r.ServesAll()
+}

@@ -25,9 +25,19 @@ type Write struct {
 	// Compacts says that the write leaves the log as it was, apart from the entries that its Snapshot replaces. So nothing need wait
 	// until it is saved.
 	Compacts bool
-	// SetsAside says that the log which the Snapshot replaces may be the only copy of some commands, and must be kept.
-	SetsAside bool
+	// SetsAside says whether the log which the Snapshot replaces must be kept.
+	SetsAside Keeping
 }
+
+// Keeping says for how long a log that is replaced is kept.
+type Keeping int
+
+// The kinds of Keeping, weakest first.
+const (
+	NotKept       Keeping = iota
+	KeptWhileRoom         // Nothing shows that the log has more than its successor, so it is not worth a member that cannot save.
+	KeptForGood           // The log is the only known copy of something.
+)
 
 // WithData returns the write with its Snapshot's data in place.
 func (w Write) WithData() Write {
@@ -53,7 +63,7 @@ func Sum(writes ...Write) (sum Write) {
 // Start from a zero Write: w must own its slice of entries.
 func (w *Write) absorb(next Write) {
 	w.Padding += next.Padding
-	w.SetsAside = w.SetsAside || next.SetsAside
+	w.SetsAside = max(w.SetsAside, next.SetsAside)
 	if next.Snapshot != nil {
 		w.Snapshot, w.Data, w.DataBytes, w.Entries = next.Snapshot, next.Data, next.DataBytes, nil
 	}

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/durable"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // A write and a sync succeed on a file that has been deleted, replaced or hidden by a mount, and on one that has been overwritten.
@@ -65,12 +68,47 @@ func (d *Disk) nothingToKeep() bool {
 	return found.Mode().IsRegular() && found.Size() == 0 || os.SameFile(found, kept)
 }
 
+// replaceable returns the sound log that has the log's name, if any, or why that must stay there.
+func (d *Disk) replaceable() (raftlog.Image, error) {
+	data, _ := os.ReadFile(d.path(logName))
+	found, _, err := raftlog.Decode(data)
+	switch {
+	case errors.Is(err, raftlog.ErrVersion):
+		return found, err
+	case found.Snapshot == nil:
+		return found, nil
+	}
+	return found, d.MayReplace(found)
+}
+
+// keepFound keeps what has taken the log's place, before w replaces it. As a rule that is the log itself, damaged or older.
+func (d *Disk) keepFound(w raftlog.Write) error {
+	found, err := d.replaceable()
+	if err != nil {
+		return err
+	}
+	keeping := max(w.SetsAside, raftlog.KeptWhileRoom)
+	// Within an era a later log has all that an earlier one has committed.
+	theirs, ours := storage.LastOf(found), storage.LastOf(raftlog.Image(w))
+	if found.Snapshot != nil && (ids.EraOf(theirs.Term) != ids.EraOf(ours.Term) || ours.Before(theirs)) {
+		keeping = raftlog.KeptForGood
+	}
+	return d.keep(keeping, "something else has put in this member's place, or changed")
+}
+
 // keep saves whatever has the log's name from being replaced, since it may be the only copy of something. It goes to a new
-// directory, which `tso backup --from-data` can read, and which no member touches again.
-func (d *Disk) keep(why string) error {
+// directory, which `tso backup --from-data` can read.
+func (d *Disk) keep(keeping raftlog.Keeping, why string) error {
 	if !d.nothingToKeep() {
-		dir := d.path(keptPrefix + timeInName())
-		if err := os.Mkdir(dir, 0o700); err != nil {
+		dir, say := d.path(keptPrefix+timeInName()), d.log.Error
+		if keeping == raftlog.KeptWhileRoom {
+			dir, say = dir+unsureSuffix, d.log.Warn
+		}
+		switch err := os.Mkdir(dir, 0o700); {
+		case lacksRoom(err) && keeping == raftlog.KeptWhileRoom:
+			say("the volume has no room to keep a log that " + why)
+			return nil
+		case err != nil:
 			return err
 		}
 		path := filepath.Join(dir, logName)
@@ -80,7 +118,7 @@ func (d *Disk) keep(why string) error {
 			}
 		}
 		d.kept, d.keptUnsynced = path, true
-		d.log.Error("keeping a log that "+why+"; read it with `tso backup FILE --from-data DIRECTORY`, and delete it once it is not needed",
+		say("keeping a log that "+why+"; read it with `tso backup FILE --from-data DIRECTORY`, and delete it once it is not needed",
 			"directory", dir)
 	}
 	if !d.keptUnsynced {

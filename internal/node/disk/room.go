@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"syscall"
 
@@ -59,14 +60,22 @@ func (d *Disk) keepSpare() int64 {
 	return spare.Held
 }
 
-// takeSpare is openSpare, but first gives the spare all the room that can be had. A damaged log yields its own if the volume has
-// no other: it serves only a post-mortem, and the member has a sound log by now. See keepSpare for when to call it.
+// takeSpare is openSpare, but first gives the spare all the room that can be had. If the volume has no other, a damaged log yields
+// its own, or one that is raftlog.KeptWhileRoom: the member has a sound log by now. See keepSpare for when to call it.
 func (d *Disk) takeSpare() (*logFile, error) {
-	if d.file != nil {
-		held := d.keepSpare()
-		damaged, err := os.Stat(d.path(damagedName))
-		if err == nil && d.shortOfRoom && damaged.Size() > held && os.Rename(d.path(damagedName), d.path(spareName)) == nil {
-			d.log.Warn("the volume is full, so the damaged log gives up its room", "file", d.path(damagedName))
+	if d.file == nil {
+		return d.openSpare()
+	}
+	held := d.keepSpare()
+	unsure, _ := fs.Glob(os.DirFS(d.dir), keptPrefix+"*"+unsureSuffix+"/"+logName)
+	for _, name := range append([]string{damagedName}, unsure...) {
+		aside, err := os.Lstat(d.path(name))
+		if err != nil || !d.shortOfRoom || aside.Size() <= held || aside.Sys().(*syscall.Stat_t).Nlink > 1 {
+			continue
+		}
+		if os.Rename(d.path(name), d.path(spareName)) == nil {
+			d.log.Warn("the volume is full, so a log that was set aside gives up its room", "file", d.path(name))
+			held = d.keepSpare()
 		}
 	}
 	return d.openSpare()

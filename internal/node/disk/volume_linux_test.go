@@ -129,3 +129,27 @@ func TestALogThatAMountHasHiddenIsWrittenAnew(t *testing.T) {
 	must(t, m.add(10))
 	expectLog(t, m.Disk, "catalog", m.last)
 }
+
+func TestOnlyALogThatIsKeptForGoodHoldsItsRoomOnAFullVolume(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	for _, keeping := range []raftlog.Keeping{raftlog.NotKept, raftlog.KeptWhileRoom, raftlog.KeptForGood} {
+		v := faulty.NewVolume(t, t.TempDir())
+		m := newMember(t, v.Dir)
+		v.Fill()
+		if keeping == raftlog.NotKept { // Then it is kept because it has been damaged.
+			assert.Must(m.file.WriteAt([]byte("X"), 1))
+		}
+		w := snapshotAt(m.last, "catalog")
+		w.SetsAside = keeping
+		err := m.Save(w)
+		for i := 0; i < 30 && err == nil; i++ {
+			v.Fill()
+			err = m.add(300 << 10)
+		}
+		if forGood := keeping == raftlog.KeptForGood; forGood != (err != nil) || forGood != (len(keptLogs(m.dir)) == 1) {
+			t.Errorf("with keeping %d, %d logs are kept, and the saves end with %v", keeping, len(keptLogs(m.dir)), err)
+		}
+	}
+}

@@ -134,13 +134,22 @@ func (r *Replica) hasAdvanceBeyond(other *catalog.Catalog) bool {
 }
 
 // losesCommands reports whether this member's log must be set aside before another replaces it, which is a catalog and later entries.
-func (r *Replica) losesCommands(c *catalog.Catalog, entries []*pb.Entry) bool {
+func (r *Replica) losesCommands(c *catalog.Catalog, entries []*pb.Entry) raftlog.Keeping {
 	if r.catalog.Cluster != c.Cluster || len(r.catalog.Groups) == 0 {
-		return false
+		return raftlog.NotKept
 	}
 	own := r.catalog
 	if w := r.hearsay.whole; w.from == own && r.hearsay.ProvesCommandsOf(w.catalog) {
 		own = w.catalog
 	}
-	return c.Contains(own) != catalog.Contained && replayWhole(c, entries).Contains(own) != catalog.Contained
+	if c.Contains(own) == catalog.Contained {
+		return raftlog.NotKept
+	}
+	switch replayWhole(c, entries).Contains(own) {
+	case catalog.Contained:
+		return raftlog.NotKept
+	case catalog.Undecided:
+		return raftlog.KeptWhileRoom
+	}
+	return raftlog.KeptForGood
 }
