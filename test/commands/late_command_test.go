@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -65,10 +66,10 @@ func TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne(t *testing.T) {
 	r := rig.Start(t, rig.Shape{Idle: true})
 	r.Operate("tenant create 1000")
 	path, deliver := stallingPath(t, r.Leader().Address)
-	rig.Rejects(t, r.Cluster, "tenant delete 1000 --must-exist --timeout 2s --store "+path, "gave up waiting")
+	rig.Rejects(t, r.Cluster, "tenant delete 1000 --timeout 2s --store "+path, "gave up waiting")
 	r.Operate("tenant create 1000")
 	deliver()
-	rig.Eventually(t, "the late delete is in the history", func() bool { return strings.Contains(r.Operate("events"), "delete existing tenants 1000") })
+	rig.Eventually(t, "the late delete is in the history", func() bool { return strings.Contains(r.Operate("events"), "delete tenants 1000") })
 	r.Operate("tenant limit 1000 --requests 1000") // This waits for any transfer of the tenant.
 	r.Serves(1000)
 }
@@ -124,7 +125,7 @@ func stallingPath(t *testing.T, to string) (address string, deliver func()) {
 			kind, inCall := header[3], held != nil
 			held = append(append(held, header...), body...)
 			switch {
-			case kind == dataFrame && len(body) > emptyRequestBytes:
+			case kind == dataFrame && len(body) > emptyRequestBytes && !isDryRun(body[emptyRequestBytes:]):
 				<-mended
 				member.Write(held)
 				<-t.Context().Done()
@@ -136,4 +137,9 @@ func stallingPath(t *testing.T, to string) (address string, deliver func()) {
 		}
 	}()
 	return listener.Addr().String(), func() { close(mended) }
+}
+
+func isDryRun(message []byte) bool {
+	var request tsov1.ChangeRequest
+	return proto.Unmarshal(message, &request) == nil && request.DryRun
 }

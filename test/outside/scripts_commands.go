@@ -28,7 +28,8 @@ func commandsRace(c *cluster) {
 	says(words("tenant create %d", huge), created, fmt.Sprintf(`"%d"`, huge))
 	says(words("tenant delete %d", huge), func(p printed) []json.RawMessage { return p.Deleted }, fmt.Sprintf(`"%d"`, huge))
 	out, confirmed := c.give(words("tenant delete %d --timeout 20s", never))
-	c.expect(truthful, !confirmed && out.Bound == 0, "the delete of a tenant that never existed succeeded, with the bound %d", out.Bound)
+	c.expect(truthful, !confirmed && out.Bound == 0 && strings.Contains(out.complaint, fmt.Sprint("no record of tenant ", never)),
+		"the delete of a tenant that never existed gave the bound %d, and said %q", out.Bound, out.complaint)
 
 	for round := range 8 {
 		order := []string{"create %d --must-be-new", "delete %d --must-exist"}[round%2]

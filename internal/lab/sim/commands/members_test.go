@@ -263,3 +263,15 @@ func TestStoreFinishesAReplacementBesideADestroyedMember(t *testing.T) {
 	s.Run(5 * time.Second)
 	s.Expect(s.Catalog().Membership.Has(newcomer.Address), "the store has %+v", s.Catalog().Membership)
 }
+
+func TestLeaderRefusesAMistypedReplacement(t *testing.T) {
+	atVersions(t, func(s scene.Scenario) {
+		followers := s.Followers()
+		stranger, member := &swap{old: "mistyped", newcomer: s.NewMember().Address}, &swap{old: followers[0].Address, newcomer: followers[1].Address}
+		stranger.give(s, 20*time.Second)
+		member.give(s, 20*time.Second)
+		untilAllEnd(s, stranger, member)
+		refused := strings.Contains(stranger.result, "nothing was replaced: mistyped is not among") && strings.Contains(member.result, "is a member already")
+		s.Expect(refused && s.Catalog().Membership.Changes == 0, "the store has %v after %v%v", s.Members, stranger, member)
+	})
+}

@@ -30,6 +30,7 @@ func forModelSeeds(t *testing.T, run func(scene.Scenario), changes ...func(*sim.
 // answers are late. It goes round the simulator's own judge of commands, which takes those on one tenant to come in turn.
 func insist(s scene.Scenario, op catalog.Operation, patience time.Duration, then func(*catalog.Outcome)) {
 	op, ended := s.Named(op), false
+	op.Event = &catalog.Event{What: string(op.Kind)} // A retry takes the words of a failure from the history.
 	end := func(outcome *catalog.Outcome) {
 		if !ended {
 			ended = true
@@ -102,7 +103,6 @@ func seenIn(c *catalog.Catalog, server ids.Address) (seen sequential.Seen) {
 
 func operationOf(c sequential.Command, server ids.Address) catalog.Operation {
 	op := catalog.Operation{Kind: c.Kind, Tenants: c.Tenants, Target: c.Target, Rates: catalog.Rates{Requests: c.Limit}, MustChange: c.MustChange, Force: true}
-	op.Event = &catalog.Event{What: string(c.Kind)} // A retry takes the words of a failure from the history.
 	if c.Group != 0 {
 		op.Groups = []ids.GroupID{c.Group}
 	}
