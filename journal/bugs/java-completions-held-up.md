@@ -10,5 +10,9 @@ Date: 2027-01-09. Found by an independent test of the clients (CL5, CL6).
   failure to start another leaves the call queued.
 - **Attacked.** An independent test found that a full heap still ended that thread (NL3). A turn that runs out of memory
   now drops the connection, and loses no call: `TestAJavaClientOutlivesAFullHeap`.
-- **Cost.** One more idle thread for each client.
+- **Attacked again.** That test then failed in 2 runs of 40: under a full heap the JVM may drop frames without running
+  their `finally`, so the thread lost track of its lock. A caller's stack overflow left the lock held too (AA2), and a
+  failed dial leaked its socket (AA3). The lock is now a monitor, which the JVM always frees, and a write counts as torn
+  until it has ended: `TestAJavaClientOutlivesACallersFullStack`. Both tests passed 48 runs of 48.
+- **Cost.** One more idle thread for each client. Calls are written with the lock held.
 - **Tests.** `TestJavaStagesMayWaitForCallsUnderOneLock`, `TestAJavaClientServesOnWhileNoThreadCanBeStarted`.

@@ -77,6 +77,10 @@ func TestAJavaClientOutlivesAFullHeap(t *testing.T) {
 	runScenario(t, "java", "full-heap")
 }
 
+func TestAJavaClientOutlivesACallersFullStack(t *testing.T) {
+	runScenario(t, "java", "full-stack")
+}
+
 // Java 21 is the one release with long support in which a monitor ties a virtual thread to its carrier.
 func TestVirtualThreadsMayCallWithinMonitors(t *testing.T) {
 	rig.LongTest(t)

@@ -94,7 +94,7 @@ final class Threads {
                 hoard = null;
             }
         }
-        return client.nextAsync(1).exceptionallyCompose(e -> client.nextAsync(1)).thenRun(() -> {});
+        return servedAtTheSecondTry(client);
     }
 
     private static void keepCalling(Client client) {
@@ -107,7 +107,34 @@ final class Threads {
         }
     }
 
+    /** Fills the stack, and calls at each depth on the way back, until a call has room. */
+    private static void overflow(Client client) throws Exception {
+        try {
+            overflow(client);
+        } catch (StackOverflowError e) {
+            client.next(1);
+        }
+    }
+
+    private static CompletableFuture<Void> fillStack(Client client) {
+        for (int i = 0; i < 3; i++) {
+            try {
+                overflow(client);
+            } catch (Exception e) {
+                // Only the later calls must succeed.
+            }
+        }
+        return servedAtTheSecondTry(client);
+    }
+
+    private static CompletableFuture<Void> servedAtTheSecondTry(Client client) {
+        return client.nextAsync(1).exceptionallyCompose(e -> client.nextAsync(1)).thenRun(() -> {});
+    }
+
     private static CompletableFuture<Void> begin(Client client, String scenario) throws Exception {
+        if (scenario.equals("full-stack")) {
+            return fillStack(client);
+        }
         if (scenario.equals("full-heap")) {
             return fillHeap(client);
         }

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A client of the timestamp oracle, through the Unix socket of {@code tso agent}.
@@ -97,7 +98,9 @@ public final class Client implements AutoCloseable {
 
     private Timestamp await(Call call) throws TsoException, InterruptedException {
         try {
-            call.ended.await();
+            while (call.ended.getCount() > 0) {
+                call.ended.await(1, TimeUnit.SECONDS); // Another caller may fail halfway through waking this one.
+            }
         } finally {
             connection.wakeCallers(Connection.WAKES_PER_CALLER);
             connection.resume(call);

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The connection to the agent, and its thread. The thread connects, reads answers and ends the calls whose deadlines
@@ -42,13 +41,11 @@ final class Connection {
      * thread goes on waking too, so that none depends on a caller that is slow to run.
      */
     static final int WAKES_PER_CALLER = 2;
-    /** So many tries for the lock take about as long as waking a thread does. */
-    private static final int LOCK_TRIES = 500;
     private static final long ORIGIN = System.nanoTime();
     /** Naming it here initializes its class, which would stay broken if that first happened under a full heap. */
     private static final Kind WHEN_TORN = Kind.DISCONNECTED;
 
-    /** One socket. A writer that is late for its end can harm no later one. */
+    /** One socket. */
     private static final class Link {
         final SocketChannel channel;
         final SelectionKey key;
@@ -56,8 +53,6 @@ final class Connection {
         final long writtenBefore;
         final ByteBuffer input = Frame.newBuffer();
         final ByteBuffer output = Frame.newBuffer();
-        /** Somebody is using {@code output} without the lock. */
-        boolean writing;
         boolean welcomed;
 
         Link(SocketChannel channel, SelectionKey key, long writtenBefore) {
@@ -72,9 +67,11 @@ final class Connection {
     /** Blocking calls that have ended, and whose callers nobody has begun to wake. */
     private final Queue<Call> unwoken = new ConcurrentLinkedQueue<>();
 
-    private final ReentrantLock lock = new ReentrantLock();
-    /** See {@link #acquire}. */
-    private final Object gate = new Object();
+    /**
+     * A monitor, since the JVM frees that however its holder fails, as by a full stack or heap. On Java 21 a virtual thread
+     * also keeps its carrier while it waits for one, and so cannot hold up the rest for want of another.
+     */
+    private final Object lock = new Object();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     /** It only rises, so no two calls of a client ever share an ID. */
     private long lastId;
@@ -90,7 +87,9 @@ final class Connection {
     private int woken;
     /** Nothing is written before this. It is 0 unless calls are gathering. */
     private long gatherUntil;
-    private boolean closing;
+    /** An error has cut a turn or a write short, perhaps in the middle of a frame. Each call is still in one of the lists. */
+    private boolean torn;
+    private volatile boolean closing;
 
     // The rest is the thread's own.
     private long cluster;
@@ -101,8 +100,6 @@ final class Connection {
     private final Completer completer;
     /** The completer has calls queued, and must be tended. */
     private boolean completing;
-    /** A full heap has cut a turn short, perhaps in the middle of a frame. Each call is still in one of the lists. */
-    private boolean torn;
 
     private Connection(UnixDomainSocketAddress address, long cluster) throws IOException {
         this.address = address;
@@ -131,32 +128,8 @@ final class Connection {
         return (nanos + MILLISECOND - 1) / MILLISECOND;
     }
 
-    /**
-     * Takes the lock. Callers that parked for it would each be woken only once the one before had run. A virtual thread
-     * that must park does so within a monitor, where Java 21 leaves it its carrier. Otherwise it might get none again,
-     * since callers that wait within their own monitors can hold them all, and everybody would be queued behind it.
-     */
-    private void acquire() {
-        for (int i = 0; i < LOCK_TRIES; i++) {
-            if (!lock.isLocked() && lock.tryLock()) {
-                return;
-            }
-            Thread.onSpinWait();
-        }
-        synchronized (gate) {
-            try {
-                lock.lock();
-            } catch (OutOfMemoryError e) { // To queue takes memory, and those who call this cannot go on without the lock.
-                while (!lock.tryLock()) {
-                    Thread.yield();
-                }
-            }
-        }
-    }
-
     void begin(Call call) throws TsoException {
-        acquire();
-        try {
+        synchronized (lock) {
             if (closing || calls.size() == MAX_CALLS) {
                 throw new TsoException(closing ? Kind.CLOSED : Kind.TOO_MANY_CALLS);
             }
@@ -166,23 +139,18 @@ final class Connection {
                 wake();
             }
             offerToWrite();
-        } finally {
-            lock.unlock();
         }
     }
 
     /** Notes that a call's caller runs again. An interrupted one does so before the call has ended. */
     void resume(Call call) {
-        acquire();
-        try {
+        synchronized (lock) {
             call.resumed = true;
             if (call.woken) {
                 call.woken = false;
                 gatherUntil = --woken == 0 ? 0 : gatherUntil;
                 offerToWrite();
             }
-        } finally {
-            lock.unlock();
         }
     }
 
@@ -198,23 +166,21 @@ final class Connection {
     }
 
     void close() {
-        acquire();
-        try {
+        synchronized (lock) {
             closing = true;
             wake();
-        } finally {
-            lock.unlock();
         }
     }
 
     private void run() {
-        acquire();
         try (selector) {
             while (!closing) {
                 try {
                     takeTurn();
                 } catch (OutOfMemoryError e) {
-                    torn = true;
+                    synchronized (lock) {
+                        torn = true;
+                    }
                 }
             }
         } catch (IOException e) {
@@ -229,39 +195,84 @@ final class Connection {
     }
 
     private void takeTurn() throws IOException {
-        if (torn) {
-            earliest = 0;
-            disconnect(WHEN_TORN);
-            torn = false;
+        int received = awaitWork() ? receive() : 0;
+        synchronized (lock) {
+            if (received < 0) {
+                disconnect(Kind.DISCONNECTED);
+            } else if (received > 0) {
+                takeInput();
+            }
+            endLateCalls();
         }
-        if (awaitWork()) {
-            read();
-        }
-        endLateCalls();
         deliver();
-        if (wantsConnection() && now() >= nextDial) {
-            dial();
-        }
-        gatherUntil = now() < gatherUntil ? gatherUntil : 0;
-        if (canWrite()) {
-            write(link);
+        synchronized (lock) {
+            if (wantsConnection() && now() >= nextDial) {
+                dial();
+            }
+            gatherUntil = now() < gatherUntil ? gatherUntil : 0;
+            if (canWrite()) {
+                write();
+            }
         }
     }
 
-    /** It releases the lock. */
-    private void endAllCalls() {
+    /** Sleeps until there is work, and returns whether that includes reading. */
+    private boolean awaitWork() throws IOException {
+        long timeoutMillis;
+        synchronized (lock) {
+            if (torn) {
+                earliest = 0;
+                disconnect(WHEN_TORN);
+                torn = false;
+            }
+            timeoutMillis = prepareToSleep();
+        }
+        Thread.interrupted(); // An interrupt would end every later select at once.
+        boolean readable = selector.select(key -> {}, timeoutMillis) > 0 && link.key.isReadable();
+        synchronized (lock) {
+            asleep = false;
+        }
+        return readable;
+    }
+
+    private int receive() {
         try {
+            return link.channel.read(link.input);
+        } catch (IOException e) {
+            return -1;
+        }
+    }
+
+    private void deliver() {
+        synchronized (lock) {
+            countWoken();
+        }
+        for (Call call : ended) {
+            if (call.future != null) {
+                call.ended.countDown();
+                completer.add(call);
+            } else {
+                unwoken.add(call);
+            }
+        }
+        wakeCallers(Integer.MAX_VALUE);
+        for (Call call : ended) {
+            call.ended.countDown(); // The caller that was to wake it may have failed.
+        }
+        ended.clear();
+        completing = completer.tend();
+    }
+
+    private void endAllCalls() {
+        synchronized (lock) {
             closing = true;
             lastWritten = lastId;
             disconnect(Kind.CLOSED);
-            deliver();
-        } finally {
-            lock.unlock();
         }
+        deliver();
     }
 
-    // The methods from here on are called with the lock held. Those that write, sleep, read or deliver release it for
-    // a while.
+    // The methods from here on are called with the lock held.
 
     private void wake() {
         if (asleep) {
@@ -273,15 +284,15 @@ final class Connection {
     /** A caller writes once at most, and leaves the rest to the thread. */
     private void offerToWrite() {
         if (asleep && canWrite()) {
-            write(link);
+            write();
         }
-        if (canWrite()) {
+        if (torn || canWrite()) {
             wake();
         }
     }
 
     private boolean canWrite() {
-        return link != null && !link.writing && gatherUntil == 0
+        return link != null && !torn && gatherUntil == 0
                 && (link.output.position() > 0 || lastWritten < lastId);
     }
 
@@ -301,39 +312,28 @@ final class Connection {
         }
     }
 
-    private void write(Link to) {
-        fill(to.output);
-        to.writing = true;
-        lock.unlock();
+    private void write() {
+        torn = true; // Until it has ended well: a caller may have no stack left for a handler.
+        fill(link.output);
         try {
-            to.channel.write(to.output.flip());
+            link.channel.write(link.output.flip());
         } catch (IOException e) {
-            shutInput(to.channel); // The thread reads the end.
-        } finally {
-            to.output.compact();
-            acquire();
-            to.writing = false;
+            shutInput(link.channel); // The thread reads the end.
         }
+        link.output.compact();
+        torn = false;
     }
 
-    /** Sleeps until there is work, and returns whether that includes reading. */
-    private boolean awaitWork() throws IOException {
+    /** Returns the timeout of the thread's select. */
+    private long prepareToSleep() {
         if (link != null) {
             link.key.interestOps(canWrite() ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
         }
-        long until = Math.min(earliest, wantsConnection() ? nextDial : NEVER);
+        long until = closing ? 0 : Math.min(earliest, wantsConnection() ? nextDial : NEVER);
         until = Math.min(until, gatherUntil != 0 ? gatherUntil : NEVER);
         until = Math.min(until, completing ? now() + MILLISECOND : NEVER);
-        long timeoutMillis = until == NEVER ? 0 : Math.max(1, ceilingMillis(until - now()));
         asleep = true;
-        lock.unlock();
-        try {
-            Thread.interrupted(); // An interrupt would end every later select at once.
-            return selector.select(key -> {}, timeoutMillis) > 0 && link.key.isReadable();
-        } finally {
-            acquire();
-            asleep = false;
-        }
+        return until == NEVER ? 0 : Math.max(1, ceilingMillis(until - now()));
     }
 
     private void dial() {
@@ -350,16 +350,13 @@ final class Connection {
             dialError = null;
         } catch (IOException e) {
             dialError = e;
-            closeQuietly(channel);
+        } finally {
+            closeQuietly(link == null ? channel : null);
         }
     }
 
-    private void read() {
+    private void takeInput() {
         ByteBuffer input = link.input;
-        if (receive(link.channel, input) < 0) {
-            disconnect(Kind.DISCONNECTED);
-            return;
-        }
         input.flip();
         while (input.remaining() >= Frame.SIZE) {
             if (!takeFrame(input)) {
@@ -369,17 +366,6 @@ final class Connection {
             link.welcomed = true;
         }
         input.compact();
-    }
-
-    private int receive(SocketChannel channel, ByteBuffer input) {
-        lock.unlock();
-        try {
-            return channel.read(input);
-        } catch (IOException e) {
-            return -1;
-        } finally {
-            acquire();
-        }
     }
 
     /** Returns false if the frame cannot have come from a working agent. */
@@ -473,28 +459,12 @@ final class Connection {
         ended.add(call);
     }
 
-    private void deliver() {
+    private void countWoken() {
         for (Call call : ended) {
             if (!call.resumed && !call.woken) {
                 call.woken = true;
                 gatherUntil = woken++ == 0 ? now() + GATHER_LIMIT : gatherUntil;
             }
-        }
-        lock.unlock();
-        try {
-            for (Call call : ended) {
-                if (call.future != null) {
-                    call.ended.countDown();
-                    completer.add(call);
-                } else {
-                    unwoken.add(call);
-                }
-            }
-            ended.clear();
-            wakeCallers(Integer.MAX_VALUE);
-            completing = completer.tend();
-        } finally {
-            acquire();
         }
     }
 
