@@ -608,6 +608,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A tenant without a primary stopped the others on its connection](bugs/unserved-group-filled-a-connection.md)
 - [A flood of unknown tenants held up other callers' first calls](bugs/unknown-tenants-held-up-first-calls.md)
 - [A busy agent stayed ready while the whole store was down](bugs/agent-ready-without-a-store.md)
+- [A server at a member's address trapped a Go client](bugs/server-at-a-members-address.md)
+- [An agent refused calls as a long outage ended](bugs/agent-refused-calls-after-an-outage.md)
+- [An agent stayed ready while every server was dead](bugs/agent-ready-without-servers.md)
 - [A move failed calls of TiKV's client, up to a minute later](bugs/pd-move-failed-calls.md)
 - [PARKED could follow the final response on a stream](bugs/parked-after-the-answer.md)
 

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/net/frame"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -109,6 +110,31 @@ func TestAgentIsNotReadyWhileItsServersRunWithoutAStore(t *testing.T) {
 	r.Restart(r.Members()...)
 	r.Must(byHTTP.WaitReady(rig.Deadline(t, rig.Patience)))
 	r.Must(byFrames.WaitReady(rig.Deadline(t, rig.Promise)))
+}
+
+func TestAgentIsNotReadyWhileEveryServerIsDead(t *testing.T) {
+	r := rig.Start(t, rig.Shape{Idle: true})
+	expectUnreadyWithoutServers(t, r, r.RunAgent())
+}
+
+func TestLimitedAgentIsNotReadyWhileEveryServerIsDead(t *testing.T) {
+	if knownbug.Expect(t, `still waiting until /readyz says that there is no primary`) {
+		return
+	}
+	r := rig.Start(t, rig.Shape{Config: rig.Secure, Idle: true})
+	limited := trust.Identity{Role: trust.Client, Name: "billing", Tenants: trust.Tenants{{First: 1, Last: 1}}}
+	expectUnreadyWithoutServers(t, r, r.RunAgent("--tls", assert.Must(r.Certify(limited))))
+}
+
+func expectUnreadyWithoutServers(t *testing.T, r *rig.Rig, agent *cluster.Process) {
+	rig.KillAll(r.Servers())
+	r.AskAgent(agent, 1)
+	rig.Eventually(t, "/readyz says that there is no primary", func() bool {
+		ready, why := getText(agent.Address, "/readyz")
+		return ready == http.StatusServiceUnavailable && strings.Contains(why, "primaries")
+	})
+	r.Restart(r.Servers()...)
+	r.Must(agent.WaitReady(rig.Deadline(t, rig.Promise)))
 }
 
 func TestAgentKeepsToItsCertificatesTenantsAndFromWebPages(t *testing.T) {

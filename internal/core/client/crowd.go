@@ -77,12 +77,22 @@ func (c *Core) ownTrouble(t *tenant) wire.Reason {
 	switch {
 	case t.calls.Empty():
 		return 0
-	case t.reason.Throttling() || t.reason.Stalling() && !t.since.Within(maxTimeout, c.now):
+	case t.reason.Throttling() || t.reason.Stalling() && !max(t.since, t.stalled).Within(maxTimeout, c.now):
 		return t.reason
 	case t.since.Within(maxTimeout, c.now): // If it was throttled, it is asking again.
 		return t.throttled
 	}
 	return 0
+}
+
+// noteStall keeps the start of a tenant's stall, so that an outage before it does not count as part of it.
+func (c *Core) noteStall(t *tenant, from *destination, reason wire.Reason) {
+	switch {
+	case reason == wire.NoLease && from == t.Primary():
+		t.stalled = 0
+	case reason.Stalling() && t.stalled < t.since:
+		t.stalled = c.now
+	}
 }
 
 // admitImpatient reports whether a new Impatient call may wait. If not, it ends the call.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func (s *fixture) impatientCall(tenant ids.TenantID, spare int) *Call {
@@ -96,15 +97,19 @@ func TestOutageOfTheWholeClusterEndsNoCall(t *testing.T) {
 }
 
 func TestFloodOfUnknownTenantsHoldsUpNoOtherCallersFirstCall(t *testing.T) {
-	const honest, flood = 2, 10_000
+	expectToOvertakeAFlood(t, &Call{Tenant: 2, Count: 1})
+}
+
+func expectToOvertakeAFlood(t *testing.T, honest *Call) {
+	const flood = 10_000
 	s := begin(t)
 	for tenant := range ids.TenantID(flood) {
 		s.impatientCall(1000+tenant, 0)
 	}
-	call, before := s.call(honest), 0
+	call, before := s.start(honest), 0
 	s.live(time.Second, func(to ids.Address, r wire.Request) {
 		switch {
-		case r.Tenant == honest:
+		case r.Tenant == honest.Tenant:
 			s.issue(r, 200)
 		case to == "primary":
 			if call.First == 0 {
@@ -166,4 +171,34 @@ func TestGroupWhoseServersAreAllSilentGivesUpItsPlaces(t *testing.T) {
 	if s.waiting != 1 {
 		t.Errorf("%d calls wait; want one", s.waiting)
 	}
+}
+
+// A lease comes back a moment before the next ceiling is saved.
+func TestStallCountsOnlyFromTheEndOfAnOutage(t *testing.T) {
+	for _, stalledBefore := range []time.Duration{0, 300 * ms} {
+		s := begin(t)
+		parkFor := func(d time.Duration, reason wire.Reason) {
+			s.live(d, func(to ids.Address, r wire.Request) {
+				if to != "store" {
+					s.park(r, reason)
+				}
+			})
+		}
+		call := s.impatientCall(1, 0)
+		parkFor(stalledBefore, wire.CeilingReached)
+		parkFor(11*time.Second, wire.NoLease)
+		if parkFor(900*ms, wire.CeilingReached); call.Err != nil {
+			t.Fatalf("a brief stall has ended the call: %v", call.Err)
+		}
+		if parkFor(2*time.Second, wire.CeilingReached); call.Err != wire.CeilingReached {
+			t.Errorf("after a long stall, the call has the error %v", call.Err)
+		}
+	}
+}
+
+func TestFloodOfUnknownTenantsHoldsUpNoFirstCallOnItsOwnConnection(t *testing.T) {
+	if knownbug.Expect(t, `made-up tenants went first`) {
+		return
+	}
+	expectToOvertakeAFlood(t, &Call{Tenant: 2, Count: 1, Impatient: true})
 }

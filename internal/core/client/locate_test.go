@@ -147,3 +147,24 @@ func TestIdleClientDoubtsItsTicketWhenPollsGoUnanswered(t *testing.T) {
 		t.Error("no poll has cast doubt on the ticket")
 	}
 }
+
+func TestServerAtAMembersAddressIsPassedOver(t *testing.T) {
+	store := []ids.Address{"a", "b", "c"}
+	for _, streamsOnly := range []bool{false, true} {
+		for _, server := range store {
+			s := newFixture(t, Config{Store: store, StreamsOnly: streamsOnly})
+			call := s.call(1)
+			s.live(time.Second, func(to ids.Address, r wire.Request) {
+				switch to {
+				case server:
+					s.reply(r, wire.Reply{Verdict: wire.Redirected})
+				case "primary":
+					s.issue(r, 200)
+				default:
+					s.redirect(r, 10, "primary")
+				}
+			})
+			s.expect(call, 200)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# An agent stayed ready while every server was dead
+
+Date: 2027-01-09. Found by an independent test of the agent.
+
+- **How it showed.** The store ran, every call had failed for 20 s, and `/readyz` gave 200.
+- **Cause.** The store says `NoPrimary` whether one group or all have none, and the agent took that for one group's
+  trouble.
+- **Fix.** If a probe ends so while nothing is served, the agent asks for bounds, which need one running server. It is
+  not ready if that times out too.
+- **Not chosen.** Failing on `NoPrimary` alone. A load balancer would then keep every tenant from an idle agent for the
+  sake of the probe's group.
+- **Cost.** One more call after such a probe. The agent notices about 9 s after the first failed call. One that may not
+  ask for bounds still stays ready (NL5), since no other answer of the store says whether a server runs.
+- **Test.** `TestAgentIsNotReadyWhileEveryServerIsDead`.
