@@ -22,7 +22,7 @@ func (s *adminService) Supersede(ctx context.Context, p *tsov1.SupersedeRequest)
 	}
 	s.supersede(store.Succession{
 		From: ids.Address(p.Member), Replaced: ids.ClusterID(p.Replaced), Successor: ids.ClusterID(p.Successor), Stopped: stamp.Timestamp(p.Stopped),
-		Real: p.Real,
+		Real: p.Real, Restored: stamp.Timestamp(p.Restored),
 	})
 	own, _ := s.store.Identify(nil)
 	return &tsov1.SupersedeResponse{Cluster: uint64(own)}, nil

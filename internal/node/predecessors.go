@@ -29,11 +29,16 @@ func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Cr
 	for dial.Sleep(ctx, store.SupersedeInterval) {
 		var own ids.ClusterID
 		var predecessors []catalog.Predecessor
-		n.do(func(clock.Instant) { own, predecessors = n.member.Cluster(), n.member.Catalog().Predecessors })
+		var restored uint64
+		n.do(func(clock.Instant) {
+			c := n.member.Catalog()
+			own, predecessors, restored = n.member.Cluster(), c.Predecessors, uint64(c.Horizon.RestoredAt)
+		})
 		for _, p := range predecessors {
 			calls.Go(func() {
 				found := supersede(ctx, credentials, p.Member, &tsov1.SupersedeRequest{
 					Replaced: uint64(p.Cluster), Successor: uint64(own), Member: string(n.self), Stopped: uint64(p.Stopped), Real: true,
+					Restored: restored,
 				})
 				if found != p.Cluster {
 					return

@@ -13,3 +13,13 @@ Date: 2027-01-09. Found by independent tests of the operator's tools.
   members.
 - **Test.** `TestReplacedStoreHaltsWhateverItsLogShowsOfTheRestore`, `TestAClusterWhoseKeysAreRevokedIsNotTakenForGone`,
   `TestAReplacedClusterThatWasOnlyCutOffHaltsOnceItIsReached`, `TestASecondRestoreOfAFileReplacesTheFirst`.
+- **Attacked.** An independent test of the fix halted a live cluster in four ways.
+  - A drill's backup counted as production's kin. A drill now replaces nothing:
+    `TestADrillsDescendantLeavesProductionAlone`.
+  - Restores were ordered by the time typed with `--old-clocks-ahead`. A call now carries the time of its restore:
+    `TestOnlyALaterRestoreReplacesARestoredCluster`.
+  - The receipt of a restore that was called off made two clusters halt each other. Now only the earlier halts, and a
+    pending receipt makes no predecessor: `TestOnlyARestoreThatWasSeenToTakeEffectIsReplaced`. The cost is that a
+    restore which took effect unseen is called at its new addresses only if its command was repeated.
+  - A restore halted a cluster that answered at the file's addresses. It is now refused:
+    `TestRestoreFindsAnotherClusterThatHasTakenTheOldOnesPlace`.

@@ -11,3 +11,10 @@ Date: 2027-01-09. Found by an independent review of the known issues.
 - **Cost.** Up to 5 KB more in the file. Servers that are reused for other databases must be overruled once.
 - **Test.** `TestARestoreIsHeldToItsServersFiles`, `TestASecondInitIsHeldToItsServersFiles`,
   `TestAServerThatStartsDuringARestoreCallsItOffUntilItIsOverruled`, and the episode `restore-untold`.
+- **Attacked.** An independent test of the fix found three gaps.
+  - Servers that never stopped told the new store nothing. Now they do:
+    `TestARunningServerTellsTheStoreThatHasTakenItsOwnsAddresses`,
+    `TestToOverruleARunningServerAsAWitnessLeavesItsAdvancesInForce`.
+  - An `init --overrule` that was refused set the files aside for good. It now does that last, and for ten minutes:
+    `TestOnlyAnInitThatCouldSucceedIsToldHowToOverruleFiles`, `TestAnOverrulingOfAServersFilesExpires`.
+  - The `init --overrule` of 0.2.0 was told to give `--overrule`. The refusal now names `tso member overrule` too.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,11 +28,27 @@ tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 	cmd.Flags().Uint64Var(&tenants, "tenants", 0, "tenants to make")
 	overrule := cmd.Flags().Bool("overrule", false, overruleUsage)
 	root.AddCommand(change(cmd, func(req *draft, _ []string) (string, error) {
+		initialise := req.Init
 		if *overrule {
-			if err := req.OverruleAll(req.ctx); err != nil {
-				return "", err
-			}
+			initialise = req.initOverruling
 		}
-		return fmt.Sprintf("initialised with %s in %s", report.Count(int(tenants), "tenant"), report.Count(int(groups), "group")), req.Init(req.ctx, groups, tenants)
+		return fmt.Sprintf("initialised with %s in %s", report.Count(int(tenants), "tenant"), report.Count(int(groups), "group")), initialise(req.ctx, groups, tenants)
 	}))
+}
+
+// initOverruling sets the servers' files aside last, so that an init which fails for another reason leaves them in force.
+func (d *draft) initOverruling(ctx context.Context, groups, tenants uint64) error {
+	if d.dryRun {
+		return d.Init(ctx, groups, tenants)
+	}
+	if err := d.store.OverruleWitnesses(ctx); err != nil {
+		return err
+	}
+	if err := d.Init(ctx, groups, tenants); err == nil || !strings.Contains(err.Error(), report.InitGoesBack) {
+		return err
+	}
+	if err := d.OverruleAll(ctx); err != nil {
+		return err
+	}
+	return d.Init(ctx, groups, tenants)
 }

@@ -38,6 +38,7 @@ type testCluster struct {
 
 	interrupted bool // The operator gives a restore up during its wait.
 	remembered  []report.Recollection
+	members     []report.Member
 }
 
 func (w *world) newCluster() *testCluster {
@@ -99,7 +100,7 @@ func (c *testCluster) must(op catalog.Operation) {
 }
 
 func (c *testCluster) Summary(context.Context, ids.Address) (report.Status, error) {
-	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered, ClusterVersion: c.Version}
+	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered, ClusterVersion: c.Version, Members: c.members}
 	return report.Status{Store: store, Groups: make([]report.Group, len(c.Groups))}, nil
 }
 

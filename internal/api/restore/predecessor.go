@@ -29,16 +29,21 @@ func membersOf(store report.Store) []ids.Address {
 // replaceEarlierRestores makes the restore treat the latest clusters that only receipts name as it does the backup's own: they
 // must have stopped, and the new members will keep calling them.
 func (a *attempt) replaceEarlierRestores(ctx context.Context) error {
-	known, own := lineageOf(a.file), membersOf(a.before.Store)
+	known, own, replaced := lineageOf(a.file), membersOf(a.before.Store), 0
 	for _, f := range slices.SortedFunc(slices.Values(a.receipts), func(x, y filed) int { return cmp.Compare(y.At, x.At) }) {
 		into, _ := ids.ParseCluster(f.Into)
 		if f.Members == nil {
 			f.Members = a.file.Peers // Release 0.2.0 recorded none.
 		}
 		members := slices.DeleteFunc(slices.Clone(f.Members), func(m ids.Address) bool { return slices.Contains(own, m) })
-		if into == 0 || slices.Contains(known, into) || len(members) == 0 || len(a.siblings) == maxSiblings {
+		if into == 0 || slices.Contains(known, into) || len(members) == 0 || replaced == maxSiblings {
 			continue
 		}
+		if f.Pending { // Its cluster may be empty, or in other use. It is in the way only if it says that it was restored.
+			a.siblings = append(a.siblings, &catalog.Backup{Cluster: f.of, Peers: members})
+			continue
+		}
+		replaced++
 		known, a.siblings = append(known, into), append(a.siblings, &catalog.Backup{Cluster: into, Peers: members})
 		if a.before.Store.ClusterVersion >= version.Witnesses {
 			a.sent.Predecessors = slices.Concat(a.sent.Predecessors, report.List(members, func(m ids.Address) catalog.Predecessor {

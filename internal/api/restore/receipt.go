@@ -66,7 +66,7 @@ func (p plan) givenFromDate() Advances {
 
 // lineageOf returns a backup's cluster, and those that it knows to have come before.
 func lineageOf(b *catalog.Backup) []ids.ClusterID {
-	lineage := []ids.ClusterID{b.Cluster, b.RestoredFrom.Cluster}
+	lineage := []ids.ClusterID{b.Cluster, b.RestoredFrom.Replaced()}
 	for _, p := range b.Predecessors {
 		lineage = append(lineage, p.Cluster)
 	}
@@ -197,6 +197,19 @@ func withoutCalledOff(all []filed, empty report.Status) []filed {
 		tookAnother := slices.ContainsFunc(all, func(other filed) bool { return other.Into == f.Into && !other.Pending })
 		return f.Pending && into != 0 && (tookAnother || f.Into == empty.Store.Cluster && !empty.Unconfirmed)
 	})
+}
+
+// confirm records that a cluster's restore took effect, if all its receipts are pending. It keeps their leads, since the repeat
+// that has seen the effect may name fewer advances.
+func confirm(receipts []filed) (err error) {
+	if slices.ContainsFunc(receipts, func(f filed) bool { return !f.Pending }) {
+		return nil
+	}
+	for _, f := range receipts {
+		f.Pending = false
+		err = errors.Join(err, durable.WriteFile(f.path, codec.Encode(f.receipt), 0o644))
+	}
+	return err
 }
 
 // draft is the receipt of a restore that is under way. It is written first, since a command that fails may still take effect.

@@ -235,8 +235,11 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 		return nil, err
 	}
 	after, err := a.readBack(ctx)
-	if err != nil || a.isRepeat() && slices.ContainsFunc(a.receipts, func(f filed) bool { return f.Into == after.Cluster }) {
+	if err != nil {
 		return nil, err
+	}
+	if own := slices.DeleteFunc(slices.Clone(a.receipts), func(f filed) bool { return f.Into != after.Cluster }); a.isRepeat() && len(own) > 0 {
+		return confirm(own), nil
 	}
 	if err := a.record(after, false); a.leads.Furthest() > 0 {
 		return err, nil

@@ -140,6 +140,14 @@ type BackupID struct {
 	At      ids.Position
 }
 
+// Replaced returns the cluster whose place a restore of the backup takes. It is zero for a drill: see Detach.
+func (id BackupID) Replaced() ids.ClusterID {
+	if id.At.Term == 0 {
+		return 0
+	}
+	return id.Cluster
+}
+
 func (b *Backup) id() BackupID {
 	return BackupID{Cluster: b.Cluster, At: ids.Position{Term: b.Term, Revision: b.Revision}}
 }

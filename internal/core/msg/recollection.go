@@ -21,6 +21,7 @@ type Recollection struct {
 	Offset      stamp.Timestamp `cbor:"3,keyasint,omitempty"` // The highest of any tenant, which need not be in Advanced.
 	LeastOffset stamp.Timestamp `cbor:"4,keyasint,omitempty"`
 	Advanced    []Advanced      `cbor:"5,keyasint,omitempty"`
+	Running     bool            `cbor:"6,keyasint,omitempty"` // The server is still of that cluster, and so a witness too.
 }
 
 // Advanced is a tenant, and an offset that it has had in use.

@@ -20,3 +20,6 @@ type Recollection struct {
 func (r Recollection) String() string {
 	return fmt.Sprintf("by the files of %s, cluster %s had timestamps up to %d s ahead", Abridge(r.Servers), r.Cluster, (r.GroupsLeadMS+r.MostOffsetMS+999)/1000)
 }
+
+// InitGoesBack are the words by which `tso init` knows that only recollections stand in its way.
+const InitGoesBack = "`tso init` would send those timestamps back"

@@ -55,9 +55,23 @@ func (s *Server) sendRecollections() {
 		if m.Cluster == 0 || m.Cluster == s.view.Cluster {
 			continue
 		}
-		r := &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced}
+		r := m.recollection()
 		for _, to := range s.store.members {
 			s.send(to.address, &msg.Message{Recollection: r})
 		}
 	}
+}
+
+// tellOtherStore sends what the server remembers of its own cluster to a member of another, which may have taken its place.
+func (s *Server) tellOtherStore(to ids.Address, its ids.ClusterID) {
+	if its == 0 || s.memory.Cluster == 0 || its == s.memory.Cluster {
+		return
+	}
+	r := s.memory.recollection()
+	r.Running = true
+	s.Outbox.Send(to, &msg.Message{Cluster: its, Recollection: r})
+}
+
+func (m Memory) recollection() *msg.Recollection {
+	return &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -26,5 +27,17 @@ func TestTheLatestAdvanceIsRememberedAmongAnyNumberOfGreaterOnes(t *testing.T) {
 	own := slices.DeleteFunc(slices.Clone(all), func(a msg.Advanced) bool { return a.Tenant != 7 })
 	if len(all) != msg.MaxAdvanced || !slices.Equal(own, []msg.Advanced{{Tenant: 7, Offset: 2 * stamp.Second}}) {
 		t.Errorf("it remembers %d advances, and of tenant 7 these: %v", len(all), own)
+	}
+}
+
+func TestARunningServerTellsTheStoreThatHasTakenItsOwnsAddresses(t *testing.T) {
+	s := begin(t)
+	s.advanceBy(500 * stamp.Second)
+	s.Step(s.at, "a", &msg.Message{NextMark: &msg.NextMark{Mark: catalog.Mark{Limit: stamp.Second}}})
+	other := s.view.Cluster + 1
+	s.Step(s.at.Add(time.Minute), "a", &msg.Message{Cluster: other, Grant: &msg.Grant{}})
+	told := s.sent(func(m *msg.Message) bool { return m.Recollection != nil })
+	if told == nil || told.Cluster != other || len(told.Recollection.Advanced) != 1 {
+		t.Errorf("it sent %+v", told)
 	}
 }

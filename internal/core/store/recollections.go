@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/store/witness"
 )
 
 // A new store cannot check what a server says of an earlier cluster. So that never raises a timestamp, and never touches a
@@ -24,7 +25,8 @@ type recollections map[ids.Address]*recollector
 
 type recollector struct {
 	said      map[ids.ClusterID]heardRecollection
-	overruled bool
+	overruled clock.Instant
+	running   bool // See msg.Recollection.
 }
 
 type heardRecollection struct {
@@ -46,6 +48,7 @@ func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
 	if server == nil {
 		return
 	}
+	server.running = r.Running
 	maps.DeleteFunc(server.said, func(_ ids.ClusterID, old heardRecollection) bool { return !old.heard.Within(contactTimeout, m.now) })
 	// A server may have a stale file of the same cluster in another directory.
 	if old, known := server.said[r.Cluster]; known && old.Limit+old.Offset <= r.Limit+r.Offset || !known && len(server.said) < maxRecollections {
@@ -54,11 +57,14 @@ func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
 }
 
 // overruleRecollections sets aside what some servers say of earlier clusters, and returns the other addresses. Those servers
-// remain witnesses of this cluster.
+// remain witnesses of this cluster. One that still runs in the earlier cluster is first overruled only as a witness, which is
+// all that `tso restore --overrule` means.
 func (m *Member) overruleRecollections(addresses []ids.Address) (others []ids.Address) {
 	for _, address := range addresses {
-		if server := m.recollections[address]; server != nil && !server.overruled && len(m.catalog.Groups) == 0 {
-			server.overruled = true
+		server := m.recollections[address]
+		counts := server != nil && !server.overruled.Within(witness.OverruleTime, m.now) && len(m.catalog.Groups) == 0
+		if counts && (!server.running || m.replica.Overruled(address)) {
+			server.overruled = m.now
 		} else {
 			others = append(others, address)
 		}
@@ -76,7 +82,7 @@ func (m *Member) recollected() []report.Recollection {
 		server := m.recollections[address]
 		for cluster, r := range server.said {
 			lead := catalog.LeadOfLimit(r.Limit, m.bestTime())
-			if server.overruled || !r.heard.Within(contactTimeout, m.now) || lead == 0 && r.Offset == 0 {
+			if server.overruled.Within(witness.OverruleTime, m.now) || !r.heard.Within(contactTimeout, m.now) || lead == 0 && r.Offset == 0 {
 				continue
 			}
 			if sums[cluster] == nil {
@@ -106,8 +112,12 @@ func (m *Member) refuseIfRecollected(op catalog.Operation) *catalog.Error {
 	if len(earlier) == 0 {
 		return nil
 	}
+	if _, err := m.catalog.Plan(catalog.Operation{Kind: catalog.Init, Initial: op.Initial}, ""); err != nil && !err.Busy {
+		return err // Or the files would be overruled for an init that then fails.
+	}
 	return &catalog.Error{
 		Problem: fmt.Sprintf("this store is new, but %s", report.Abridge(earlier)),
-		Next:    "use `tso restore`, since `tso init` would send those timestamps back. If no database of that cluster will use this one, give --overrule",
+		Next: "use `tso restore`, since " + report.InitGoesBack + ". If no database of that cluster will use this one, give --overrule " +
+			"or, with a tso before 0.3.0, run `tso member overrule ADDRESS...` for those servers",
 	}
 }

@@ -25,8 +25,8 @@ const (
 	maxWitnesses = 2 * ids.MaxServers
 	// Memory is how long a witness counts after it was last heard. It is as long as a restart waits for missing members.
 	Memory = 2 * time.Second
-	// overruleTime is how long an operator's overruling lasts. An address may be an honest witness's later on.
-	overruleTime = 10 * time.Minute
+	// OverruleTime is how long an operator's overruling lasts. An address may be an honest witness's later on.
+	OverruleTime = 10 * time.Minute
 )
 
 // Witness is a process that the store is waiting on.
@@ -118,7 +118,7 @@ func (e *Evidence) Against(now clock.Instant, last ids.Position, s Store, member
 	return slices.CompactFunc(found, func(a, b Witness) bool { return a.Address == b.Address })
 }
 
-// Overrule disregards some witnesses for overruleTime.
+// Overrule disregards some witnesses for OverruleTime.
 func (e *Evidence) Overrule(now clock.Instant, addresses []ids.Address) {
 	maps.DeleteFunc(e.overruled, func(address ids.Address, _ clock.Instant) bool { return !e.Overruled(now, address) })
 	for _, address := range addresses {
@@ -132,15 +132,15 @@ func (e *Evidence) Overrule(now clock.Instant, addresses []ids.Address) {
 
 // Overruled reports whether an operator has lately overruled an address.
 func (e *Evidence) Overruled(now clock.Instant, address ids.Address) bool {
-	return e.overruled[address].Within(overruleTime, now)
+	return e.overruled[address].Within(OverruleTime, now)
 }
 
-// Disown disregards a membership for overruleTime.
+// Disown disregards a membership for OverruleTime.
 func (e *Evidence) Disown(now clock.Instant, membership *catalog.Membership) {
 	e.disowned, e.disownedAt = membership.Updated, now
 }
 
 // Disowned reports whether a membership has lately been disowned.
 func (e *Evidence) Disowned(now clock.Instant, membership *catalog.Membership) bool {
-	return membership.Updated == e.disowned && e.disownedAt.Within(overruleTime, now)
+	return membership.Updated == e.disowned && e.disownedAt.Within(OverruleTime, now)
 }

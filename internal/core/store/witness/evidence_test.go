@@ -50,7 +50,7 @@ func TestWhoeverSawALaterEntryStandsAgainstALogUnlessOverruled(t *testing.T) {
 	if got := against(now); !slices.Equal(got, []ids.Address{"c"}) {
 		t.Errorf("with the server overruled, the witnesses are %v", got)
 	}
-	if got := against(now.Add(overruleTime)); !slices.Equal(got, []ids.Address{"c", "s"}) {
+	if got := against(now.Add(OverruleTime)); !slices.Equal(got, []ids.Address{"c", "s"}) {
 		t.Errorf("once that has worn off, the witnesses are %v", got)
 	}
 }
@@ -98,5 +98,28 @@ func TestOneSuccessorIsNotBelieved(t *testing.T) {
 	e.Supersede(now, Succession{From: "y", Replaced: 7, Successor: 9}, 7, c)
 	if got := e.ReplacedBy(); got != ids.ClusterID(9).Hex() {
 		t.Errorf("two callers showed that cluster %q has replaced this one", got)
+	}
+}
+
+func TestOnlyALaterRestoreReplacesARestoredCluster(t *testing.T) {
+	const old, own, sibling, predecessor = 1, 2, 3, 4
+	for name, test := range map[string]struct {
+		call        Succession
+		drill, want bool
+	}{
+		"a later restore":                  {call: Succession{Replaced: old, Successor: sibling, Stopped: 150, Restored: 170}, want: true},
+		"a later restore, beside a drill":  {call: Succession{Replaced: old, Successor: sibling, Stopped: 150, Restored: 170}, drill: true},
+		"an earlier one with a typed time": {call: Succession{Replaced: old, Successor: sibling, Stopped: 900, Restored: 70}},
+		"its own predecessor":              {call: Succession{Replaced: own, Successor: predecessor, Stopped: 50, Restored: 70}},
+		"a predecessor restored since":     {call: Succession{Replaced: own, Successor: predecessor, Stopped: 150, Restored: 170}, want: true},
+	} {
+		c := catalog.New()
+		c.Horizon.RestoredAt, c.RestoredFrom.Cluster, c.Predecessors = 100, old, []catalog.Predecessor{{Cluster: predecessor}}
+		if !test.drill {
+			c.RestoredFrom.At = at(5)
+		}
+		if got := test.call.replaces(own, c); got != test.want {
+			t.Errorf("%s: replaces = %t", name, got)
+		}
 	}
 }

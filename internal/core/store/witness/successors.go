@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -24,14 +25,21 @@ type Succession struct {
 	From                ids.Address
 	Replaced, Successor ids.ClusterID
 	Stopped             stamp.Timestamp // By when the replaced cluster had stopped, if the operator was right.
+	Restored            stamp.Timestamp // When the caller's cluster was restored, by its own clocks. Zero before release 0.3.0.
 	Real                bool            // The caller vouches that its cluster is no rehearsal.
 }
 
 // replaces reports whether the caller has taken a cluster's place. A later restore of the backup's cluster replaces an earlier one.
+// Stopped cannot order them alone, since under --old-clocks-ahead an operator has typed it.
 func (s Succession) replaces(own ids.ClusterID, c *catalog.Catalog) bool {
 	replacedByOwn := slices.ContainsFunc(c.Predecessors, func(p catalog.Predecessor) bool { return p.Cluster == s.Successor })
-	later := s.Replaced == c.RestoredFrom.Cluster && s.Successor != own && s.Stopped > c.Horizon.RestoredAt && !replacedByOwn
-	return s.Replaced != 0 && (s.Replaced == own || later)
+	switch s.Replaced {
+	case 0:
+		return false
+	case own: // Of two that name each other, the earlier halts.
+		return !replacedByOwn || cmp.Or(s.Restored, s.Stopped) > c.Horizon.RestoredAt
+	}
+	return s.Replaced == c.RestoredFrom.Replaced() && s.Successor != own && !replacedByOwn && min(s.Stopped, s.Restored) > c.Horizon.RestoredAt
 }
 
 func (s Succession) witness() Witness {

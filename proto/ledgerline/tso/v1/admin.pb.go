@@ -32,7 +32,9 @@ type SupersedeRequest struct {
 	// When the restore began, as a timestamp.
 	Stopped uint64 `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The restore was no rehearsal. Without this, a store halts only if its log shows an outage at that time.
-	Real          bool `protobuf:"varint,5,opt,name=real,proto3" json:"real,omitempty"`
+	Real bool `protobuf:"varint,5,opt,name=real,proto3" json:"real,omitempty"`
+	// When the caller's cluster was restored, by its own clocks. It orders two restores of one cluster.
+	Restored      uint64 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *SupersedeRequest) GetReal() bool {
 		return x.Real
 	}
 	return false
+}
+
+func (x *SupersedeRequest) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
 }
 
 type SupersedeResponse struct {
@@ -2892,13 +2901,14 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"\x92\x01\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"\xae\x01\n" +
 	"\x10SupersedeRequest\x12\x1a\n" +
 	"\breplaced\x18\x01 \x01(\x06R\breplaced\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\x06R\tsuccessor\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\tR\x06member\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\x04R\astopped\x12\x12\n" +
-	"\x04real\x18\x05 \x01(\bR\x04real\"-\n" +
+	"\x04real\x18\x05 \x01(\bR\x04real\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\x04R\brestored\"-\n" +
 	"\x11SupersedeResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\"\x10\n" +
 	"\x0eForgetReplaced\"/\n" +
