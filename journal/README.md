@@ -255,6 +255,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server that had stalled for 18 ms inherited no group, two leases later](bugs/slow-recovery-from-a-stall.md)
 - [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
 - [A primary that woke only for moments kept its groups under a long lease](bugs/woke-for-a-moment.md)
+- [One of many troubled servers was dismissed as if it had died alone](bugs/short-lease-among-troubled.md)
 
 ### Elections, restarts and the members of the store
 

@@ -25,11 +25,14 @@ func (j Judge) stoppedAbruptly(c *Server) bool {
 }
 
 // overduePrimaries counts the primaries that have stopped renewing, but are not yet among the doubted. Servers renew at different
-// moments, so the first few of many that stop together would otherwise pass for lone failures.
+// moments, so the first few of many that stop together would otherwise pass for lone failures. Servers in trouble have
+// leases of very different lengths, so if one of those is doubted, the others count without being overdue yet.
 func (j Judge) overduePrimaries(doubted []*Server) (n int) {
+	troubled := func(c *Server) bool { return c.worseSince != 0 }
+	shared := slices.ContainsFunc(doubted, troubled)
 	for _, c := range j.all {
 		s := j.Record(c)
-		overdue := s != nil && s.State == catalog.Live && !j.renewsOnTime(c, s)
+		overdue := s != nil && s.State == catalog.Live && (!j.renewsOnTime(c, s) || shared && troubled(c))
 		if overdue && j.catalog.Leads(s.Address) > 0 && !slices.Contains(doubted, c) {
 			n++
 		}
