@@ -103,6 +103,7 @@ func TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore(t *testing.T) {
 		_, restored := r.Run(rig.Deadline(t, rig.Promise), rig.Words("restore %s --old-cluster-stopped --advanced-to none", backup)...)
 		t.Errorf("the revoked operator made the groups. Tenant 1 had %s and now gets %s and the restore says: %v", before, r.Operate("get 1"), restored)
 	}
+	rig.Rejects(t, r.Cluster, "status --tls "+thief, "revoked") // The servers' files alone would have refused that init.
 }
 
 func TestRestoreBringsBackNoKeyThatWasRevokedAfterTheBackup(t *testing.T) {

@@ -41,7 +41,7 @@ var bugs = []bug{
 		"r, round.sent, round.length", "r, now, round.length").caughtBy("internal/core/lease", "TestStalledPrimaryWakesWithoutItsLease"),
 	plant("one member's grant is a lease", "core/lease/holder.go",
 		"quorum: quorum.Of(members)", "quorum: quorum.Of(1)").and("core/server/clones.go", "quorum.Highest(accepted)", "max(quorum.Highest(accepted), slices.Max(accepted))").
-		caughtBy(simulator+"clones", "TestRestoredMemberSendsNothingBack"),
+		caughtBy(simulator+"clones", "TestServerWhoseOriginalStillRunsRepeatsNothing"),
 	plant("a member grants the shortest lease, whatever was asked", "core/lease/grantor.go",
 		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))").caughtBy("internal/core/lease", "TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry"),
 	unconfirmed("a request waits for no round", "true"),

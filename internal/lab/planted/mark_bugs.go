@@ -15,7 +15,7 @@ var markBugs = []bug{
 		"return containedIf(found)", "return containedIf(found || true)").
 		caughtBy(simulator+"recovery", "TestLateWitnessOfALostCommandHaltsTheStore"),
 	plant("a member gives up the only log that has a command", "core/store/replica/join.go",
-		"&& r.keepsLogFrom(image, c)", "&& false").
+		"&& r.keepsLogFrom(image, c)", "&& false").and("core/store/replica/only_copy.go", "&& r.keepsLogFrom(image, c)", "&& false").
 		caughtBy(simulator+"recovery", "TestHaltedStoreOverwritesNoLogThatHasTheLostCommand"),
 	plant("a mark needs no signature", "core/catalog/trail.go",
 		" || !c.Signed(mark)", "").

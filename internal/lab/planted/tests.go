@@ -63,7 +63,8 @@ func expect(ending string, tests []test, env ...string) (output string, err erro
 	for _, t := range tests {
 		names, packages = append(names, t.name), append(packages, path.Join(module, t.dir))
 	}
-	timeout := max(3*time.Minute, time.Duration(len(tests))*15*time.Second) // With no bug planted, all the tests share one run.
+	// The timeout only ends a hang. In CI a scenario may get a fraction of a core.
+	timeout := max(8*time.Minute, time.Duration(len(tests))*15*time.Second) // With no bug planted, all the tests share one run.
 	args := []string{
 		"test", "-json", "-count=1", "-vet=off", fmt.Sprint("-timeout=", timeout),
 		fmt.Sprint("-parallel=", coresPerTest), "-run=^(" + strings.Join(names, "|") + ")$",

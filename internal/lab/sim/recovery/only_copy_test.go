@@ -87,6 +87,8 @@ func TestMemberWhoseAdvanceASnapshotReplacesHaltsTheStore(t *testing.T) {
 		s.Perform(catalog.Operation{Kind: catalog.Pause})
 	}
 	s.AddNoise(good, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Detour != nil) }})
+	// Heartbeats that came first would tell it to leave Raft.
+	s.After(time.Second, s.Disturb(old, []*sim.Machine{good}, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Heartbeat != nil }}))
 	heal()
 	s.Run(2 * time.Second)
 	expectHalted(s, proved)
