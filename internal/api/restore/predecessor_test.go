@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func (w *world) newClusterElsewhere() *testCluster {
@@ -48,5 +49,22 @@ func TestOnlyARestoreThatWasSeenToTakeEffectIsReplaced(t *testing.T) {
 		if second.calls(first) == calledOff {
 			t.Errorf("called off: %t; told to halt: %t", calledOff, second.calls(first))
 		}
+	}
+}
+
+// Its receipt is the same as that of a restore that was called off.
+func TestARestoreThatTookEffectUnseenIsReplaced(t *testing.T) {
+	if knownbug.Expect(t, `never told to halt`) {
+		return
+	}
+	l := newLife(t, 0)
+	first, second := l.newClusterElsewhere(), l.newCluster()
+	first.lostWith = context.DeadlineExceeded
+	if _, err := stopped("none").run(t.Context(), first, nil, l.files[0].path); err == nil {
+		t.Fatal("the command did not fail")
+	}
+	second.restores(stopped("none"), l.files[0])
+	if !second.calls(first) {
+		t.Error("the first cluster is never told to halt")
 	}
 }
