@@ -14,5 +14,6 @@ Date: 2027-01-09. Found by an independent test of the clients (CL5, CL6).
   their `finally`, so the thread lost track of its lock. A caller's stack overflow left the lock held too (AA2), and a
   failed dial leaked its socket (AA3). The lock is now a monitor, which the JVM always frees, and a write counts as torn
   until it has ended: `TestAJavaClientOutlivesACallersFullStack`. Both tests passed 48 runs of 48.
-- **Cost.** One more idle thread for each client. Calls are written with the lock held.
+- **Cost.** One more idle thread for each client. Calls are written with the lock held, and a client's
+  [greatest rate is lower](../decisions/cost-of-fixes.md).
 - **Tests.** `TestJavaStagesMayWaitForCallsUnderOneLock`, `TestAJavaClientServesOnWhileNoThreadCanBeStarted`.

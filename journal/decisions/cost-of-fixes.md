@@ -1,0 +1,29 @@
+# What the first fixes after 0.2.0 cost
+
+Date: 2027-01-09
+
+Fixes touched the path of a save, of a call through the agent, and of a Java call. So e7d5cee1 and 80b92757 were timed in
+turn, three times each, on an otherwise idle machine with 32 cores. **Only Java's cost is beyond the noise:** its
+asynchronous calls lost about 45% of their rate, and its blocking ones about 20%. The fixes stay.
+
+| | e7d5cee1 | 80b92757 |
+|---|---|---|
+| a call, median ms | 0.72, 0.74, 0.84 | 0.71, 0.78, 0.88 |
+| the same, p99 | 1.8, 1.7, 6.5 | 1.7, 2.0, 5.2 |
+| through an agent, median ms | 1.7, 1.9, 3.1 | 1.9, 2.1, 2.2 |
+| the same, p99 | 3.7, 4.5, 12.2 | 5.5, 5.7, 6.3 |
+| the agent's CPU for a call, µs | 13.4, 14.1, 14.3 | 13.7, 14.3, 14.3 |
+| `tso tenant create`, mean ms | 24, 26, 30 | 25, 28, 28 |
+| Java, thousands of blocking calls a second | 75, 68, 49 | 62, 53, 50 |
+| Java, thousands of asynchronous calls a second | 95, 91, 59 | 52, 48, 42 |
+
+The host was busy during e7d5cee1's third run. In the other two, the agent's p99 is 1.2 to 1.7 ms lower than it now is,
+which may be real. Java's loss was not split between [its monitor and its threads for stages](../bugs/java-completions-held-up.md).
+
+```console
+tso bench --raw --secure --members 6 --servers 3 --server-procs 1 --rate 120000 --warmup 3s --duration 3s
+tso bench --via local --agents 1 --clients 4 --working-set 4000 --rate 100000 --warmup 2s --duration 3s
+go run ./experiments/libraries -libraries java -rounds 1
+```
+
+The creations were 100 commands in a row, against `tso dev`.
