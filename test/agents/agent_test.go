@@ -127,7 +127,9 @@ func TestLimitedAgentIsNotReadyWhileEveryServerIsDead(t *testing.T) {
 }
 
 func expectUnreadyWithoutServers(t *testing.T, r *rig.Rig, agent *cluster.Process) {
-	rig.KillAll(r.Servers())
+	for _, p := range r.Servers() { // The last to be killed might stay the primary, and the agent would give another reason.
+		r.Terminate(p)
+	}
 	r.AskAgent(agent, 1)
 	rig.Eventually(t, "/readyz says that there is no primary", func() bool {
 		ready, why := getText(agent.Address, "/readyz")
