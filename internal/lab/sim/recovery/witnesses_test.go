@@ -151,6 +151,8 @@ func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
 func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
 	s := scene.NewScenario(t)
 	leftover := s.Servers[0]
+	// Like an earlier release, it says nothing of its cluster's advances, which would stop the init too.
+	s.AddNoise(leftover, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Recollection != nil }})
 	heal := s.CutOff(leftover)
 	scene.Each(s.Others(leftover), (*sim.Machine).Kill)
 	s.Run(10 * sim.Milli)
