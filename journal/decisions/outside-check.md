@@ -942,3 +942,27 @@ the fixes, four runs of the draft and six more of the episode all held, with 6.7
 - **An idle client's member goes at every phase of its polls** (83d62919). This only adds a test.
 - **The random logs' checker takes an archived offset only for a deleted tenant** (a1970c2d). That is stricter than before
   83d62919. It drops that commit's check of a tenant that returns from the archive. A count in one run found no such return.
+
+## The check with seed 53
+
+Date: 2027-01-09
+
+Commit 8340204b ran with `-seed 53 -shape 6+tls -jobs 11`, and release 0.2.0 as `-older`. **This was only part of the
+check:** one shape, stopped for lack of time after 129 of its 154 runs. Of those, 98 held, and eight broke a promise.
+Eleven clusters of that shape were too many for 32 cores, so 23 more were starved. Their answers were right, and their
+waits were not judged.
+
+| episode | broken | cause |
+|---|---|---|
+| `old-membership-forgotten`, `strict-restart`, `thin-link` | as with seed 47 | R5, M66 and O270. |
+| `memory-leader`, `memory-store-overruled` | 11, and what follows from it | Their processes got SIGHUP when the check's parent process was killed by mistake. |
+| `crowd-readers` | 67: a call waited 113 ms | Not traced. Other runs were starved at about that time. |
+| `follow-clients` | 127: one tenant was not home after 30 s | Not traced. |
+| `replace-returns` | 9, 10, 62: a moved tenant was later in a third group | Probably the balancer, which the judge does not allow for. See below. |
+
+That tenant left its group 22 s after the move, just after the balancer's cooldown of 20 s, in a starved run in which
+the balancer acted nearly every second. The record keeps no events, so this is not proved.
+
+The last five episodes then held, seven at a time. So did `old-store-one-disk`, `upgrade-crashes` and `busy-agent`. The
+other new episodes had held in the first run: `files-lost`, `disk-overrun`, `commands-interrupted`, `restore-untold` and
+`small-datagrams`.
