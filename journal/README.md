@@ -567,7 +567,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 - [A tenant over its limit starved its neighbours at an agent](bugs/limited-tenant-filled-a-stream.md)
 - [A tenant can pass its limit after its primary restarts](bugs/limit-after-a-restart.md) (**limit**)
-- [A tenant within its limit on requests was late after an outage](bugs/request-limit-after-an-outage.md) (**open** in part)
+- [A tenant within its limit on requests was late after an outage](bugs/request-limit-after-an-outage.md)
 - [A limited tenant paid for its cancelled calls](bugs/cancelled-calls-were-charged.md)
 - [A forwarder dropped values that a limited tenant had paid for](bugs/forwarder-dropped-charged-values.md)
 - [Abandoned attempts took a limited tenant's whole allowance](bugs/abandoned-attempts-took-a-limit.md)
@@ -577,6 +577,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
 - [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
 - [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
+- [A limited tenant paid for every repeat whose reply was lost](bugs/limit-paid-for-lost-replies.md)
 
 ### HTTP, gRPC, PD's protocol and the agent
 

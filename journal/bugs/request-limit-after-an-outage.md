@@ -12,8 +12,9 @@ Date: 2027-01-06. Found by an independent tester.
 - **What did not help.** A credit as long as the outage. With real processes, 5 runs of 18 were still late. The likely
   reason is that forwarders repeat their requests, and each copy is charged for all the calls that it stands for.
 - **Test.** `TestRequestsThatAnOutageHeldUpAreServedWhenItEnds`.
-- **Still open.** Calls that pile up at their callers while the primary keeps its lease, as in a partition of the
-  callers, are a burst like any other. To credit every idle time would let any tenant flood a server. After a partition
-  of 25 s, 130 calls of the tenant above still wait 10 s later.
-  `TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds` is expected to fail. Left to try: a credit of
-  requests for idle time, spent at a bounded multiple of the limit. That would loosen the limit for every tenant.
+- **A partition of the callers** (L46, RC8; mended on 2027-01-09). Calls that piled up while the primary kept its lease
+  were a burst like any other. A tenant that has made no request for over a second may now use the requests that it left
+  unused, in the next 10 s. They are released over 5 s, so the burst at one instant is what it was. The cost is that an
+  idle tenant can run above its limit for those seconds, though not on average. If some callers are cut off while others
+  go on, there is no silence and no credit. Tests: `TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds`,
+  `TestCreditForASilenceKeepsATenantWithinItsLimitOverall`.

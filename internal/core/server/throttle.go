@@ -19,8 +19,8 @@ const (
 	// limitCredit is for how long a tenant keeps the values that it has left unused. The calls of an outage are served
 	// together when it ends, and must not become a debt.
 	limitCredit = 10 * time.Minute
-	// backlogLife is for how long after an outage a tenant has that credit for requests too, since HTTP and gRPC calls are not
-	// combined. It is the time in which service is promised. Requests earn no other credit: a burst of them costs the server work.
+	// backlogLife is for how long after an outage a tenant has a credit for requests too, since only one client's calls are
+	// combined. It is the time in which service is promised. Requests earn no lasting credit: a burst of them costs the server work.
 	backlogLife = 10 * time.Second
 )
 
@@ -44,6 +44,20 @@ type revocation struct {
 // A server that has no record of a tenant gives it the whole credit, since the server may have started after an outage.
 type usage struct {
 	requests, values rate.Bucket
+	silence          silenceCredit
+}
+
+// silenceCredit is the requests that a tenant left unused when it last made none for over limitBurst. Its callers may have been
+// cut off meanwhile, and their calls then come together. The credit is released evenly over half of backlogLife, so that a
+// tenant which was merely idle gets no larger burst.
+type silenceCredit struct {
+	ended         clock.Instant
+	length, spent time.Duration
+}
+
+func (c silenceCredit) available(now clock.Instant) bool {
+	released := min(float64(now.Sub(c.ended))/float64(backlogLife/2), 1)
+	return c.ended.Within(backlogLife, now) && float64(c.spent) < released*float64(c.length)
 }
 
 // interruptions follows the times of over limitBurst in which the server has no lease. The time before it started is one.
@@ -77,7 +91,13 @@ func fill(b rate.Bucket, since clock.Instant, amount, perSecond uint32) rate.Buc
 // overLimit reports whether a tenant has used up what its limit allows.
 func (s *Server) overLimit(tenant ids.TenantID) bool {
 	a := s.usage[tenant]
-	return max(a.requests.Debt(s.now), a.values.Debt(s.now)) >= limitBurst
+	return a.values.Debt(s.now) >= limitBurst || a.requests.Debt(s.now) >= limitBurst && !a.silence.available(s.now)
+}
+
+// mightWasteLimit reports whether a request is for a limited tenant, and its sender has heard nothing from this server lately. If
+// replies are being lost, the tenant would pay for its whole backlog at each repeat. A refusal is free, and tests the path.
+func (s *Server) mightWasteLimit(p *pending) bool {
+	return p.Unheard && s.view.Limits[p.Tenant] != catalog.Rates{}
 }
 
 // chargeLimit counts a request that has been served against its tenant's limit.
@@ -90,7 +110,14 @@ func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 	if !known {
 		a = usage{requests: rate.EmptyAt(requestsSince), values: rate.EmptyAt(valuesSince)}
 	}
-	a.requests = fill(a.requests, requestsSince, p.ClientRequests(), rates.Requests)
+	if unused := requestsSince.Sub(a.requests.Empty()); unused > limitBurst {
+		a.silence = silenceCredit{ended: s.now, length: min(unused, limitCredit)}
+	}
+	if rates.Requests != 0 && a.requests.Debt(s.now) >= limitBurst {
+		a.silence.spent += rate.Cost(p.ClientRequests(), rates.Requests)
+	} else {
+		a.requests = fill(a.requests, requestsSince, p.ClientRequests(), rates.Requests)
+	}
 	a.values = fill(a.values, valuesSince, p.Count, rates.Values)
 	s.usage[p.Tenant] = a
 }

@@ -66,9 +66,6 @@ func TestRequestsThatAnOutageHeldUpAreServedWhenItEnds(t *testing.T) {
 // The callers are cut off for 25 s, while the server keeps its lease. They make ten calls a second throughout, and repeat
 // a refused one after a second.
 func TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds(t *testing.T) {
-	if knownbug.Expect(t, `calls still wait 10 s after`) {
-		return
-	}
 	const perSecond, cutSeconds = 10, 25
 	s := begin(t)
 	s.limit(1, catalog.Rates{Requests: 2 * perSecond})
@@ -83,6 +80,44 @@ func TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds(t *testing.
 	}
 	if waiting -= s.servedOf(waiting, 1, 1); waiting > 0 {
 		t.Errorf("%d calls still wait 10 s after the partition has ended, at half of the tenant's limit", waiting)
+	}
+}
+
+func TestCreditForASilenceKeepsATenantWithinItsLimitOverall(t *testing.T) {
+	const limit, silent, busy = 20, 25, 15
+	s := begin(t)
+	s.run(backlogLife, nil)
+	s.limit(1, catalog.Rates{Requests: limit})
+	s.run(silent*time.Second, nil)
+	total, last := 0, 0
+	for range busy {
+		last = s.servedOf(300, 1, 1)
+		total += last
+		s.run(time.Second, nil)
+	}
+	if total > limit*(silent+busy+1) || last > limit+1 {
+		t.Errorf("%d were served in %d s, and %d in the last of them, under a limit of %d a second", total, silent+busy, last, limit)
+	}
+}
+
+func TestLimitedTenantPaysNothingForRequestsWhoseRepliesMayBeLost(t *testing.T) {
+	s := begin(t)
+	s.limit(1, catalog.Rates{Values: 10})
+	s.limit(2, catalog.Rates{Values: 10})
+	for _, request := range []wire.Request{{Tenant: 1, Mode: wire.Direct}, s.overdue(2)} {
+		request.Count, request.Unheard = 1000, true
+		s.Ask(s.at, request, nil)
+		if replies := s.takeAnswers(); len(replies) != 1 || replies[0].Reason != wire.PathUnproved {
+			t.Errorf("the replies for tenant %d are %+v", request.Tenant, replies)
+		}
+	}
+	if served := s.servedOf(10, 1, 1); served != 10 {
+		t.Errorf("%d of 10 were served afterwards", served)
+	}
+	s.Ask(s.at, wire.Request{Tenant: 3, Count: 1, Unheard: true}, nil)
+	s.confirm()
+	if replies := s.takeAnswers(); len(replies) != 1 || replies[0].Verdict != wire.Issued {
+		t.Errorf("the replies for a tenant without a limit are %+v", replies)
 	}
 }
 

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -28,19 +29,22 @@ func TestGreedyTenantsPutNoGroupAheadThoughItKeepsChangingHands(t *testing.T) {
 	s.Expect(distance < sim.NearRealTime, "the neighbour was %v ahead", distance)
 }
 
-// Each repeat of a request whose reply is lost asks for the whole backlog, and is charged for it.
+// Each repeat of a request whose reply is lost asks for the whole backlog.
 func TestTenantAtHalfOfItsLimitIsServedSoonAfterAOneWayCut(t *testing.T) {
-	if knownbug.Expect(t, `has not been served`) {
-		return
+	for _, count := range []uint32{1, 100} {
+		t.Run(fmt.Sprintf("%d values a call", count), func(t *testing.T) { askThroughAOneWayCut(t, count) })
 	}
+}
+
+func askThroughAOneWayCut(t *testing.T, count uint32) {
 	s := scene.NewGreedScenario(t, 2)
-	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{1}, Rates: catalog.Rates{Values: 20}})
+	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{1}, Rates: catalog.Rates{Values: 20 * count}})
 	client := s.Clients[0]
 	s.Get(client, 1)
 	s.After(40*time.Second, s.Disturb(s.Others(client), []*sim.Machine{client}, sim.Noise{Loss: 1}))
 	var calls []*sim.Call
 	for range 700 {
-		calls = append(calls, client.Call(1, 1, time.Minute))
+		calls = append(calls, client.Call(1, count, time.Minute))
 		s.Run(100 * sim.Milli)
 	}
 	for _, call := range calls[400:600] {

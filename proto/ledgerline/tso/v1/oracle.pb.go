@@ -190,6 +190,8 @@ const (
 	Reason_REASON_FALSE_MILESTONE Reason = 13
 	// Bounds need cluster version 3.
 	Reason_REASON_OLD_VERSION Reason = 14
+	// The request was marked unheard, and its tenant has a limit. Ask again at once, without the mark.
+	Reason_REASON_PATH_UNPROVED Reason = 15
 )
 
 // Enum value maps for Reason.
@@ -210,6 +212,7 @@ var (
 		12: "REASON_OVER_LIMIT",
 		13: "REASON_FALSE_MILESTONE",
 		14: "REASON_OLD_VERSION",
+		15: "REASON_PATH_UNPROVED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -227,6 +230,7 @@ var (
 		"REASON_OVER_LIMIT":      12,
 		"REASON_FALSE_MILESTONE": 13,
 		"REASON_OLD_VERSION":     14,
+		"REASON_PATH_UNPROVED":   15,
 	}
 )
 
@@ -515,7 +519,8 @@ type ReserveStreamRequest struct {
 	// gives up sooner, because it expects the client to repeat the request by itself.
 	Acknowledge bool `protobuf:"varint,12,opt,name=acknowledge,proto3" json:"acknowledge,omitempty"`
 	// Says that the client has had no response from this process in the last few seconds. A standby
-	// takes over no group for such a request, since its answers might not get through either.
+	// takes over no group for such a request, since its answers might not get through either. For the
+	// same reason, a tenant that has a limit is given no values for it.
 	Unheard bool `protobuf:"varint,17,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// Says that for some seconds this tenant's values have come too slowly for some of the client's
 	// callers. A standby that could answer much sooner than the primary then takes over the group.
@@ -1149,7 +1154,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
 	"\x0eVERDICT_PARKED\x10\b\x12\x13\n" +
-	"\x0fVERDICT_BOUNDED\x10\t*\xe0\x02\n" +
+	"\x0fVERDICT_BOUNDED\x10\t*\xfa\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -1166,7 +1171,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x11REASON_OVER_SHARE\x10\v\x12\x15\n" +
 	"\x11REASON_OVER_LIMIT\x10\f\x12\x1a\n" +
 	"\x16REASON_FALSE_MILESTONE\x10\r\x12\x16\n" +
-	"\x12REASON_OLD_VERSION\x10\x0e2\x91\x02\n" +
+	"\x12REASON_OLD_VERSION\x10\x0e\x12\x18\n" +
+	"\x14REASON_PATH_UNPROVED\x10\x0f2\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +
