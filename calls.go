@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
@@ -83,6 +84,7 @@ func (c *Client) call(ctx context.Context, w *waiter, tenant ids.TenantID, count
 // conclude returns the outcome of a call that the core has ended, once it has passed every check. If it fails one, conclude
 // asks again.
 func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
+	withheld := false
 	for !w.final {
 		reason, throttled := w.call.Err.(wire.Reason)
 		switch {
@@ -94,7 +96,22 @@ func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 				return 0, c.explain(ctx.Err()).of(w.call.Tenant, 0)
 			}
 		case w.call.Err != errStartOver && c.conn.Believes(ctx, w.from) && c.mayReturn(w):
-			return Timestamp(w.call.First), w.call.Err
+			revocations := c.revocations()
+			if !c.conn.BelievesNow(w.from) { // The latest of them may be the sender's.
+				break
+			}
+			withheld = stepsBack(&w.call) && c.reportStepBack(&w.call, revocations)
+			if !withheld {
+				c.noteReturned(&w.call, revocations)
+				return Timestamp(w.call.First), w.call.Err
+			}
+			if w.call.Impatient { // Other tenants' calls need its place in the agent.
+				return 0, ErrWentBack
+			}
+			dial.Sleep(ctx, stepBackPause)
+			if ctx.Err() != nil {
+				return 0, c.explain(ctx.Err()).of(w.call.Tenant, wire.WentBack)
+			}
 		default:
 			c.findMembersIfUnchecked(w.call.Tenant)
 			if ctx.Err() != nil {
@@ -102,7 +119,11 @@ func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 			}
 		}
 		w.call.Impatient, w.call.Repeated = false, true
-		if err := c.await(ctx, w); err != nil {
+		err := c.await(ctx, w)
+		switch {
+		case err != nil && withheld && ctx.Err() != nil:
+			return 0, c.explain(ctx.Err()).of(w.call.Tenant, wire.WentBack)
+		case err != nil:
 			return 0, err
 		}
 	}

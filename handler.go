@@ -75,6 +75,7 @@ var errStartOver = errors.New("the client starts over")
 // StartOver replaces the core. A client that has returned no answer may have had even its cluster's ID from the thief.
 func (h handler) StartOver(store []ids.Address) {
 	now := h.beginEvent()
+	h.startOvers.Add(1)
 	h.core.Fail(errStartOver)
 	config, old := h.config, h.core
 	config.Cluster = cmp.Or(config.Cluster, ids.ClusterID(h.served.Load()))

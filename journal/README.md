@@ -504,6 +504,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### The Go client's retries
 
+- [A client passed on a timestamp below one that it had just returned](bugs/client-passed-on-a-step-back.md)
 - [A Go client on a very lossy link missed the 10 s](bugs/very-lossy-client.md) (**open** in part)
 - [The store's last resort was often a server that the client could not reach](bugs/last-resort-in-the-route.md)
 - [A caller with short deadlines was never served by a slow primary](bugs/impatient-caller.md)

@@ -4,6 +4,13 @@ groups:
     rules:
       # What tenants feel now.
 
+      - alert: TsoTimestampsWentBack
+        expr: tso_agent_steps_back_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The cluster has given the agent {{ $labels.instance }} a backward timestamp."
+          runbook: docs/runbook.md#tsotimestampswentback
+
       - alert: TsoGroupWithoutPrimary
         expr: max by (job) (tso_groups_at_risk{risk="no_primary"}) > 0
         for: 15s

@@ -80,6 +80,21 @@ tests:
               summary: "25% of the calls through agents time out, or wait over 100 ms."
               runbook: docs/runbook.md#tsocallerswaiting
 
+  # One backward timestamp is enough, and the alert lasts until the agent is restarted.
+  - interval: 1m
+    input_series:
+      - {series: 'tso_agent_steps_back_total{job="tso", instance="a"}', values: 0 0 1x60 0}
+    alert_rule_test:
+      - {alertname: TsoTimestampsWentBack, eval_time: 1m}
+      - alertname: TsoTimestampsWentBack
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {job: tso, instance: a, severity: page}
+            exp_annotations:
+              summary: "The cluster has given the agent a a backward timestamp."
+              runbook: docs/runbook.md#tsotimestampswentback
+      - {alertname: TsoTimestampsWentBack, eval_time: 64m}
+
   # An election passes in silence.
   - interval: 5s
     input_series:

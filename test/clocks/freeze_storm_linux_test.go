@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -27,7 +28,7 @@ func TestStormOfFreezesSendsNoTimestampBack(t *testing.T) {
 	upTo := func(d time.Duration) time.Duration { return rand.N(d) }
 	for i := range 24 {
 		options := [][]tso.Option{nil, nil, nil, nil, nil, {tso.WithStreamsOnly()}}[i%6]
-		client, err := tso.Dial(storm, r.Store(), options...)
+		client, err := tso.Dial(dial.Unguarded(storm), r.Store(), options...)
 		r.Must(err)
 		defer client.Close()
 		pause := []time.Duration{10, 50, 200, 600}[i/6] * time.Millisecond

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -117,7 +119,8 @@ func (l *load) goClient(ctx context.Context, options ...tso.Option) caller {
 }
 
 func (l *load) dial(ctx context.Context, options ...tso.Option) *tso.Client {
-	options = append(options, tso.WithZone(l.Zone))
+	errorLog := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})) // For judgeWithheld.
+	options = append(options, tso.WithZone(l.Zone), tso.WithLogger(errorLog))
 	if l.Certificates != "" {
 		options = append(options, tso.WithCertificates(l.Certificates))
 	}

@@ -80,6 +80,19 @@ func (c *cluster) stopLoad(signal syscall.Signal) {
 		c.expect(noCrash, m.process.ProcessState.Success(), "the clients of %s crashed; see %[1]s.log", m.name)
 	}
 	c.killAgents()
+	for _, m := range c.clients {
+		c.judgeWithheld(m.name + ".log")
+		c.judgeWithheld(m.name + "-agents.log")
+	}
+}
+
+// judgeWithheld reads a log for the backward timestamps that Go clients and agents keep from their callers.
+func (c *cluster) judgeWithheld(logName string) {
+	for line := range strings.Lines(string(must(os.ReadFile(filepath.Join(c.Dir, logName))))) {
+		if strings.Contains(line, "gave a backward timestamp") {
+			c.expect(inOrder, false, "%s has %s", logName, strings.TrimSpace(line))
+		}
+	}
 }
 
 func (c *cluster) readCalls() {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/faulty"
@@ -232,7 +233,7 @@ func (r *rig) named(key string, command ...string) host {
 func (r *rig) primary() host { return r.named("primary", "group", "show", "1") }
 
 func (r *rig) dial() *tso.Client {
-	client := assert.Must(tso.Dial(r.Context(), strings.Split(join(r.members), ",")))
+	client := assert.Must(tso.Dial(dial.Unguarded(r.Context()), strings.Split(join(r.members), ",")))
 	r.Cleanup(func() { client.Close() })
 	return client
 }

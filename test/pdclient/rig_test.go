@@ -129,6 +129,9 @@ func (r *rig) load() {
 		if violation := history.Check(r.calls); violation != nil {
 			t.Error(violation)
 		}
+		if err := r.CheckAgents(); err != nil {
+			t.Error(err)
+		}
 	})
 	r.step("the start", func() {})
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/faulty"
@@ -93,7 +94,7 @@ func start(t *testing.T, secure bool) *rig {
 	if secure {
 		options = append(options, tso.WithCertificates("certs/operator-alice"))
 	}
-	r.client = assert.Must(tso.Dial(t.Context(), addresses(members), options...))
+	r.client = assert.Must(tso.Dial(dial.Unguarded(t.Context()), addresses(members), options...))
 	t.Cleanup(func() { r.client.Close() })
 	r.servesAll()
 	return r

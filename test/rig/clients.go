@@ -63,7 +63,7 @@ func StartClients(t *testing.T, of *cluster.Cluster, s Shape) *Clients {
 	if credentials := of.Credentials(); credentials != nil {
 		options = append(options, tso.WithCertificates(credentials.Dir()))
 	}
-	library, err := tso.Dial(dial.Dormant(Deadline(t, Patience)), of.Store(), options...)
+	library, err := tso.Dial(dial.Unguarded(dial.Dormant(Deadline(t, Patience))), of.Store(), options...)
 	if err != nil {
 		t.Fatal(err)
 	}

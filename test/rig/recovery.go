@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -63,7 +64,7 @@ func KillAll(processes []*cluster.Process) {
 // ContinuesOn asks a restored cluster for every tenant, with a new client. The history
 // goes on, so it holds both clusters to one order.
 func (r *Rig) ContinuesOn(restored *cluster.Cluster) {
-	library, err := tso.Dial(Deadline(r.T, Patience), restored.Store())
+	library, err := tso.Dial(dial.Unguarded(Deadline(r.T, Patience)), restored.Store())
 	r.Must(err)
 	defer library.Close()
 	r.Library = library

@@ -97,6 +97,9 @@ func StartCluster(t *testing.T, config cluster.Config) *cluster.Cluster {
 	}
 	t.Cleanup(func() {
 		c.Close()
+		if err := c.CheckAgents(); err != nil {
+			t.Error(err)
+		}
 		for _, p := range slices.Concat(c.Processes(), c.Outsiders(), c.Agents()) {
 			if log := p.Log(); strings.Contains(log, "DATA RACE") || strings.Contains(log, "\ngoroutine ") {
 				t.Errorf("%v crashed:\n%s", p, log)

@@ -40,7 +40,7 @@ func (r *Rig) DialDormant(options ...tso.Option) *tso.Client {
 }
 
 func (r *Rig) dialIn(ctx context.Context, options []tso.Option) *tso.Client {
-	client, err := tso.Dial(ctx, r.Store(), options...)
+	client, err := tso.Dial(dial.Unguarded(ctx), r.Store(), options...)
 	r.Must(err)
 	r.T.Cleanup(func() { client.Close() })
 	return client

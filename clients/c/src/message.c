@@ -47,6 +47,8 @@ static const char *const reasons[] = {
     "the tenant is over the limit that an operator has set",
     "the request's milestone is not signed by this cluster",
     "the cluster's upgrade has not been finalized",
+    "a limited tenant is served only once replies are known to reach its client",
+    "the tenant's timestamps have gone back",
 };
 
 static tso_status known(tso_status status) { return (unsigned)status < TSO_OTHER ? status : TSO_OTHER; }

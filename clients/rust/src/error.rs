@@ -59,7 +59,7 @@ impl ErrorKind {
 }
 
 /// By their numbers in docs/agent-protocol.md, from 1.
-const REASONS: [&str; 14] = [
+const REASONS: [&str; 16] = [
     "the primary holds no lease",
     "the group is between primaries",
     "the tenant is being transferred",
@@ -74,6 +74,8 @@ const REASONS: [&str; 14] = [
     "the tenant is over the limit that an operator has set",
     "the request's milestone is not signed by this cluster",
     "the cluster's upgrade has not been finalized",
+    "a limited tenant is served only once replies are known to reach its client",
+    "the tenant's timestamps have gone back",
 ];
 
 /// The failure of a call.

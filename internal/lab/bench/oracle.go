@@ -17,7 +17,7 @@ func Oracle(store []string, credentials *trust.Credentials, options ...tso.Optio
 		options = append(slices.Clip(options), tso.WithCertificates(credentials.Dir()))
 	}
 	return func(ctx context.Context) (Client, error) {
-		client, err := tso.Dial(dial.WithSource(ctx, placeOf(ctx).streamSource()), store, options...)
+		client, err := tso.Dial(dial.WithSource(dial.Unguarded(ctx), placeOf(ctx).streamSource()), store, options...)
 		if err != nil {
 			return nil, err
 		}

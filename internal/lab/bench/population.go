@@ -118,7 +118,7 @@ func (p *population) replace(ctx context.Context, i int, due time.Duration) erro
 	if p.Certificates != "" {
 		options = append(options, tso.WithCertificates(p.Certificates))
 	}
-	client, err := tso.Dial(dial.WithSource(ctx, &net.TCPAddr{IP: p.Source}), p.Store, options...)
+	client, err := tso.Dial(dial.WithSource(dial.Unguarded(ctx), &net.TCPAddr{IP: p.Source}), p.Store, options...)
 	if err != nil {
 		p.record(history.Call{Client: newcomer, Due: due, Sent: due, Received: Now(), Outcome: history.Failed})
 		return err

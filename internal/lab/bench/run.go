@@ -315,6 +315,11 @@ func (r *run) judge(calls []history.Call, figures Figures, failure error) *Resul
 	if violation := history.Check(calls); violation != nil {
 		violations, result.Verdict = 1, errors.Join(violation, failure)
 	}
+	if r.Agents > 0 {
+		if withheld := r.cluster.CheckAgents(); withheld != nil {
+			violations, result.Verdict = violations+1, errors.Join(withheld, result.Verdict)
+		}
+	}
 	result.Figures.add("calls_checked", len(calls))
 	result.Figures.add("violations", violations)
 	return result

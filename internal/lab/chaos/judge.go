@@ -14,6 +14,7 @@ import (
 
 func (r *run) judge(e *Episode, calls []history.Call) {
 	e.addViolation(checkAndExtendOrder(r.highest, slices.Concat(calls, firstOfEach(e.advances))))
+	e.addViolation(r.cluster.CheckAgents())
 	e.addViolation(e.checkErrors(calls))
 	e.addViolation(e.checkRecovery(calls, r.cluster.Store()))
 }

@@ -89,3 +89,15 @@ func (c *Cluster) Agents() []*Process {
 	defer c.mu.Unlock()
 	return slices.Clone(c.agents)
 }
+
+// CheckAgents returns an error if an agent has logged a backward timestamp. It withholds those, so no history shows them.
+func (c *Cluster) CheckAgents() error {
+	for _, agent := range c.Agents() {
+		for line := range strings.Lines(agent.Log()) {
+			if strings.Contains(line, "gave a backward timestamp") {
+				return fmt.Errorf("backward timestamp: %v logged %s", agent, line)
+			}
+		}
+	}
+	return nil
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/net/highwater"
 )
 
 // Call is a call of the core, and what the shell needs to know of it. It is used once.
@@ -19,6 +20,8 @@ type Call struct {
 	Repeated bool
 	// Cluster is the client's when the call ended.
 	Cluster ids.ClusterID
+	// Mark is the tenant's when the call entered the core.
+	Mark highwater.Mark
 
 	next *Call // In a Queue.
 }

@@ -69,6 +69,8 @@ type revokedList struct {
 	keys    []ids.KeyID // Sorted.
 	checked clock.Instant
 	passed  atomic.Pointer[ticket.Held] // Spares every call a comparison of the lists.
+
+	additions uint64 // How many lists so far have had a key that the one before lacked.
 }
 
 func (l *revokedList) has(key ids.KeyID) bool {
@@ -129,6 +131,14 @@ func (c *Conn) BelievesMember(from Source, at ids.Address) bool {
 func (c *Conn) LacksCheck(now clock.Instant) bool {
 	list := c.checks.list.Load() // Nil without TLS, where no reply needs a check.
 	return list != nil && !list.checked.Within(ticket.CheckLife, now)
+}
+
+// Revocations returns how many checks have shown that some further key is revoked.
+func (c *Conn) Revocations() uint64 {
+	if list := c.checks.list.Load(); list != nil {
+		return list.additions
+	}
+	return 0
 }
 
 // judge says whether a source is to be believed, if the checks so far decide that. It asks for a check if one is due.
@@ -391,7 +401,11 @@ func (c *Conn) NoteStreamed(member ids.Address) {
 func (k *checks) record(asked clock.Instant, revoked []ids.KeyID) {
 	k.mu.Lock()
 	if last, now := k.list.Load(), clock.Now(); last.checked < asked && asked <= now {
-		k.list.Store(&revokedList{keys: slices.Sorted(slices.Values(revoked)), checked: asked})
+		next := &revokedList{keys: slices.Sorted(slices.Values(revoked)), checked: asked, additions: last.additions}
+		if slices.ContainsFunc(revoked, func(key ids.KeyID) bool { return !last.has(key) }) {
+			next.additions++
+		}
+		k.list.Store(next)
 	}
 	k.mu.Unlock()
 	k.announce()

@@ -70,7 +70,7 @@ func TestStatusesAndReasonsAreThoseOfTheReference(t *testing.T) {
 	for s := TimedOut; int(s) < len(statusNames); s++ {
 		rows = append(rows, fmt.Sprintf("| %d | `%s` | %s |", uint8(s), s, map[bool]string{true: "yes", false: "no"}[s.Retryable()]))
 	}
-	for r := wire.NoLease; r <= wire.OldVersion; r++ {
+	for r := wire.NoLease; r <= wire.WentBack; r++ {
 		rows = append(rows, fmt.Sprintf("| %d | %s |", uint8(r), r))
 	}
 	for _, row := range rows {

@@ -87,6 +87,7 @@ func (f *Forwarder) getOrDial(ctx context.Context, cluster ids.ClusterID) (clien
 		store = []string{string(f.Member)}
 	}
 	ctx = dial.Direct(dial.WithConnect(dial.WithSource(ctx, f.Source), f.Connect))
+	ctx = dial.Unguarded(ctx) // Like a server that forwards, a member withholds nothing. Nobody would learn that it had.
 	f.client, err = Dial(ctx, store, f.Credentials, tso.WithStreamsOnly(), tso.WithCluster(uint64(cluster)))
 	return f.client, err
 }

@@ -21,12 +21,15 @@ func newMetrics(stats func() tso.Stats) *metrics {
 	messages := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "tso_agent_messages_total", Help: "Batches of requests sent to the cluster, retries included."},
 		func() float64 { return float64(stats().Messages) })
+	stepsBack := prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "tso_agent_steps_back_total", Help: "Answers at or below a timestamp that the agent had already returned."},
+		func() float64 { return float64(stats().StepsBack) })
 	waits := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tso_agent_wait_seconds", Help: "The waits of calls for timestamps, by their outcome.",
 		Buckets: []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10},
 	}, []string{"outcome"})
 	return &metrics{
-		collectors: []prometheus.Collector{messages, waits},
+		collectors: []prometheus.Collector{messages, stepsBack, waits},
 		issued:     waits.WithLabelValues("issued"), timedOut: waits.WithLabelValues("timed_out"), failed: waits.WithLabelValues("failed"),
 	}
 }

@@ -61,7 +61,9 @@ public final class TsoException extends Exception {
             "the tenant has taken its share of its group's values",
             "the tenant is over the limit that an operator has set",
             "the request's milestone is not signed by this cluster",
-            "the cluster's upgrade has not been finalized");
+            "the cluster's upgrade has not been finalized",
+            "a limited tenant is served only once replies are known to reach its client",
+            "the tenant's timestamps have gone back");
 
     /** What went wrong. */
     private final Kind kind;

@@ -1,0 +1,57 @@
+package tso
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
+	"github.com/ledgerline/tso/internal/net/highwater"
+)
+
+// The client's last defence against a cluster that has gone wrong: a call gets no value at or below one that the client
+// had returned for its tenant before the call began. Such a value is a step back. It is reported, and the call asks again.
+//
+// The rule is here and not in the core, because only a value that has passed the revocation checks may count, and because
+// the simulator, which runs the core, must see every wrong value that a server gives.
+
+const (
+	// stepBackPause is how long a call waits before it asks again. The same server would most likely answer.
+	stepBackPause = 250 * time.Millisecond
+	// stepBackLogGap is the least time between two lines in the log about steps back.
+	stepBackLogGap = time.Second
+)
+
+// revocations counts the times that the client has learnt that a process which it may have believed is revoked. Read it
+// before a reply's sender is judged, so that no thief's value is recorded as later than the thief's revocation.
+func (c *Client) revocations() uint64 { return c.conn.Revocations() + c.startOvers.Load() }
+
+// stepsBack reports whether a call that the core has ended has a value that is not above its tenant's mark.
+func stepsBack(call *async.Call) bool { return hasValues(call) && call.First <= call.Mark.Value }
+
+// hasValues reports whether a call has timestamps. Bounds are none, and need not rise.
+func hasValues(call *async.Call) bool { return call.Err == nil && call.Tenant != wire.AllTenants }
+
+// noteReturned records a call's values, before its caller has them.
+func (c *Client) noteReturned(call *async.Call, revocations uint64) {
+	if hasValues(call) {
+		last := call.First + stamp.Timestamp(call.Count-1)
+		c.marks.Put(call.Tenant, call.Mark, highwater.Mark{Value: last, Revocations: revocations})
+	}
+}
+
+// reportStepBack counts and logs a call's step back, and reports whether the value must be withheld. It is not if a key has
+// been revoked since the mark was set. A thief could otherwise stop the tenant for good with one huge value.
+func (c *Client) reportStepBack(call *async.Call, revocations uint64) (withheld bool) {
+	withheld = call.Mark.Revocations == revocations && !c.unguarded
+	c.mu.Lock()
+	c.stats.StepsBack++
+	due := c.stepBackLogged.TryReset(stepBackLogGap, clock.Now())
+	c.mu.Unlock()
+	if due {
+		c.log.Error("the timestamp oracle gave a backward timestamp",
+			"tenant", uint64(call.Tenant), "earlier", uint64(call.Mark.Value), "later", uint64(call.First), "withheld", withheld)
+	}
+	return withheld
+}
