@@ -583,7 +583,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 ### HTTP, gRPC, PD's protocol and the agent
 
 - [TiKV's client was told that an unknown keyspace had been deleted](bugs/keyspace-tombstone.md)
-- [Any local user could pose as the agent](bugs/agent-socket.md) (**limit**)
+- [Any local user could pose as the agent](bugs/agent-socket.md)
+- [An agent listened where any user could take its place](bugs/agent-on-a-high-port.md)
 - [Another user could still replace the agent's socket](bugs/agent-socket-paths.md)
 - [One malformed frame hid a client's calls from the limit on memory](bugs/refused-frames.md)
 - [TiKV's clients stopped while full disks left no leader](bugs/tikv-without-a-leader.md)

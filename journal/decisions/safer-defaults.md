@@ -110,6 +110,8 @@ a backup may hold a command that timed out" (recovery.md), and would trade the d
 
 ## An agent on a high port
 
+Superseded: [such a port is now refused](../bugs/agent-on-a-high-port.md).
+
 The sidecar's manifest said "listen at 127.0.0.1:7000 instead", and the guide allows any loopback port. A refusal would
 stop those agents, and every unprivileged one that serves TiKV's client. The manifest names no such port now, and the
 agent logs a warning. That is no fix: nothing of the oracle runs while the agent is down.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -53,16 +52,21 @@ func TestNobodyCanPoseAsAnAgentThatIsDown(t *testing.T) {
 			if rig.ReadFile(t, "/proc/sys/net/ipv4/ip_unprivileged_port_start") != "1024\n" {
 				t.Skip("this machine does not keep its low ports for root, so the advice does not apply")
 			}
-			if name == "at a high port" && knownbug.Expect(t, `from an impostor`) {
-				return
-			}
 			t.Parallel()
 			r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{Secure: true}), T: t}
 			r.Operate("init --groups 1 --tenants 1")
 			agent := assert.Must(r.NewAgent())
 			address := fmt.Sprintf("127.200.%d.%d:%s", rand.N(250), 1+rand.N(250), port) // No other test has that IP.
 			agent.Args[slices.Index(agent.Args, agent.Address)], agent.Address = address, address
+			agent.Env = append(agent.Env, "TSO_TRUST_LOCAL_USERS=") // The default, which the lab's agents change.
 			r.Must(agent.Start())
+			if port == high {
+				rig.AwaitLog(t, agent, "--trust-local-users")
+				if status, err := agent.Wait(rig.Deadline(t, rig.Promise)); status == 0 {
+					t.Errorf("the agent did not refuse the port: %v", err)
+				}
+				return
+			}
 			r.Must(agent.WaitReady(rig.Deadline(t, rig.Patience)))
 			before := rig.Post(rig.Deadline(t, rig.Patience), "1", "", agent.Address)
 			if before.First == 0 {

@@ -63,7 +63,7 @@ func (c *cluster) launch(m *machine, logName string, stdout *os.File, args ...st
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %.3f s\n", c.now().Seconds())
 	p := &process{Cmd: exec.Command("nsenter", append([]string{"--net=/run/netns/" + m.hostName}, args...)...), ended: make(chan struct{})}
-	p.Env = []string{"GOMAXPROCS=2", "CHECK_DIALS=/run/dials-" + m.hostName, "TSO_TLS=" + c.certificates(m)}
+	p.Env = []string{"GOMAXPROCS=2", "CHECK_DIALS=/run/dials-" + m.hostName, "TSO_TLS=" + c.certificates(m), "TSO_TRUST_LOCAL_USERS=true"}
 	if m.isServer() { // As in deploy/systemd/tso-serve.service. A build that keeps nothing there ignores it.
 		check(os.MkdirAll(m.data(), 0o700))
 		p.Env = append(p.Env, "TSO_DATA="+m.data())

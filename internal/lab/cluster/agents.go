@@ -27,6 +27,7 @@ func (c *Cluster) NewAgent(flags ...string) (*Process, error) {
 		Name: name, Address: address, LogPath: filepath.Join(c.config.Dir, name+".log"),
 		Args: []string{"agent", "--listen", address, "--store", store}, Env: c.environment(), Binary: c.config.Binary,
 	}
+	p.Env = append(p.Env, "TSO_TRUST_LOCAL_USERS=true") // Older builds would refuse the flag.
 	if c.config.Secure {
 		dir, err := c.Certify(trust.Identity{Role: trust.Client, Name: name})
 		if err != nil {
