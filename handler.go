@@ -3,6 +3,7 @@ package tso
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -83,9 +84,10 @@ func (h handler) StartOver(store []ids.Address) {
 	h.core.Done = old.Done
 	h.core.KeepMilestones(old)
 	h.core.KeepTransport(old)
-	if config.Cluster != 0 {
-		h.core.SetStore(store)
+	if config.Cluster == 0 { // The configured addresses still decide which cluster it is.
+		store = slices.Compact(slices.Sorted(slices.Values(slices.Concat(store, config.Store))))
 	}
+	h.core.SetStore(store)
 	clear(h.failures)
 	h.endEvent(now)
 	h.log.Warn("a revoked key may have answered as the timestamp oracle's store, so the client has forgotten its routes")

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/test/rig"
@@ -86,15 +88,32 @@ func TestCutOffClientOutlivesEveryMemberAndServerThatItKnew(t *testing.T) {
 	}
 }
 
-// A client sends nothing until its first call, and so hears of no new member.
 func TestClientThatWasNeverCalledOutlivesEveryMemberThatItWasGiven(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	rig.LongTest(t)
+	t.Parallel()
 	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	r.Operate("init --groups 1 --tenants 1")
-	unused := r.Dial()
+	partial := assert.Must(tso.Dial(t.Context(), r.Store()[:2]))
+	defer partial.Close()
+	outliveEveryMember(r, map[string]*tso.Client{"plain": r.Dial(), "on streams": r.Dial(tso.WithStreamsOnly()), "with two addresses": partial})
+}
+
+// It knows no tenant that its certificate covers, for its polls to name.
+func TestLimitedClientThatWasNeverCalledOutlivesEveryMemberThatItWasGiven(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{Secure: true}), T: t}
+	r.Operate("init --groups 1 --tenants 1")
+	limited := tso.WithCertificates(assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "limited", Tenants: trust.Tenants{{First: 1, Last: 1}}})))
+	outliveEveryMember(r, map[string]*tso.Client{"plain": r.Dial(limited), "on streams": r.Dial(limited, tso.WithStreamsOnly())})
+}
+
+func outliveEveryMember(r *rig.Rig, unused map[string]*tso.Client) {
 	replaceEverything(r)
 	r.Get(1)
-	if _, err := unused.Next(rig.Deadline(t, rig.Promise), 1); err != nil {
-		t.Errorf("a new client is served, and the unused one is stranded: %v", err)
+	for kind, client := range unused {
+		if _, err := client.Next(rig.Deadline(r.T, rig.Promise), 1); err != nil {
+			r.T.Errorf("a new client is served, and the unused one (%s) is stranded: %v", kind, err)
+		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/test/rig"
 )
 
@@ -19,9 +18,6 @@ import (
 // The servers are paused until then, so that the client has returned no value.
 func TestUnservedClientKeepsTheLiveMembersWhenItsFirstIsRevoked(t *testing.T) {
 	rig.LongTest(t)
-	if knownbug.Expect(t, `a new client is served, and the old one is stranded`) {
-		return
-	}
 	r, member, key, dir := stealMember(t)
 	list := wire.Reply{Verdict: wire.Redirected, Cluster: r.OwnCluster(), Membership: 1, Route: wire.Route{Seen: rig.EndOfTime}}
 	for _, p := range rig.Without(r.Members(), member) {

@@ -168,3 +168,27 @@ func TestServerAtAMembersAddressIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+// The README's program may dial before `tso dev` is started again, or before a restore.
+func TestPollsBindNoClientThatWasNeverCalled(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.idle(5*time.Second, s.membersAt("store", 7, 1, "new"))
+	if !slices.Equal(s.core.Store(), []ids.Address{"new"}) || s.core.Cluster() != 0 {
+		t.Errorf("the client looks for cluster %d at %v; want any at the new address", s.core.Cluster(), s.core.Store())
+	}
+}
+
+func TestIdleClientSettlesForNoStrangerWhileItsOwnMembersAreSilent(t *testing.T) {
+	store := []ids.Address{"a", "b", "c", "d"}
+	s := newFixture(t, Config{Store: store})
+	sent := s.idle(time.Minute, func(to ids.Address, r wire.Request) {
+		if to == "a" && r.Cluster != 9 {
+			s.reply(r, wire.Reply{Verdict: wire.WrongCluster, Cluster: 9})
+		} else {
+			s.membersAt("a", 9, 1, "stranger")(to, r)
+		}
+	})
+	if !slices.Equal(s.core.Store(), store) || s.core.clusterName() == 9 || len(sent) > 200 {
+		t.Errorf("after %d datagrams, the client looks for cluster %d at %v", len(sent), s.core.clusterName(), s.core.Store())
+	}
+}
