@@ -409,6 +409,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Telling clusters apart
 
+- [A drill served any caller](bugs/drill-served-any-caller.md)
 - [One stale address chose the cluster](bugs/stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bugs/foreign-disk.md)
 - [Plain callers followed a retired server's address to another cluster](bugs/retired-server.md)

@@ -116,6 +116,10 @@ func serveCluster(w http.ResponseWriter, r *http.Request, oracle Oracle) {
 			return
 		}
 		cluster = reply.Cluster
+		if reply.Reason == wire.Drill {
+			writeRetryable(w, reply.Reason.String())
+			return
+		}
 		if reply.Verdict != wire.WrongCluster {
 			had = append(had, address)
 		}

@@ -21,7 +21,7 @@ var reasonLabels = map[wire.Reason]string{
 	wire.NoLease: "no_lease", wire.NoPrimary: "no_primary", wire.Sealed: "sealed", wire.CeilingReached: "ceiling_reached",
 	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded", wire.Suspended: "suspended",
 	wire.Confirming: "confirming", wire.Forwarding: "forwarding", wire.OverShare: "over_share", wire.OverLimit: "over_limit",
-	wire.FalseMilestone: "false_milestone", wire.OldVersion: "old_version", wire.PathUnproved: "path_unproved",
+	wire.FalseMilestone: "false_milestone", wire.OldVersion: "old_version", wire.PathUnproved: "path_unproved", wire.Drill: "drill",
 }
 
 // counts holds the shell's counters. The core's lock guards them, so counting a request needs no atomic operation.

@@ -242,7 +242,7 @@ func TestADrillLeavesTheLiveClusterAndItsBackupAlone(t *testing.T) {
 	live := rig.Start(t, rig.Shape{})
 	drill, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, live.TakeBackup()
 	drill.Prints("restore --drill --advanced-to none "+file, "this is a drill")
-	drill.Get(1)
+	drill.Operate("get 1 --cluster %s", drill.OwnCluster().Hex())
 	rig.Rejects(t, drill.Cluster, "backup "+file, "was left as it is")
 
 	rig.KillAll(live.Members()) // A store that starts is sure to hear any witness.

@@ -1,16 +1,22 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/proto/pd/pdpb"
 	"github.com/ledgerline/tso/test/rig"
 )
 
@@ -97,14 +103,48 @@ func TestRestoreBesideAnUnreachableOldClusterSendsNoTimestampBack(t *testing.T) 
 }
 
 func TestADrillGivesNothingToACallerThatDoesNotNameIt(t *testing.T) {
-	if knownbug.Expect(t, `the drill gave`) {
-		return
-	}
+	rig.LongTest(t)
+	t.Parallel()
 	live := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	live.Operate("init --groups 3 --tenants 9")
+	early := assert.Must(tso.Dial(t.Context(), drill.Store()[:1])) // It works out the ID of the empty cluster.
+	defer early.Close()
+	early.Next(rig.Deadline(t, time.Second), 1)
 	drill.Operate("restore %s --drill --advanced-to none", live.TakeBackup())
 	if said, err := drill.Run(rig.Deadline(t, rig.Patience), "get", "1", "--timeout", "10s"); err == nil {
 		t.Errorf("the drill gave %s", said)
+	}
+	for _, client := range []*tso.Client{early, drill.Dial(), drill.Dial(tso.WithStreamsOnly())} {
+		if got, err := client.Next(rig.Deadline(t, 3*time.Second), 1); !errors.Is(err, wire.Drill) {
+			t.Errorf("the drill gave a Go client %d, %v", got, err)
+		}
+	}
+
+	rig.KillAll(drill.Processes()) // The servers must work out their cluster anew.
+	for _, server := range drill.Servers() {
+		drill.Must(os.RemoveAll(rig.StateDirOf(server)))
+	}
+	drill.Restart(drill.Processes()...)
+	id := drill.OwnCluster().Hex()
+	drill.Operate("get 1 --cluster %s", id)
+	drill.Operate("bounds --cluster %s", id)
+	for _, p := range drill.Processes() {
+		ctx := rig.Deadline(t, rig.Patience)
+		if a := rig.Post(ctx, "1", "?cluster="+id, p.Address); a.First == 0 {
+			t.Errorf("%v gave an HTTP caller that names it %+v", p, a)
+		}
+		if a := rig.PostOnce(ctx, rig.TimestampsURL(p.Address, 1)); !a.Retryable() {
+			t.Errorf("%v gave an HTTP caller %+v", p, a)
+		}
+		if rig.TryHTTP(t, nil, p.Address, "GET /v1/cluster") != http.StatusServiceUnavailable {
+			t.Errorf("%v lets an HTTP caller work out its ID", p)
+		}
+		if members, err := pdpb.NewPDClient(drill.DialGRPC(p)).GetMembers(ctx, &pdpb.GetMembersRequest{}); err == nil {
+			t.Errorf("%v gave TiKV's client %v", p, members)
+		}
+	}
+	if a := rig.PostOnce(rig.Deadline(t, rig.Patience), rig.TimestampsURL(drill.RunAgent("--cluster", id).Address, 1)); a.First == 0 {
+		t.Errorf("an agent that names the drill answered %+v", a)
 	}
 }

@@ -77,7 +77,8 @@ func describeRestore(r restore.Request, outcome restore.Outcome) result {
 }
 
 const drilled = `restored %s
-this is a drill: the cluster repeats the timestamps of the one that was backed up, so let no database use it`
+this is a drill: the cluster repeats the timestamps of the one that was backed up, so let no database use it
+it serves only callers that are given its ID, which ` + "`tso status`" + ` prints`
 
 const restored = `restored %s
 next:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // A later term does not mean a longer history: a store that restarts from old disks has the latest term, and may lack anything.
@@ -147,6 +148,14 @@ func (id BackupID) Replaced() ids.ClusterID {
 	}
 	return id.Cluster
 }
+
+// IsDrill reports whether the cluster began with the restore of a detached backup. It then repeats another's timestamps.
+func (c *Catalog) IsDrill() bool {
+	return c.RestoredFrom.At.Term == 0 && c.RestoredFrom.At.Revision != 0
+}
+
+// markDrill brings the view's Drill up to date.
+func (c *Catalog) markDrill() { c.Drill = c.IsDrill() && c.Version >= version.Fourth }
 
 func (b *Backup) id() BackupID {
 	return BackupID{Cluster: b.Cluster, At: ids.Position{Term: b.Term, Revision: b.Revision}}

@@ -107,6 +107,7 @@ func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
 			c.indexPrimary(g)
 		}
 	}
+	c.markDrill()
 	c.highestOffset = c.HighestArchived
 	for tenant, record := range c.Offsets {
 		c.highestOffset = max(c.highestOffset, record.InUse)

@@ -23,6 +23,7 @@ type View struct {
 	Owners  owners.Table
 
 	Membership Membership // The store's members.
+	Drill      bool       // See Catalog.IsDrill.
 
 	Offsets     map[ids.TenantID]Offset // The tenants that have been advanced; see offsets.go.
 	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
@@ -97,6 +98,8 @@ type Delta struct {
 	Archived        []ids.TenantID  `cbor:"18,keyasint,omitempty" since:"3"` // Sorted. Their records leave the view after Offsets is applied.
 	HighestArchived stamp.Timestamp `cbor:"19,keyasint,omitempty" since:"3"`
 
+	Drill bool `cbor:"22,keyasint,omitempty" since:"4"`
+
 	RevokedKeys *KeyList `cbor:"16,keyasint,omitempty"` // The whole list, if it has changed.
 
 	// In a restart every group loses its primary, and then gets it back. As complete records, that would be gigabytes
@@ -154,7 +157,7 @@ func (v *View) Follow(d *Delta) bool {
 		return false
 	}
 	v.Cluster, v.Changed, v.LeastOffset = d.Cluster, d.Position, d.LeastOffset
-	v.Version, v.HighestArchived = d.Version, d.HighestArchived
+	v.Version, v.HighestArchived, v.Drill = d.Version, d.HighestArchived, d.Drill
 	if d.Membership != nil {
 		v.Membership = *d.Membership
 	}

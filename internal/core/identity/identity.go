@@ -40,6 +40,9 @@ func Name(addresses ...ids.Address) ids.ClusterID {
 // IsName reports whether what a request carries may have come from Name.
 func IsName(cluster ids.ClusterID) bool { return cluster%4 == 2 }
 
+// IsID reports whether what a request carries is a cluster's ID, and neither a name nor zero.
+func IsID(cluster ids.ClusterID) bool { return cluster%2 == 1 }
+
 func distinct(addresses []ids.Address) []ids.Address {
 	return slices.Compact(slices.Sorted(slices.Values(addresses)))
 }

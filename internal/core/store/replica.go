@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/replica"
 	"github.com/ledgerline/tso/internal/core/store/witness"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // This file has the calls that a shell makes of the member's replica. Package replica has their details.
@@ -40,8 +41,13 @@ func (m *Member) Leading() bool { return m.replica.Leading() }
 // Ready returns nil if this member is serving and knows of a leader, or else an error that says what it is waiting for.
 func (m *Member) Ready() error { return m.replica.Ready() }
 
-// Routing is Ready for a client that keeps to one member for its routes.
-func (m *Member) Routing() error { return m.replica.Routing() }
+// Routing is Ready for a client that keeps to one member for its routes. That is TiKV's, which cannot be given a drill's ID.
+func (m *Member) Routing() error {
+	if m.catalog.IsDrill() {
+		return wire.Drill
+	}
+	return m.replica.Routing()
+}
 
 // Saving returns nil unless this member's disk is full, failing or hung.
 func (m *Member) Saving() error { return m.replica.Saving() }

@@ -194,6 +194,8 @@ const (
 	Reason_REASON_PATH_UNPROVED Reason = 15
 	// Only from an agent: the cluster gave no timestamp above those that the agent has already returned for the tenant.
 	Reason_REASON_WENT_BACK Reason = 16
+	// The cluster is the rehearsal of a restore, and serves only callers that are given its ID.
+	Reason_REASON_DRILL Reason = 17
 )
 
 // Enum value maps for Reason.
@@ -216,6 +218,7 @@ var (
 		14: "REASON_OLD_VERSION",
 		15: "REASON_PATH_UNPROVED",
 		16: "REASON_WENT_BACK",
+		17: "REASON_DRILL",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -235,6 +238,7 @@ var (
 		"REASON_OLD_VERSION":     14,
 		"REASON_PATH_UNPROVED":   15,
 		"REASON_WENT_BACK":       16,
+		"REASON_DRILL":           17,
 	}
 )
 
@@ -1158,7 +1162,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
 	"\x0eVERDICT_PARKED\x10\b\x12\x13\n" +
-	"\x0fVERDICT_BOUNDED\x10\t*\x90\x03\n" +
+	"\x0fVERDICT_BOUNDED\x10\t*\xa2\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -1177,7 +1181,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x16REASON_FALSE_MILESTONE\x10\r\x12\x16\n" +
 	"\x12REASON_OLD_VERSION\x10\x0e\x12\x18\n" +
 	"\x14REASON_PATH_UNPROVED\x10\x0f\x12\x14\n" +
-	"\x10REASON_WENT_BACK\x10\x102\x91\x02\n" +
+	"\x10REASON_WENT_BACK\x10\x10\x12\x10\n" +
+	"\fREASON_DRILL\x10\x112\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +
