@@ -40,3 +40,25 @@ func TestHTTPCallerThatKeepsAConnectionAfterATimeoutGetsNoStaleValue(t *testing.
 		t.Errorf("a stale value: %d, after %d", first, before)
 	}
 }
+
+func TestHTTPAnswerNamesItsRequest(t *testing.T) {
+	r := rig.Start(t, rig.Shape{Groups: 1, Idle: true})
+	for _, p := range []*cluster.Process{r.RunAgent(), r.Servers()[0]} {
+		conn := assert.Must(net.Dial("tcp", p.Address))
+		defer conn.Close()
+		r.Must(conn.SetDeadline(time.Now().Add(rig.Patience)))
+		request, answers := assert.Must(http.NewRequest(http.MethodPost, rig.TimestampsURL(p.Address, 1), nil)), bufio.NewReader(conn)
+		ids := []string{"given up", "awaited"}
+		for _, id := range ids {
+			request.Header.Set("X-Request-Id", id)
+			r.Must(request.Write(conn))
+		}
+		for _, id := range ids {
+			response := assert.Must(http.ReadResponse(answers, request))
+			response.Body.Close()
+			if got := response.Header.Get("X-Request-Id"); got != id {
+				t.Errorf("%v names the request %q; want %q", p, got, id)
+			}
+		}
+	}
+}
