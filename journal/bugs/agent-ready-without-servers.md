@@ -9,6 +9,10 @@ Date: 2027-01-09. Found by an independent test of the agent.
   not ready if that times out too.
 - **Not chosen.** Failing on `NoPrimary` alone. A load balancer would then keep every tenant from an idle agent for the
   sake of the probe's group.
-- **Cost.** One more call after such a probe. The agent notices about 9 s after the first failed call. One that may not
-  ask for bounds still stays ready (NL5), since no other answer of the store says whether a server runs.
-- **Test.** `TestAgentIsNotReadyWhileEveryServerIsDead`.
+- **Cost.** One more call after such a probe. The agent notices about 9 s after the first failed call.
+- **Two holes in that fix,** found by later independent tests. An agent that may not ask for bounds stayed ready (NL5).
+  It now fails after a probe that found no primary for 5 s while nothing was served, though one group's trouble looks
+  the same to it. And where tenant 1 did not exist, the store's "unknown tenant" counted as service (BL1). It no longer
+  does. The probe then tries the last tenant that timed out, and failing that the bounds.
+- **Tests.** `TestAgentIsNotReadyWhileEveryServerIsDead`, `TestLimitedAgentIsNotReadyWhileEveryServerIsDead` and
+  `TestUnknownTenantsMakeNoAgentReadyWhileEveryServerIsDead`.

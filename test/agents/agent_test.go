@@ -17,7 +17,6 @@ import (
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/net/frame"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -118,12 +117,37 @@ func TestAgentIsNotReadyWhileEveryServerIsDead(t *testing.T) {
 }
 
 func TestLimitedAgentIsNotReadyWhileEveryServerIsDead(t *testing.T) {
-	if knownbug.Expect(t, `still waiting until /readyz says that there is no primary`) {
-		return
-	}
+	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Config: rig.Secure, Idle: true})
 	limited := trust.Identity{Role: trust.Client, Name: "billing", Tenants: trust.Tenants{{First: 1, Last: 1}}}
 	expectUnreadyWithoutServers(t, r, r.RunAgent("--tls", assert.Must(r.Certify(limited))))
+}
+
+// The agent's probes ask for tenant 1, and the store says without any server that it is unknown.
+func TestUnknownTenantsMakeNoAgentReadyWhileEveryServerIsDead(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartBare(t, cluster.Config{})
+	r.Operate("tenant delete 1")
+	agent := r.RunAgent()
+	rig.KillAll(r.Servers())
+	unready := func(agent *cluster.Process) bool {
+		status, _ := getText(agent.Address, "/readyz")
+		return status == http.StatusServiceUnavailable
+	}
+	newcomer := r.StartAgent()
+	ask := func(tenant int) { rig.PostOnce(rig.Deadline(t, rig.Promise), rig.TimestampsURL(agent.Address, tenant)) }
+	ask(2)
+	rig.Eventually(t, "/readyz fails", func() bool { return unready(agent) })
+	for range 30 {
+		ask(1)
+		if !unready(agent) || !unready(newcomer) {
+			t.Fatal("an agent is ready")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	r.Restart(r.Servers()...)
+	r.Must(agent.WaitReady(rig.Deadline(t, rig.Promise)))
+	r.Must(newcomer.WaitReady(rig.Deadline(t, rig.Promise)))
 }
 
 func expectUnreadyWithoutServers(t *testing.T, r *rig.Rig, agent *cluster.Process) {

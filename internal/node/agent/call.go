@@ -41,7 +41,7 @@ func (c *call) End() async.Flusher {
 	if c.call.Tenant == wire.AllTenants {
 		answer.Kind, answer.Count = frame.Bounds, 0
 	}
-	s.server.observe(time.Since(c.began), err)
+	s.server.observe(tso.Call{Tenant: tso.TenantID(c.call.Tenant), Wait: time.Since(c.began), Err: err})
 	return s.finish(c, answer)
 }
 

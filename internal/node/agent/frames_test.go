@@ -85,7 +85,7 @@ type fixture struct {
 
 func newFixture(t testing.TB) fixture {
 	client := &fakeClient{kept: map[*async.Call]bool{}}
-	server := assert.Must(newFrameServer(client, func(time.Duration, error) {}))
+	server := assert.Must(newFrameServer(client, func(tso.Call) {}))
 	go server.run(t.Context())
 	return fixture{t, client, server}
 }
