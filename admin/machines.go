@@ -58,7 +58,7 @@ func (c *Client) changeMembers(ctx context.Context, options MemberOptions, addre
 		if err != nil {
 			return nil, err
 		}
-		c.sessions.learn(store, before.Store, !before.Unconfirmed)
+		c.sessions.learn(before.Store, !before.Unconfirmed)
 		steps, err := plan(change)
 		if err != nil {
 			return nil, err

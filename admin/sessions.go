@@ -79,7 +79,7 @@ func (s *sessions) begin() {
 // look asks the store what there is to learn.
 func (s *sessions) look(ctx context.Context, store hedged.Client) {
 	if seen, err := store.Outline(ctx, report.Focus{}); err == nil {
-		s.learn(store, seen.Store, !seen.Unconfirmed)
+		s.learn(seen.Store, !seen.Unconfirmed)
 	}
 }
 
@@ -95,11 +95,11 @@ func (s *sessions) noteAnswered(ctx context.Context, store hedged.Client) {
 }
 
 // learn takes the cluster's ID and its members from a leader that can be believed.
-func (s *sessions) learn(from hedged.Client, seen report.Store, confirmed bool) {
+func (s *sessions) learn(seen report.Store, confirmed bool) {
 	cluster, err := ids.ParseCluster(seen.Cluster)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil || !confirmed || from.Unvetted() || s.borrowed || s.given.Cluster != 0 && s.given.Cluster != cluster {
+	if err != nil || !confirmed || s.borrowed || s.given.Cluster != 0 && s.given.Cluster != cluster {
 		return
 	}
 	s.given.Cluster = cluster

@@ -426,7 +426,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 - [A fast clock dropped a revocation](bugs/fast-clock-dropped-a-revocation.md)
 - [A revoked client was served while no server reached the store by TCP](bugs/revocation-without-tcp.md)
-- [A member that was revoked earlier can strand new clients](bugs/revoked-member-stranded-new-clients.md) (**open**)
+- [A member that was revoked earlier can strand new clients](bugs/revoked-member-stranded-new-clients.md) (**limit**)
+- [One revoked member's word cleared a server, or itself](bugs/one-members-word.md)
+- [`revoked.crt` counted only from the next start](bugs/revoked-file-read-once.md)
 - [A revoked server still answered clients](bugs/revoked-server.md) (**limit**)
 - [A revoked member misled a starting process or a client](bugs/revoked-member.md) (**limit**)
 - [A revoked member's key could stop a client, or lie to an operator](bugs/revoked-member-stops-client.md) (**limit**)

@@ -1,5 +1,5 @@
 /* Member 0's key has been revoked, and a thief has it. The thief says whatever it likes, and decides whom others hear.
- * A process starts, and a client judges a reply in a datagram. Whichever believes the thief gives a timestamp twice. */
+ * A process starts, and a client judges a reply. Whichever believes the thief gives a timestamp twice. */
 
 #include "judge.pml"
 
@@ -10,6 +10,7 @@ mtype = {
 	majority,   /* The group is a majority of the members. */
 	two_words,  /* It is so by the word of two of the group. */
 	two_vouch,  /* Two members vouch for a client's ticket. */
+	two_clear,  /* Two members clear the server that answers on a stream. */
 	current,    /* A member vouches only if the leader has confirmed its list. */
 	same_list,  /* And only if the ticket's list is its own. */
 	other_name  /* An error or a change counts only if another member, which is current, does not list its sender. */
@@ -56,6 +57,12 @@ init {
 		agreeing = has(heard, THIEF) + (kept(current) -> 0 : count(heard & ~knows & ~1)) + (kept(same_list) -> 0 : count(heard & knows));
 		if
 		:: agreeing >= (kept(two_vouch) -> 2 : 1) -> receive(1, 1)
+		:: else
+		fi
+	:: /* The client, on a stream to a server whose revoked key the thief has too. A current member lists that key. */
+		agreeing = has(heard, THIEF) + (kept(current) -> 0 : count(heard & ~knows & ~1));
+		if
+		:: agreeing >= (kept(two_clear) -> 2 : 1) -> receive(1, 1)
 		:: else
 		fi
 	:: /* A client or a command, to which the thief has said that a tenant is unknown, or that an advance is made. */

@@ -78,6 +78,7 @@ func (n *memberNode) whileCurrent(forward pd.Forward) pd.Forward {
 func (s *shell) followStore(now clock.Instant, members func() []ids.Address) {
 	if s.keyring != nil && s.followedAt.TryReset(followInterval, now) {
 		s.endpoint.Follow(members())
+		s.network.Credentials.CheckRevokedFile()
 	}
 }
 

@@ -1,6 +1,6 @@
 # A member that was revoked earlier can strand new clients
 
-Date: 2027-01-06. Found by an independent tester. **Open.**
+Date: 2027-01-06. Found by an independent tester. **A limit.**
 
 - **How it showed.** A member's key was revoked. Twelve agents started 12 s later, in reach of that member and of the
   three honest ones. Three of the agents were never served.
@@ -13,10 +13,11 @@ Date: 2027-01-06. Found by an independent tester. **Open.**
   - It was incomplete. A thief that answered checks with a made-up revoked key became one of its own two accusers. The
     client then started over without refusing it, since the two lists had no key in common, and kept the milestone. Six
     agents of twelve were stranded, and eleven in a second run.
-- **What is left to try.** Suspend such a milestone, and do not drop it. Ask the two accusers with it, and drop it only
-  if they refuse it. To lose a true one would then take a second store that revokes that very member, which must still
-  be weighed against promise 2. Only after that, mend the second failure: do not count a ticket's issuer as its accuser,
-  and keep that member's audit open when the client starts over.
+- **Why no rule can drop it.** It was proposed to drop the milestone only if the two accusers lack it. Take two runs. In
+  one, a revoked member names a false change, and the real store lists that member and lacks the change. In the other,
+  an honest member names a true change, and is retired and revoked. Old disks then start a second store, whose
+  `revoked.crt` lists it, as the guide asks. The client hears the same in both. To be served in the first is to get
+  wrong timestamps in the second, with no thief at all.
 - **What does not work.** The client could ignore a milestone until its member is cleared. But one that reaches a single
   member would then learn none, and would follow a second store.
 - **Test.** `TestRevokedMemberCannotPlantAMilestoneInANewClient` is expected to fail. Its thief accuses nobody, and its

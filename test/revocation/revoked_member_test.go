@@ -252,7 +252,7 @@ func (yesMan) Backup(context.Context, *tsov1.BackupRequest) (*tsov1.BackupRespon
 
 // lieToOperator puts a yesMan at a revoked member's address. It returns an operator who has not heard of the revocation, and a
 // function that pauses the other members.
-func lieToOperator(t *testing.T) (operator admin.Client, hideOthers func()) {
+func lieToOperator(t *testing.T) (_ *rig.Rig, operator admin.Client, hideOthers func()) {
 	r, member, key, _ := stealMember(t)
 	dir := assert.Must(r.Certify(trust.Identity{Role: trust.Operator, Name: "uninformed"}))
 	r.Must(os.Remove(filepath.Join(dir, trust.RevokedFile)))
@@ -260,7 +260,7 @@ func lieToOperator(t *testing.T) (operator admin.Client, hideOthers func()) {
 	tsov1.RegisterAdminServer(thief, yesMan{})
 	go thief.Serve(assert.Must(net.Listen("tcp", member.Address)))
 	t.Cleanup(thief.Stop)
-	return admin.Client{Members: r.Store(), Credentials: assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler)))}, func() {
+	return r, admin.Client{Members: r.Store(), Credentials: assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler)))}, func() {
 		for _, p := range rig.Without(r.Members(), member) {
 			p.Pause()
 		}
@@ -269,7 +269,7 @@ func lieToOperator(t *testing.T) (operator admin.Client, hideOthers func()) {
 
 func TestRevokedMemberCannotLieToAnOperator(t *testing.T) {
 	t.Parallel()
-	operator, hideOthers := lieToOperator(t)
+	_, operator, hideOthers := lieToOperator(t)
 	if file, err := operator.Backup(rig.Deadline(t, rig.Patience)); len(file) == 0 {
 		t.Errorf("the backup is empty: %v", err)
 	}
@@ -281,7 +281,7 @@ func TestRevokedMemberCannotLieToAnOperator(t *testing.T) {
 
 func TestBackupIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
 	t.Parallel()
-	operator, hideOthers := lieToOperator(t)
+	_, operator, hideOthers := lieToOperator(t)
 	hideOthers()
 	if _, err := operator.Backup(rig.Deadline(t, 3*time.Second)); err == nil {
 		t.Error("the operator took the thief's backup")
@@ -290,7 +290,7 @@ func TestBackupIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
 
 func TestStatusThatOnlyARevokedMemberGivesIsMarked(t *testing.T) {
 	t.Parallel()
-	operator, hideOthers := lieToOperator(t)
+	_, operator, hideOthers := lieToOperator(t)
 	for _, address := range operator.Members { // The thief names no other member, and the rest do.
 		command := admin.Client{Members: []string{address}, Credentials: operator.Credentials}.Remembering()
 		status, err := command.Status(rig.Deadline(t, rig.Patience))
@@ -305,15 +305,32 @@ func TestStatusThatOnlyARevokedMemberGivesIsMarked(t *testing.T) {
 	}
 }
 
-func TestStatusIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
-	if knownbug.Expect(t, `the thief's status`) {
-		return
-	}
-	operator, hideOthers := lieToOperator(t)
+func TestNoReadSucceedsThoughOnlyARevokedMemberAnswers(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r, operator, hideOthers := lieToOperator(t)
 	hideOthers()
+	for command, mention := range map[string]string{
+		"status": "one member's word", "status --json": "one member's word", "server list --stale-ok": "one member's word",
+		"server list": "gave up waiting",
+	} {
+		rig.Rejects(t, r.Cluster, command+" --timeout 5s --tls "+operator.Credentials.Dir(), mention)
+	}
+	operator.LeaderOnly = true
 	if _, err := operator.Status(rig.Deadline(t, rig.Promise)); err == nil {
 		t.Error("the operator took the thief's status")
 	}
+}
+
+// No member is current, so none can clear another. But two of them still answer for each other.
+func TestStatusSucceedsUnderTLSWhileHalfOfTheMembersAreDown(t *testing.T) {
+	t.Parallel()
+	r := &rig.Rig{Cluster: rig.StartCluster(t, rig.Secure), T: t}
+	r.Operate("init --groups 1 --tenants 1")
+	rig.KillAll(r.Members()[2:])
+	time.Sleep(ticket.CurrentFor)
+	r.Operate("status")
+	r.Operate("status --store %s", r.Store()[0])
 }
 
 func TestOperatorWhoReachesOneMemberIsToldHowToGetABackup(t *testing.T) {
@@ -355,9 +372,6 @@ func (m lastMember) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) error
 // The client hears only the thief, who looks like the one member that a partition has left it.
 func TestRevokedMemberCannotClearARevokedServer(t *testing.T) {
 	rig.LongTest(t)
-	if knownbug.Expect(t, `from a revoked server`) {
-		return
-	}
 	_, thief, dir := stealMemberAndServer(t)
 	if got, err := askAsNewClient(t, []string{thief}, dir); err == nil {
 		t.Errorf("the client got %d from a revoked server", got)
@@ -438,7 +452,8 @@ func TestClientsFindTwoMembersToVouchWithinTenSeconds(t *testing.T) {
 	r.Operate("init --groups 1 --tenants 1")
 	var clients []*tso.Client
 	for range 12 {
-		clients = append(clients, r.Dial(tso.WithCertificates(r.Credentials().Dir())))
+		certificates := tso.WithCertificates(r.Credentials().Dir())
+		clients = append(clients, r.Dial(certificates), r.Dial(certificates, tso.WithStreamsOnly()))
 	}
 	for silent := range slices.Chunk(r.Members(), 2) {
 		for _, p := range silent {
@@ -514,8 +529,8 @@ func TestTwoRevokedMembersCannotMisleadAServerThatStarts(t *testing.T) {
 	}
 }
 
-// One member cannot vouch for a ticket, so the clients must turn to streams. They return to datagrams when they can.
-func TestClientThatReachesOneMemberIsServed(t *testing.T) {
+// Two members are fewer than the promise of service assumes, and enough to clear a server.
+func TestClientThatReachesTwoMembersIsServed(t *testing.T) {
 	rig.LongTest(t)
 	t.Parallel()
 	config := rig.Secure
@@ -523,8 +538,8 @@ func TestClientThatReachesOneMemberIsServed(t *testing.T) {
 	r := &rig.Rig{Cluster: rig.StartCluster(t, config), T: t}
 	r.Operate("init --groups 1 --tenants 1")
 	old := r.EachTransport()["datagrams"]
-	heal := r.Network().Cut([]string{cluster.Clients}, r.Store()[1:])
-	clients := map[string]*tso.Client{"old": old, "new": r.Dial(tso.WithCertificates(r.Credentials().Dir()))}
+	heal := r.Network().Cut([]string{cluster.Clients}, r.Store()[2:])
+	clients := withNewClients(r, old)
 	for began := time.Now(); time.Since(began) < rig.Promise; time.Sleep(50 * time.Millisecond) {
 		for name, client := range clients {
 			if _, err := client.Next(rig.Deadline(t, rig.Promise), 1); err != nil {
@@ -544,7 +559,7 @@ func TestClientThatReachesOneMemberIsServed(t *testing.T) {
 }
 
 // The paused member's kernel still accepts connections, so the clients cannot tell it from one that is busy.
-func TestClientThatReachesOneMemberIsServedWhileAnotherIsPaused(t *testing.T) {
+func TestClientThatReachesTwoMembersIsServedWhileAnotherIsPaused(t *testing.T) {
 	rig.LongTest(t)
 	t.Parallel()
 	config := rig.Secure
@@ -552,10 +567,10 @@ func TestClientThatReachesOneMemberIsServedWhileAnotherIsPaused(t *testing.T) {
 	r := &rig.Rig{Cluster: rig.StartCluster(t, config), T: t}
 	r.Operate("init --groups 1 --tenants 1")
 	old, followers := r.EachTransport()["datagrams"], rig.Without(r.Members(), r.Leader())
-	r.Network().Cut([]string{cluster.Clients}, []string{followers[0].Address, followers[1].Address})
+	r.Network().Cut([]string{cluster.Clients}, []string{followers[0].Address})
 	followers[2].Pause()
 	var calls sync.WaitGroup
-	for name, client := range map[string]*tso.Client{"old": old, "new": r.Dial(tso.WithCertificates(r.Credentials().Dir()))} {
+	for name, client := range withNewClients(r, old) {
 		calls.Go(func() {
 			var longest time.Duration
 			for began := time.Now(); time.Since(began) < 2*rig.Promise; time.Sleep(50 * time.Millisecond) {
@@ -570,4 +585,9 @@ func TestClientThatReachesOneMemberIsServedWhileAnotherIsPaused(t *testing.T) {
 		})
 	}
 	calls.Wait()
+}
+
+func withNewClients(r *rig.Rig, old *tso.Client) map[string]*tso.Client {
+	certificates := tso.WithCertificates(r.Credentials().Dir())
+	return map[string]*tso.Client{"old": old, "new": r.Dial(certificates), "streaming": r.Dial(certificates, tso.WithStreamsOnly())}
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
@@ -188,14 +187,12 @@ func TestAReusedIDHidesNoTenantFromTheEvents(t *testing.T) {
 	}
 }
 
-// With every disk empty and every process restarted, only revoked.crt tells this from a cluster that revoked nothing.
+// With every disk empty and every process restarted, only the servers' files tell this from a cluster that revoked nothing.
 func TestRevocationOutlivesEveryDiskAndEveryProcess(t *testing.T) {
-	if knownbug.Expect(t, `the revoked operator ran tso init`) {
-		return
-	}
 	r := &rig.Rig{Cluster: rig.StartCluster(t, rig.Secure), T: t}
 	thief := r.Steal(assert.Must(r.Certify(trust.Identity{Role: trust.Operator, Name: "thief"})))
 	r.Operate("cert revoke %s", rig.CertificateIn(thief.Dir()))
+	time.Sleep(2 * time.Second) // A server takes a new mark, and saves it, about once a second.
 	rig.WithholdRevokedFiles(r.Cluster)
 	for _, p := range r.Processes() {
 		p.Kill()

@@ -41,6 +41,9 @@ func loseEveryDisk(r *rig.Rig) {
 		p.Kill()
 		r.Must(os.RemoveAll(p.DataDir))
 	}
+	for _, p := range r.Servers() {
+		r.Must(os.RemoveAll(rig.StateDirOf(p)))
+	}
 	r.Restart(r.Processes()...)
 }
 
@@ -103,7 +106,7 @@ func TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore(t *testing.T) {
 		_, restored := r.Run(rig.Deadline(t, rig.Promise), rig.Words("restore %s --old-cluster-stopped --advanced-to none", backup)...)
 		t.Errorf("the revoked operator made the groups. Tenant 1 had %s and now gets %s and the restore says: %v", before, r.Operate("get 1"), restored)
 	}
-	rig.Rejects(t, r.Cluster, "status --tls "+thief, "revoked") // The servers' files alone would have refused that init.
+	rig.Rejects(t, r.Cluster, "status --tls "+thief, "revoked")
 }
 
 func TestRestoreBringsBackNoKeyThatWasRevokedAfterTheBackup(t *testing.T) {

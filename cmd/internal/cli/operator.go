@@ -47,9 +47,6 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 		defer disconnect()
 		go showProgress(ctx, cmd.ErrOrStderr(), store, cmd.Name() == "restore")
 		r, err := run(ctx, store, args)
-		if err == nil && store.Unvetted() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "This is one member's word: no other has confirmed that its key is not revoked.")
-		}
 		return r, advise(err, *timeout)
 	})
 }

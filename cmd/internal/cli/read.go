@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -19,7 +20,7 @@ func read(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, 
 	// --stale-ok gives an answer in an outage; there is nothing to measure. It is off because the answer may lack confirmed
 	// commands. Turn it on to look at a store that has no leader. See journal/bugs/stale-list.md.
 	staleOK := cmd.Flags().Bool("stale-ok", false, "if the store has no leader, print what one member last knew")
-	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+	return inspect(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		var caveat string
 		store.LeaderOnly, store.OnUnconfirmed = !*staleOK, func(text string) { caveat = text }
 		r, err := run(ctx, store, args)
@@ -28,6 +29,19 @@ func read(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, 
 		}
 		if caveat != "" && wantsJSON(cmd) {
 			r.json = markedUnconfirmed(r.json)
+		}
+		return r, err
+	})
+}
+
+// inspect is operate for a command that may print one member's word. It then fails, so that no script acts on a thief's answer.
+func inspect(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
+	var doubt error
+	cmd.PostRunE = func(*cobra.Command, []string) error { return doubt }
+	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		r, err := run(ctx, store, args)
+		if store.Unvetted() {
+			doubt = errors.New("this is one member's word, and no other has answered to say that its key is not revoked")
 		}
 		return r, err
 	})

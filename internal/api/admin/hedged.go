@@ -137,7 +137,7 @@ func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func
 	for began := time.Now(); ; {
 		value, err := call(ctx, services{tsov1.NewAdminClient(conn), tsov1.NewOracleClient(conn)})
 		if s := status.Convert(err); err == nil || isPermanent(s) {
-			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && needsSecondMember(value)), err)
+			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && (c.clearedOnly || needsSecondMember(value))), err)
 		}
 		if ctx.Err() != nil {
 			return

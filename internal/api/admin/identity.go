@@ -31,7 +31,7 @@ const (
 type target struct {
 	configured ids.ClusterID
 	cleared    sync.Map    // The keys of members that have passed Client.vet.
-	ofLeader   atomic.Bool // An answer has been taken as the leader's.
+	seconded   atomic.Bool // A second member, current or not, has been asked about one that answered, and does not list it.
 
 	mu      sync.Mutex
 	chooser *identity.Chooser

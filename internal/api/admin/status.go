@@ -259,6 +259,8 @@ func preferLeader[T any](ctx context.Context, c Client, timeout time.Duration, c
 	c, disconnect := c.Connected()
 	defer disconnect()
 	ask := func(ctx context.Context, leaderOnly bool) answer[jsonResponse] {
+		c := c
+		c.clearedOnly = leaderOnly
 		return firstAnswer(ctx, c, func(ctx context.Context, member services) (jsonResponse, error) {
 			return call(ctx, member, leaderOnly)
 		})
@@ -294,6 +296,5 @@ func preferLeader[T any](ctx context.Context, c Client, timeout time.Duration, c
 	if a.err == nil {
 		a.err = json.Unmarshal([]byte(a.value.GetJson()), &decoded)
 	}
-	c.target.ofLeader.CompareAndSwap(false, ofLeader)
 	return decoded, answerer{a.from, ofLeader && a.err == nil, late}, a.err
 }

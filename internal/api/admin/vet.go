@@ -20,8 +20,8 @@ import (
 // Whoever answers a call may be a thief with a revoked member's key. So under TLS the client asks the other members which
 // keys are revoked. One that is current and lacks the key clears it: either that member is honest, or the first is.
 //
-// A change or a backup counts only on the word of a member that is cleared. Any other answer also counts if no other member is
-// current, since operators need the status most when the store is broken.
+// A change, a backup or a leader's read counts only on the word of a member that is cleared. Operators need the status most when the
+// store is broken, so an unconfirmed one is also taken if no other member is current. See Unvetted.
 
 const (
 	// vetTimeout is how long the other members have to answer. An answer that cannot do without them waits longer.
@@ -63,14 +63,8 @@ func (c Client) vet(ctx context.Context, member string, from *peer.Peer, needsSe
 	return nil
 }
 
-// Unvetted reports whether a Remembering client has taken an answer as the leader's, though no second member has cleared any
-// member. A true leader is in touch with a majority, so either the caller is cut off from those, or a thief has answered.
-func (c Client) Unvetted() bool {
-	for range c.target.cleared.Range {
-		return false
-	}
-	return c.Credentials != nil && c.target.ofLeader.Load()
-}
+// Unvetted reports whether a Remembering client under TLS has had to go by one member's word, since no other has answered it.
+func (c Client) Unvetted() bool { return c.Credentials != nil && !c.target.seconded.Load() }
 
 // opinion is one member's list of revoked keys. It is empty if the member has given none.
 type opinion struct {
@@ -101,13 +95,16 @@ func (c Client) askOthersAbout(ctx context.Context, member string, who trust.Ide
 		o := <-opinions
 		ask(o.GetMembers()...)
 		switch {
-		case !o.GetCurrent() || o.from == who.Name:
-		case slices.ContainsFunc(o.Keys, func(key uint64) bool {
+		case o.from == "" || o.from == who.Name:
+		case slices.ContainsFunc(o.GetKeys(), func(key uint64) bool {
 			return ids.KeyID(key) == who.Key || slices.Contains(who.Issuers, ids.KeyID(key))
 		}):
 			accused = true
 		default:
-			return true, false
+			c.target.seconded.Store(true)
+			if o.GetCurrent() {
+				return true, false
+			}
 		}
 	}
 	return false, accused

@@ -36,20 +36,28 @@ func (r *Keyring) Current(within time.Duration) bool {
 
 // Standing is a member's answer to a check on a stream.
 type Standing struct {
-	Current bool          // If not, the rest is empty.
+	Current bool          // If not, the lists may be out of date.
 	Revoked []ids.KeyID   // Of processes and authorities, sorted.
 	Members []ids.Address // The store's.
 }
 
 // Check answers a check on a stream.
 func (r *Keyring) Check() Standing {
-	if r == nil || !r.Current(CurrentFor) {
+	if !r.Current(CurrentFor) {
 		return Standing{}
 	}
-	revoked := r.revokedProcesses()
+	return r.Standing()
+}
+
+// Standing is like Check, but gives the lists even if they may be out of date.
+func (r *Keyring) Standing() Standing {
+	if r == nil {
+		return Standing{}
+	}
+	current, revoked := r.Current(CurrentFor), r.revokedProcesses()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return Standing{Current: true, Revoked: revoked, Members: r.members}
+	return Standing{Current: current, Revoked: revoked, Members: r.members}
 }
 
 // revokedProcesses returns the revoked keys of processes and authorities. It includes those that seem to have expired,

@@ -19,12 +19,26 @@ func RevocationOf(holder trust.Identity) ids.RevokedKey {
 }
 
 // RevocationsKeptWith returns the entries for the certificates in the credentials' trust.RevokedFile.
-func RevocationsKeptWith(credentials *trust.Credentials) (keys []ids.RevokedKey, _ error) {
+func RevocationsKeptWith(credentials *trust.Credentials) ([]ids.RevokedKey, error) {
 	revoked, err := trust.RevokedIn(credentials.Dir())
+	return revocationsOf(revoked), err
+}
+
+func revocationsOf(revoked []trust.Certificate) (keys []ids.RevokedKey) {
 	for _, c := range revoked {
 		keys = append(keys, RevocationOf(c.Identity))
 	}
-	return keys, err
+	return keys
+}
+
+// FollowRevokedFile makes the keyring take the keys that are added to the credentials' trust.RevokedFile. A member passes them on.
+// A server does not, so the members may never list them.
+func (r *Keyring) FollowRevokedFile(credentials *trust.Credentials) {
+	revoke := r.Refuse
+	if r.OfMember() {
+		revoke = r.Revoke
+	}
+	credentials.OnRevokedFile(func(listed []trust.Certificate) { revoke(time.Now(), revocationsOf(listed)) })
 }
 
 // LoadCredentials is trust.Load, except that the credentials refuse the keys in their trust.RevokedFile. A member's
@@ -36,5 +50,6 @@ func LoadCredentials(dir string, log *slog.Logger) (*trust.Credentials, error) {
 	}
 	revoked, err := RevocationsKeptWith(credentials)
 	credentials.Revoked.Add(time.Now(), revoked)
+	credentials.OnRevokedFile(func(listed []trust.Certificate) { credentials.Revoked.Add(time.Now(), revocationsOf(listed)) })
 	return credentials, err
 }

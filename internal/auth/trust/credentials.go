@@ -45,6 +45,8 @@ type Credentials struct {
 	current atomic.Pointer[contents]
 	callers callers
 
+	revokedFile revokedFile
+
 	dir       string // Empty if there is nothing to reload.
 	log       *slog.Logger
 	reloading sync.Mutex // Guards loaded, and is held while a read is awaited.
@@ -248,6 +250,11 @@ func (c *Credentials) Seed() []byte {
 	}
 	seed := sha256.Sum256(append([]byte("tso-seed"), key...))
 	return seed[:]
+}
+
+// Holds reports whether a key is that of the certificate which was last read from the credentials' files.
+func (c *Credentials) Holds(key ids.KeyID) bool {
+	return c.dir != "" && c.current.Load().self.Key == key
 }
 
 // Dir returns the directory that the credentials were loaded from, or "" if there is none.

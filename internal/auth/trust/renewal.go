@@ -32,6 +32,7 @@ func (c *Credentials) reload() *contents {
 func (c *Credentials) readAgain(done func()) {
 	defer done()
 	defer c.reading.Unlock()
+	c.readRevokedFile()
 	old := c.current.Load()
 	files, err := read(c.dir, old)
 	if err == nil && files != old {

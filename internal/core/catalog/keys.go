@@ -16,6 +16,14 @@ type KeyList struct {
 	Keys     []ids.RevokedKey // Sorted by key, and never changed in place.
 }
 
+// Has reports whether the list has an entry for the same key.
+func (l KeyList) Has(entry ids.RevokedKey) bool {
+	_, found := slices.BinarySearchFunc(l.Keys, entry, byKey)
+	return found
+}
+
+func byKey(a, b ids.RevokedKey) int { return cmp.Compare(a.Key, b.Key) }
+
 // keysRevokedBy returns the keys that an operation adds to the list.
 func keysRevokedBy(op Operation) []ids.RevokedKey {
 	if op.Kind == Restore && op.Backup != nil {
@@ -44,7 +52,7 @@ func (cmd *Command) KeysToRevoke() (keys []ids.RevokedKey) {
 // the store's time may be wrong, and be set back later.
 func (c *Catalog) withKeys(more []ids.RevokedKey) (keys []ids.RevokedKey) {
 	all := slices.Concat(c.RevokedKeys.Keys, more)
-	slices.SortFunc(all, func(a, b ids.RevokedKey) int { return cmp.Compare(a.Key, b.Key) })
+	slices.SortFunc(all, byKey)
 	for _, k := range all {
 		if last := len(keys) - 1; last >= 0 && keys[last].Key == k.Key {
 			keys[last] = keys[last].Union(k)

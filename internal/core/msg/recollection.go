@@ -22,6 +22,8 @@ type Recollection struct {
 	LeastOffset stamp.Timestamp `cbor:"4,keyasint,omitempty"`
 	Advanced    []Advanced      `cbor:"5,keyasint,omitempty"`
 	Running     bool            `cbor:"6,keyasint,omitempty"` // The server is still of that cluster, and so a witness too.
+
+	RevokedKeys []ids.RevokedKey `cbor:"7,keyasint,omitempty"` // It may leave out those that the new store lists.
 }
 
 // Advanced is a tenant, and an offset that it has had in use.

@@ -56,6 +56,7 @@ func (s *Server) sendRecollections() {
 			continue
 		}
 		r := m.recollection()
+		r.RevokedKeys = slices.DeleteFunc(slices.Clone(r.RevokedKeys), s.view.RevokedKeys.Has)
 		for _, to := range s.store.members {
 			s.send(to.address, &msg.Message{Recollection: r})
 		}
@@ -73,5 +74,5 @@ func (s *Server) tellOtherStore(to ids.Address, its ids.ClusterID) {
 }
 
 func (m Memory) recollection() *msg.Recollection {
-	return &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced}
+	return &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced, RevokedKeys: m.RevokedKeys}
 }

@@ -35,7 +35,7 @@ type heardRecollection struct {
 }
 
 func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
-	if len(m.catalog.Groups) > 0 || len(r.Advanced) > msg.MaxAdvanced {
+	if len(m.catalog.Groups) > 0 || len(r.Advanced) > msg.MaxAdvanced || len(r.RevokedKeys) > ids.KeptRevokedKeys {
 		return
 	}
 	if m.recollections == nil {
@@ -53,6 +53,9 @@ func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
 	// A server may have a stale file of the same cluster in another directory.
 	if old, known := server.said[r.Cluster]; known && old.Limit+old.Offset <= r.Limit+r.Offset || !known && len(server.said) < maxRecollections {
 		server.said[r.Cluster] = heardRecollection{r, m.now}
+	}
+	if len(r.RevokedKeys) > 0 {
+		m.revokeRecollectedKeys()
 	}
 }
 
@@ -103,8 +106,12 @@ func (r heardRecollection) addTo(sum *report.Recollection, server ids.Address, g
 	}
 }
 
-// refuseIfRecollected refuses an init that would start tenants below where servers remember them.
+// refuseIfRecollected refuses an init that would start tenants below where servers remember them, and any command by a
+// key that they remember as revoked.
 func (m *Member) refuseIfRecollected(op catalog.Operation) *catalog.Error {
+	if refusal := m.refuseRecollectedKey(op); refusal != nil {
+		return refusal
+	}
 	if op.Kind != catalog.Init {
 		return nil
 	}

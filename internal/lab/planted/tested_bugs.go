@@ -244,7 +244,7 @@ var testedBugs = []bug{
 	plant("a primary that cannot get the revoked keys goes on issuing", "core/server/ask.go",
 		"case s.missedRevocation(s.now):", "case false:").caughtBy("internal/core/server", "TestPrimaryThatCannotGetTheRevokedKeysStopsUntilTheyCome"),
 	plant("a member ignores the revocations that are kept with its certificate", "auth/ticket/revoked.go",
-		"credentials.Revoked.Add(time.Now(), revoked)", "_, _ = time.Now, revoked").caughtBy("test/security", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
+		"keys = append(keys, RevocationOf(c.Identity))", "_ = c").caughtBy("test/security", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
 	plant("a server may renew or stop another's incarnation", "core/store/grant/path.go",
 		"case h == nil || h.address != from:", "case h == nil:").caughtBy("internal/core/store", "TestServerCannotRenewOrStopAnothersIncarnation"),
 	plant("datagram keys outlive the revoked authority that signed the peer", "net/transport/keys.go",

@@ -38,7 +38,6 @@ type audit struct {
 	open   atomic.Bool  // There are words.
 	used   atomic.Int64 // When the client last sent something, while there were.
 	urgent atomic.Int64 // When a call last waited for a second member.
-	second secondOpinion
 
 	mu    sync.Mutex
 	words []word
@@ -103,9 +102,11 @@ func (v *vouching) weigh(from Source, since clock.Instant) (result verdict) {
 	}
 	for _, w := range v.referees {
 		switch {
-		case w.vouched == 0 || w.vouched < since || time.Now().After(w.who.Expires):
+		case w.vouched == 0 || w.vouched < since || time.Now().After(w.who.Expires) || v.own.Revoked.Covers(w.who):
 		case w.accuses(from):
 			result.accusers = append(result.accusers, *w)
+		case from.Server != nil && v.own.Holds(w.who.Key): // A member that forwards needs no second word beside its own.
+			backers += 2
 		case from.Member == nil || w.who.Name != from.Member.Name:
 			backers++
 		}
@@ -163,6 +164,7 @@ func (c *Conn) auditUntilSettled() {
 		spared := c.spareMembers(now)
 		urgent := disputed || clock.Instant(a.urgent.Load()).Within(askAgainAfter, now)
 		if (urgent || now.Sub(began) >= patience && !c.vouching.inLine.Load()) && !dialled.Within(streamCheckWait, now) {
+			c.credentials.CheckRevokedFile()
 			speakers, others := c.auditors(now, turn, disputed)
 			if len(others) > 0 {
 				dialled, turn = now, turn+1

@@ -90,15 +90,11 @@ func (c *Conn) Believes(ctx context.Context, from Source) bool {
 	}
 	c.checks.waiting.Add(1)
 	defer c.checks.waiting.Add(-1)
-	wasAlone := c.vouching.alone.Load()
 	for timeout := time.After(askAgainAfter); ; {
 		news := c.checks.next()
 		believed, final := c.judge(from)
 		if final {
 			return believed
-		}
-		if from.Ticket != nil && !wasAlone && c.needsStreams() {
-			return false
 		}
 		select {
 		case <-news:
@@ -169,7 +165,7 @@ func (c *Conn) judge(from Source) (believed, final bool) {
 		c.checks.need(now)
 	}
 	believed = (from.Ticket == nil || c.isVouched(from.Ticket, now)) && list.checked.Within(ticket.CheckLife, now)
-	believed = believed && (from.Server == nil || !c.seekSecondOpinion(from, now))
+	believed = believed && (from.Server == nil || c.isClearedByTwo(from, now))
 	return believed, believed
 }
 

@@ -13,6 +13,7 @@ import (
 // A thief could otherwise call a true milestone false, and so leave the client free to go over to a second store.
 func TestOnlyAMemberThatAnotherHasClearedIsBelieved(t *testing.T) {
 	c := &Conn{credentials: new(trust.Credentials)}
+	c.vouching.own = c.credentials
 	c.store.Store(new([]ids.Address))
 	c.checks.list.Store(&revokedList{checked: clock.Now()})
 	member := func(name string, key ids.KeyID) *trust.Identity {

@@ -1,48 +1,24 @@
 package clientconn
 
 import (
-	"sync/atomic"
-	"time"
-
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/base/dial"
 )
 
-// A reply on a stream needs only one member's check, since a client may reach no other. But that member and the server may both
-// be a thief. While such replies keep coming, the audit finds that out within the 10 s that a revocation may take. The first
-// reply, and the first after a pause, have had no audit. So they wait a moment for a second member.
+// The member that passes a server's check may be a thief too. So a reply on a stream is believed only while two members have
+// lately given lists that lack its server. The audit of the first member's answers usually keeps a second one's fresh.
 
-// secondOpinionWait allows for one handshake, which takes longer on a busy machine. It is short because a silent member adds all
-// of it to a failover.
-func (c *Conn) secondOpinionWait() time.Duration {
-	return min(dial.HedgeDelay+4*c.streams.TimeToOpen(), 4*dial.HedgeDelay)
-}
+// secondOpinionDue is the age at which that audit is late. The rest of ticket.CheckLife is for finding another member.
+const secondOpinionDue = 2 * checkInterval
 
-type secondOpinion struct {
-	last  atomic.Int64 // When a reply on a stream last passed its check.
-	until atomic.Int64 // Until when a second member is awaited, or zero.
-}
-
-// seekSecondOpinion reports whether a server's reply on a stream must wait, though it has passed its check. If so, it hurries
-// the audit. A server that any member accuses waits until two others have cleared it.
-func (c *Conn) seekSecondOpinion(from Source, now clock.Instant) (wait bool) {
-	o := &c.audit.second
-	if !clock.Instant(o.last.Load()).Within(ticket.CheckLife, now) {
-		limit := c.secondOpinionWait()
-		o.until.Store(int64(now.Add(limit)))
-		time.AfterFunc(limit, c.checks.announce)
-	}
-	o.last.Store(int64(now))
-	until := clock.Instant(o.until.Load())
-	if until == 0 {
-		return false
-	}
-	verdict := c.vouching.weigh(from, now.Add(-ticket.CheckLife))
-	if verdict.cleared || len(verdict.accusers) == 0 && now >= until {
-		o.until.Store(0)
-		return false
+// isClearedByTwo reports whether two members have lately cleared a server. It has members asked again if that is due.
+func (c *Conn) isClearedByTwo(server Source, now clock.Instant) bool {
+	if c.vouching.weigh(server, now.Add(-secondOpinionDue)).cleared {
+		return true
 	}
 	c.audit.hurry(now)
-	return true
+	if c.tickets != nil && c.tickets.Latest() != nil && c.checks.streamed.Load() == nil {
+		c.isVouched(c.tickets.Latest(), now) // A check in a datagram names no member, so it starts no audit.
+	}
+	return c.vouching.weigh(server, now.Add(-ticket.CheckLife)).cleared
 }

@@ -32,7 +32,7 @@ func TestTicketNeedsTwoMembersThatAgreeWithIt(t *testing.T) {
 		"a ticket from before":            {&ticket.Held{Issuer: a}, []said{{thief, nil}, {b, listed}, {c, listed}}, false},
 		"the thief's, with the true list": {&ticket.Held{Issuer: thief, Revoked: listed}, []said{{b, listed}, {c, listed}}, false},
 	} {
-		var v vouching
+		v := vouching{own: new(trust.Credentials)}
 		now := clock.Now()
 		for _, s := range test.said {
 			v.noteStanding("", s.by, now, ticket.Standing{Revoked: s.revoked})
@@ -47,7 +47,7 @@ func TestTicketNeedsTwoMembersThatAgreeWithIt(t *testing.T) {
 }
 
 func TestMembersVouchOnceTheirCertificatesAreRenewedForTheSameKeys(t *testing.T) {
-	var v vouching
+	v := vouching{own: new(trust.Credentials)}
 	var held *ticket.Held
 	for _, left := range []time.Duration{-time.Second, time.Hour} {
 		for key, name := range []string{"a", "b"} {
@@ -62,7 +62,7 @@ func TestMembersVouchOnceTheirCertificatesAreRenewedForTheSameKeys(t *testing.T)
 }
 
 func TestClientLooksForARenewedCertificateBeforeTheOldOneExpires(t *testing.T) {
-	var v vouching
+	v := vouching{own: new(trust.Credentials)}
 	now, who := clock.Now(), trust.Identity{Role: trust.Store, Name: "a", Expires: time.Now().Add(time.Hour)}
 	v.noteIssuer(&ticket.Held{Issuer: who, Voucher: new(ticket.Voucher)})
 	for after, due := range map[time.Duration]bool{20 * time.Minute: false, 46 * time.Minute: true} {
