@@ -70,6 +70,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Transfers without a coordinator](decisions/transfers.md) †
 - [Planned changes carry a closing ceiling](decisions/closing-ceilings.md)
 - [A failover carries a closing ceiling too](decisions/failover-ceilings.md)
+- [An incarnation proves itself with a secret](decisions/incarnation-secrets.md)
 - [The bounds of all tenants' timestamps](decisions/bounds.md)
 - [What transfers cost](decisions/transfer-figures.md) †
 - [The balancer](decisions/placement.md) †
@@ -337,6 +338,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The leader's monotonic clock moved the horizon](bugs/monotonic-clock-moved-the-horizon.md)
 - [One slow wall clock held back a bare majority](bugs/slow-clock-held-back-a-bare-majority.md)
 - [One member's grant could set timestamps behind real time](bugs/time-from-one-grant.md)
+- [A server's stolen key sent an honest successor back](bugs/false-closing-report.md)
+- [A failover jumped by seconds after a member's short silence](bugs/jump-after-a-silent-member.md)
+- [Each new primary gave greedy tenants a whole budget](bugs/new-budget-at-each-handover.md)
+- [A link's new key looked like its server's death](bugs/new-key-looked-like-a-death.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
 - [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)

@@ -18,7 +18,7 @@ type (
 	ClusterID uint64
 	// Address is the host and port that a process is known by.
 	Address string
-	// Incarnation identifies one registration of a server process. The value is random and never reused.
+	// Incarnation identifies one registration of a server process. The value is the hash of a Secret, and never reused.
 	Incarnation uint64
 	// Nonce is drawn at random each time a store member starts.
 	Nonce uint64

@@ -100,6 +100,9 @@ const (
 	// LostLogs makes a member tell the others that its log was deleted or changed while it ran.
 	LostLogs = Fourth
 
+	// SecretRenewals puts the incarnation's secret in each renewal, so that no thief can tell a member that it has missed nothing.
+	SecretRenewals = Fourth
+
 	// CarriedCommands makes the catalog carry a command to its end once it has accepted it, and tell a retry only how it went.
 	CarriedCommands = Fourth
 

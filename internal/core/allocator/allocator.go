@@ -46,6 +46,14 @@ func New(floor, ceiling stamp.Timestamp) *Allocator {
 	return a
 }
 
+// InheritLead counts the floor's lead over real time as values that the group has lately taken. Otherwise each new primary would
+// give greedy tenants a whole budget, and their leads would add up. Enough stays free for the calls that waited for this one.
+func (a *Allocator) InheritLead(now clock.Instant, realTime stamp.Timestamp) {
+	if lead := a.last.Past(realTime); lead <= catalog.HorizonLead { // A greater lead is no tenant's doing, but a restart's.
+		a.shares.group = usage{min(lead, budget-catalog.MinReserve), periodOf(now)}
+	}
+}
+
 // Lift raises the floor and the ceiling to values that the store has saved. Lower values change nothing.
 func (a *Allocator) Lift(floor, ceiling stamp.Timestamp) {
 	a.last, a.ceiling = max(a.last, floor), max(a.ceiling, ceiling)

@@ -42,6 +42,8 @@ type usage struct {
 	period uint64 // The half-life in which values was last brought up to date.
 }
 
+func periodOf(now clock.Instant) uint64 { return uint64(now) / uint64(halfLife) }
+
 func (u usage) asOf(period uint64) stamp.Timestamp { return u.values >> (period - u.period) }
 
 // shares is what a group and its tenants have taken lately.
@@ -53,7 +55,7 @@ type shares struct {
 // take counts some values against a tenant's share, given the room below the ceiling. If the values would exceed the
 // share, take counts nothing and returns an error. That is ErrCeiling if a higher ceiling is all that the tenant needs.
 func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.Timestamp) error {
-	period := max(uint64(now)/uint64(halfLife), s.group.period)
+	period := max(periodOf(now), s.group.period)
 	taken := s.group.asOf(period)
 	share, shareOfRoom := (budget-taken)/budgetParts, min(room, budget)*roomMultiple
 	if (taken+count)*contended > min(share, shareOfRoom) {

@@ -19,7 +19,7 @@ type Closing struct {
 	Taken map[ids.GroupID]stamp.Timestamp `cbor:"1,keyasint,omitempty"`
 }
 
-// A server's key may have been stolen, so no report takes a closing ceiling below where an honest primary is likely to be.
+// No report takes a closing ceiling below where a primary is likely to be, so a renewal need not list such values.
 const (
 	// timeMargin, beyond the store's time, covers a group that follows the clock.
 	timeMargin = 10 * stamp.Millisecond

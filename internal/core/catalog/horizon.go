@@ -24,6 +24,8 @@ const (
 
 	// burst is how far the horizon lies beyond Lead, for a group that briefly counts faster than the clock.
 	burst = 2 * stamp.Second
+	// HorizonLead is how far ahead of real time the horizon normally lies.
+	HorizonLead = Lead + burst
 
 	// ClockSkew is how far wall clocks may differ and still count as agreeing.
 	ClockSkew = stamp.Second

@@ -79,5 +79,5 @@ func (s *Server) propose(p catalog.Proposal) {
 
 func (s *Server) proposeTo(m *member, p catalog.Proposal) {
 	p.Server, p.Incarnation = s.config.Self, s.current.incarnation
-	s.send(m.address, &msg.Message{Proposal: &p})
+	s.send(m.address, &msg.Message{Proposal: &p, Secret: s.current.secret})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -42,4 +43,14 @@ func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
 	bucket.Spend(m.now, proposalCost+listCost*time.Duration(length)/time.Duration(m.longestList()))
 	m.contacts.proposals[p.Server] = bucket
 	return true
+}
+
+// isForged reports whether a proposal says what an incarnation has issued or will issue, and lacks its secret. Successors and
+// the bounds rely on such a report, so the server's key is not enough. A server of an older build has no secret.
+// spec/reports.pml models this.
+func (m *Member) isForged(p *catalog.Proposal, secret ids.Secret) bool {
+	if s := m.catalog.Incarnation(p.Server, p.Incarnation); s != nil && s.Build.Newest < version.Fourth {
+		return false
+	}
+	return (p.Leave || p.Fenced != 0 || p.Passed != 0) && secret.Incarnation() != p.Incarnation
 }

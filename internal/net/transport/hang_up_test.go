@@ -33,6 +33,14 @@ func TestPeerThatClosesItsLinkIsReportedAfterItsMessages(t *testing.T) {
 	sender.Start()
 	sender.Send(e.Address(), []byte("hello"))
 	expect("hello")
+	sender.rekey(e.Address()) // It closes the link, and is no death.
+	select {
+	case got := <-events:
+		t.Fatalf("after a change of keys, %s", got)
+	case <-time.After(300 * time.Millisecond):
+	}
+	sender.Send(e.Address(), []byte("again"))
+	expect("again")
 	must(t, sender.Close())
 	expect(sender.Address() + " hung up")
 }

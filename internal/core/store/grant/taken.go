@@ -2,6 +2,7 @@ package grant
 
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -37,10 +38,16 @@ func (g *Path) knowsTaken(h *holder) bool {
 	stopped := h.server != nil && h.server.State != catalog.Live
 	// A member that has restarted has forgotten its grants. A later renewal makes up for them only if it comes from the clone
 	// that the others have gone on with, since any other has forgotten values too.
-	remembers := h.fromNew || h.taken.vouched == g.standing.Start
+	remembers := h.fromNew && g.vouchesFor(h, 0) || g.vouchesFor(h, g.standing.Start)
 	// Earlier members have left with what they granted. A renewal makes up for that once a round has been exclusive without them.
 	present := !h.taken.fenced.Before(g.standing.MembersSince)
 	return stopped && remembers && present
+}
+
+// vouchesFor reports whether the last renewal that was granted came from the incarnation itself, and named a start of this member.
+func (g *Path) vouchesFor(h *holder, start ids.Nonce) bool {
+	secret := ids.Secret(h.taken.vouched ^ start)
+	return h.server != nil && secret.Incarnation() == h.server.Incarnation || secret == 0 && g.standing.Version < version.SecretRenewals
 }
 
 // Taken returns what some released incarnations have taken. It leaves out those of which this member cannot be sure.

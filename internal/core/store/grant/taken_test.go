@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -90,5 +91,29 @@ func TestMemberSaysWhatWasTakenOnlyIfItCanBeSure(t *testing.T) {
 				t.Errorf("it says %+v (%t); want %d", got, said, try.want)
 			}
 		})
+	}
+}
+
+func TestOnlyARenewalWithTheSecretMakesAMemberSure(t *testing.T) {
+	const secret = ids.Secret(77)
+	for shown, want := range map[ids.Secret]bool{secret: true, 0: false, 99: false} {
+		for _, restarted := range []bool{false, true} {
+			r := &teller{newRenewer(), 1, ids.Position{Term: 1, Revision: 1}}
+			standing, vouched := r.current(), ids.Nonce(shown)
+			standing.Version, r.server.Incarnation = version.SecretRenewals, secret.Incarnation()
+			if restarted {
+				r.ReplaceServers(standing, []*catalog.Server{&r.server})
+				vouched ^= r.start
+			}
+			r.UpdateServers(standing, []catalog.Server{r.server})
+			r.Answer(r.now, r.server.Address, standing.Cluster, &msg.Renew{
+				Incarnation: secret.Incarnation(), Round: 1, Length: length, AsksLanes: true, View: r.members, Fenced: r.members, Vouched: vouched,
+			})
+			r.server.State = catalog.Dismissing
+			r.Release(&r.server)
+			if sure := len(r.Taken([]ids.Incarnation{secret.Incarnation()})) > 0; sure != want {
+				t.Errorf("shown %d, restarted %t: the member is sure: %t; want %t", shown, restarted, sure, want)
+			}
+		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 func (r *Replica) standing() grant.Standing {
 	c := r.ServedCatalog()
 	s := grant.Standing{
-		At: r.now, Cluster: r.cluster, Start: r.start.nonce,
+		At: r.now, Cluster: r.cluster, Start: r.start.nonce, Version: c.Version,
 		Serving: (r.Serving() || r.IsProvisional()) && !r.hearsRival(), MembersSince: c.Membership.Since,
 		CanCommit: r.CanCommit(), Time: walltime.Reading{Wall: r.time(), At: r.now}, Changed: c.Changed, KeysAt: c.RevokedKeys.Revision,
 		DeliveredBy: r.deliveredBy, Applied: c.Applied, Later: r.later(), Self: r.peers.Self.Address, Members: c.Membership.Members,

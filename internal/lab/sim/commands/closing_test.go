@@ -212,3 +212,24 @@ func TestFalseReportSendsNoQuietOrPunctualGroupBack(t *testing.T) {
 	t.Run("a busy group that follows the clock", func(t *testing.T) { reportFalsely(newPunctualScenario(t), 0, stamp.MaxCount) })
 	t.Run("a quiet group that is ahead", func(t *testing.T) { reportFalsely(newPunctualScenario(t), 2500*sim.Milli, 100) })
 }
+
+// The real server serves on, and has not seen the seal.
+func TestThiefCannotConfirmASealOrRaiseTheMinimum(t *testing.T) {
+	s := newPunctualScenario(t)
+	victim := s.Primary(1)
+	resume := s.Disturb(s.Members, []*sim.Machine{victim}, sim.Noise{Stall: true, Only: func(m *msg.Message) bool { return m != nil && m.Deltas != nil }})
+	s.Begin(scene.Move(2, 1))
+	s.Until("the tenant is sealed", func() bool { return s.Group(1).Seal.Revision != 0 })
+	for _, lie := range []catalog.Proposal{
+		{Fenced: s.Group(1).Seal.Revision, Closing: &catalog.Closing{}},
+		{Raise: []catalog.Raise{{Group: 1, Epoch: s.Group(1).Epoch}}, Passed: stamp.Max},
+	} {
+		lie.Server, lie.Incarnation = victim.Address, s.Catalog().Servers[victim.Address].Incarnation
+		scene.Say(s.World, victim, s.Leader(), &msg.Message{Proposal: &lie})
+	}
+	s.Run(20 * sim.Milli)
+	passed := s.Now() - s.Catalog().Groups[1].Passed.Time().Sub(sim.Origin)
+	s.Expect(passed > 500*sim.Milli, "the group counts as having passed the time of %v ago, where its primary tells only of the last second's skip", passed)
+	s.Expect(s.Group(1).ID == 1, "the tenant was moved while its primary could still serve it")
+	resume()
+}

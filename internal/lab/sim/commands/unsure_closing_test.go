@@ -5,24 +5,17 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 func TestFalseReportSendsNoBusyGroupThatIsAheadBack(t *testing.T) {
-	if knownbug.Expect(t, `the successor may start below`) {
-		return
-	}
 	reportFalsely(newPunctualScenario(t), 2500*sim.Milli, stamp.MaxCount)
 }
 
 // The woken member grants renewals that say nothing of what was taken, since they were meant for an older build.
 func TestFailoverMovesNoTimeThoughAMemberHasJustStalled(t *testing.T) {
 	scene.WithAndWithout(t, func(t *testing.T, stalls bool) {
-		if stalls && knownbug.Expect(t, `a timestamp was \S+ from real time`) {
-			return
-		}
 		s := newPunctualScenario(t)
 		primary, followers := s.Primary(1), s.Followers()
 		s.Get(s.Clients[0], 1)

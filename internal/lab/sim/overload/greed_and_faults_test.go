@@ -8,15 +8,11 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 func TestGreedyTenantsPutNoGroupAheadThoughItKeepsChangingHands(t *testing.T) {
-	if knownbug.Expect(t, `the neighbour was \S+ ahead`) {
-		return
-	}
 	s := scene.NewGreedScenario(t, 21)
 	for tenant := ids.TenantID(3); tenant <= 21; tenant++ {
 		s.Clients[0].Flood(tenant, 4*time.Second, s.GreedyPrimary)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -147,7 +148,15 @@ func (c *careless) propose() {
 	}
 	c.distort(&p)
 	to, message := sim.Pick(c.draw, c.Members...), &msg.Message{Cluster: c.Catalog().Cluster, Proposal: &p}
-	to.Perform(func(now clock.Instant) { to.Member().Step(now, p.Server, message) })
+	from := p.Server
+	if p.Leave || p.Fenced != 0 || p.Passed != 0 { // Without the server's secret, only a member gets these into the log.
+		from, message = c.Members[0].Address, &msg.Message{Cluster: message.Cluster, Forward: &catalog.Command{Proposal: &p}}
+		to = cmp.Or(c.Leader(), to)
+		if to == c.Members[0] {
+			from = c.Members[1].Address
+		}
+	}
+	to.Perform(func(now clock.Instant) { to.Member().Step(now, from, message) })
 }
 
 // look demands that `tso status` and `tso events` would still work.
