@@ -342,6 +342,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A failover jumped by seconds after a member's short silence](bugs/jump-after-a-silent-member.md)
 - [Each new primary gave greedy tenants a whole budget](bugs/new-budget-at-each-handover.md)
 - [A link's new key looked like its server's death](bugs/new-key-looked-like-a-death.md)
+- [A lossy leader kept a group vacant until the 10 s were over](bugs/lossy-leader-kept-a-group-vacant.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
 - [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)

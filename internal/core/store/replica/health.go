@@ -24,7 +24,14 @@ func (r *Replica) leadsInVain() bool {
 	saves := func(p *peers.Peer) bool {
 		return p != r.peers.Self && r.peers.Reachable(p) && p.Heartbeat.SyncTime < peers.StallLimit/2 && r.log.Holds(p.Heartbeat.Committed)
 	}
-	return r.Leading() && r.stalled() && r.peers.Count(saves) >= r.peers.Majority()
+	return r.Leading() && (r.stalled() || r.keepsGroupsVacant()) && r.peers.Count(saves) >= r.peers.Majority()
+}
+
+// keepsGroupsVacant reports whether groups wait for a primary, and a commit is well overdue. Their tenants have already spent
+// much of the 10 s, so the leader gets less time. A commit takes up to two syncs and two round trips.
+func (r *Replica) keepsGroupsVacant() bool {
+	commit := 2 * (r.peers.VotersSyncTime() + r.peers.Distance())
+	return !r.role.progress.Within(max(peers.StallLimit/2, 2*commit), r.now) && r.catalog.Absentees() > 0
 }
 
 // Ailing reports whether this member's clients would be better off with another. It is barred from leading, or it cannot
