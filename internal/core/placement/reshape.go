@@ -25,10 +25,7 @@ const (
 func (r *round) splitBusy() {
 	c, rate := r.Catalog, 0.0
 	for _, g := range r.groups {
-		if !g.measured() {
-			return // The means are not known.
-		}
-		rate += g.rate
+		rate += g.rate // By the time that a tenant is measured, every server has reported.
 	}
 	busy := max(busyShare*rate/float64(len(r.donors)), busyTenants*rate/float64(c.Owners.Len()), minBusyRate)
 	for _, s := range r.weighed {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -14,9 +13,6 @@ import (
 // The busiest tenants come and go, among many quiet ones that stay.
 func TestNewServerGetsGroupsThoughBusyTenantsKeepBeingDeleted(t *testing.T) {
 	scene.WithAndWithout(t, func(t *testing.T, deletes bool) {
-		if deletes && knownbug.Expect(t, `leads no group`) {
-			return
-		}
 		const groups = 12
 		s := scene.NewStory(t, func(s *sim.Setup) { s.Servers, s.Groups, s.Tenants = 3, groups, 120 })
 		s.Perform(catalog.Operation{Kind: catalog.Resume})
