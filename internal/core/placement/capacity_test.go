@@ -90,3 +90,35 @@ func TestServerThatFailsAsSoonAsItIsGivenItsShareIsThenGivenLess(t *testing.T) {
 		t.Errorf("it was given %v groups, and failed within a round each time", given)
 	}
 }
+
+// The starved servers are each other's measure, so none stands out by its queue alone.
+func TestSeveralStarvedServersAreGivenNoMoreThanTheyCanCarry(t *testing.T) {
+	s := evenlyBusy(t)
+	s.limits = map[ids.Address]float64{"s1": 900, "s2": 900, "s3": 900}
+	for range 30 {
+		for server, limit := range s.limits {
+			s.unheard[server] = float64(100*s.Leads(server)) > limit
+		}
+		s.pass(1)
+	}
+	for server := range s.limits {
+		s.wantPrimaries(server, 4, 9)
+	}
+}
+
+// The others have queues too, because they carry its load. To give that back would only make it fail again.
+func TestServerThatFailedUnderItsLoadDoesNotGetItBackInAnOverloadedFleet(t *testing.T) {
+	s := evenlyBusy(t)
+	s.limits = map[ids.Address]float64{}
+	for server := range s.Servers {
+		s.limits[server] = 2050
+	}
+	s.limits["s1"] = 1200
+	s.pass(2)
+	s.kill("s1")
+	s.start("s1", "z1")
+	for range 30 {
+		s.pass(1)
+		s.wantPrimaries("s1", 0, 14)
+	}
+}

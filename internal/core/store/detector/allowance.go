@@ -98,12 +98,13 @@ func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) []ids.Incarn
 	return incarnationsOf(suspects)
 }
 
-// leaseBorne returns the length of lease by which a server's silence is judged.
+// leaseBorne returns the length of lease by which a server's silence is judged. A far server gets at least its
+// distance, up to patientSilence, however short its lease: a needless failover would cost its tenants several such round trips.
 func (j Judge) leaseBorne(c *Server, s *catalog.Server, patient bool) time.Duration {
 	if patient {
 		return max(j.LeaseOf(c, s), patientSilence)
 	}
-	return j.LeaseOf(c, s)
+	return max(j.LeaseOf(c, s), min(c.path.distance, patientSilence))
 }
 
 // bearableFor returns the most requests a second that cannot be the cause of a server's trouble. In an overload, servers

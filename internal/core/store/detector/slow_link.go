@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 )
@@ -28,7 +29,11 @@ func (j Judge) noteRoundTrip(c *Server, s *catalog.Server, roundTrip time.Durati
 		return false
 	}
 	c.slowSince = cmp.Or(c.slowSince, j.now)
-	return !c.slowSince.Within(slowPatience, j.now)
+	return c.steadilySlow(j.now)
+}
+
+func (c *Server) steadilySlow(now clock.Instant) bool {
+	return c.slowSince != 0 && !c.slowSince.Within(slowPatience, now)
 }
 
 // medianRoundTrip returns the round trip that half of the live servers keep to. So at most half of them can count as slow.
