@@ -564,6 +564,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An overload outlasted its cause](bugs/lasting-overload.md)
 - [A crowd of clients kept the members overloaded](bugs/crowd-at-the-members.md)
 - [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
+- [A slow link was borne after trouble that all had shared](bugs/slow-link-after-shared-trouble.md)
+- [A far server was dismissed for a brief stall](bugs/far-server-dismissed-for-a-stall.md)
+- [Short-lived tenants stopped the balancer](bugs/passing-tenants-stopped-the-balancer.md)
+- [Servers that were short of CPU kept getting groups back](bugs/starved-servers-got-groups-back.md)
 - [A burst of large calls waited behind a hidden primary](bugs/backlog-at-standby.md)
 - [Servers stayed overloaded beside servers with room](bugs/queues-outlast-a-lost-zone.md)
 - [An overloaded server was replaced as if its load were light](bugs/overload-looks-light.md)

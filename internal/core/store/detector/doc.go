@@ -8,7 +8,8 @@
 //	--------------  -------------------------------------------------    --------------------------------------
 //	silent          no renewal for its lease, counted while              suspect
 //	                some other server is ready, or a new process is
-//	                ready at its address; then for 250 ms at most
+//	                ready at its address; then for 250 ms at most.
+//	                A far server gets its distance, up to 0.9 s
 //	hung up         its side has closed its connection, and one renewal  suspect, whatever the allowance
 //	                is missing; only under an adaptive lease
 //	failing         far more of its renewals are bad than of any other   suspect
@@ -16,7 +17,8 @@
 //	                in trouble too, or just were: than of the best
 //	                server's, for 2 s, and it is no busier than a
 //	                healthy server. One that has stopped, or whose view
-//	                is stuck, does not get those 2 s. A busy one gets
+//	                is stuck, does not get those 2 s, nor does a quiet
+//	                one that alone is steadily slow. A busy one gets
 //	                5 s if even the best loses a tenth of its grants
 //	                Under a fixed lease below 250 ms that even the
 //	                best often misses: it could not serve while others
@@ -40,6 +42,8 @@
 //	degraded        its renewal is overdue; or it cannot serve; or       give it no groups; for a lease more,
 //	                more of its renewals are bad than of the best        choose it last as a successor
 //	                server's. Every incarnation begins so.
+//	flapping        on probation after repeated failures, which most     choose it last as a successor
+//	                servers are not
 //	on trial        its last incarnation was degraded to the end         give it no groups until it has been
 //	                                                                     free of trouble for 2 s
 //	falling silent  its renewal is overdue, but one came within the      drop standbys' claims to its groups,
