@@ -392,6 +392,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore and a second init disregarded their own servers' files](bugs/servers-files-ignored.md)
 - [A replaced cluster served on within its successor's reach](bugs/replaced-cluster-served-on.md)
 - [A drill kept calling the live cluster's drained servers](bugs/drill-called-live-servers.md)
+- [A replaced cluster served on, if it was called under another generation's name](bugs/restore-halted-only-two-generations.md)
+- [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 
 ### Second stores, and clients that follow a change of members
 

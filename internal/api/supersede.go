@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -23,6 +24,7 @@ func (s *adminService) Supersede(ctx context.Context, p *tsov1.SupersedeRequest)
 	s.supersede(store.Succession{
 		From: ids.Address(p.Member), Replaced: ids.ClusterID(p.Replaced), Successor: ids.ClusterID(p.Successor), Stopped: stamp.Timestamp(p.Stopped),
 		Real: p.Real, Restored: stamp.Timestamp(p.Restored),
+		Ancestry: report.List(p.Ancestry, func(id uint64) ids.ClusterID { return ids.ClusterID(id) }),
 	})
 	own, _ := s.store.Identify(nil)
 	return &tsov1.SupersedeResponse{Cluster: uint64(own)}, nil

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -30,15 +32,18 @@ func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Cr
 		var own ids.ClusterID
 		var predecessors []catalog.Predecessor
 		var restored uint64
+		var ancestry []uint64
 		n.do(func(clock.Instant) {
 			c := n.member.Catalog()
-			own, predecessors, restored = n.member.Cluster(), c.Predecessors, uint64(c.Horizon.RestoredAt)
+			own, restored = n.member.Cluster(), uint64(c.Horizon.RestoredAt)
+			predecessors = slices.DeleteFunc(slices.Clone(c.Predecessors), func(p catalog.Predecessor) bool { return c.Membership.Has(p.Member) })
+			ancestry = report.List(c.Ancestry(), func(id ids.ClusterID) uint64 { return uint64(id) })
 		})
 		for _, p := range predecessors {
 			calls.Go(func() {
 				found := supersede(ctx, credentials, p.Member, &tsov1.SupersedeRequest{
 					Replaced: uint64(p.Cluster), Successor: uint64(own), Member: string(n.self), Stopped: uint64(p.Stopped), Real: true,
-					Restored: restored,
+					Restored: restored, Ancestry: ancestry,
 				})
 				if found != p.Cluster {
 					return

@@ -190,6 +190,19 @@ func TestASecondRestoreOfAFileReplacesTheFirst(t *testing.T) {
 	})
 }
 
+// Nobody calls the first cluster any more, since its successor is lost.
+func TestARestoreIsRefusedWhileAClusterRunsThatTheBackupsOwnHadReplaced(t *testing.T) {
+	rig.LongTest(t)
+	first := rig.Start(t, rig.Shape{Idle: true})
+	second, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, first.TakeBackup()
+	rig.KillAll(first.Processes())
+	second.Operate(rig.RestoreCommand, file, "none")
+	file = second.TakeBackup()
+	rig.KillAll(second.Processes())
+	first.Restart(first.Processes()...)
+	rig.Rejects(t, rig.StartCluster(t, cluster.Config{}), fmt.Sprintf(rig.RestoreCommand, file, "none"), "the old cluster is still running")
+}
+
 func isReplacedBy(first *rig.Rig, empty *cluster.Cluster, file string) {
 	rig.KillAll(first.Processes())
 	(&rig.Rig{Cluster: empty, T: first.T}).Operate(rig.RestoreCommand, file, "none")

@@ -36,7 +36,9 @@ type testCluster struct {
 	oldBuild bool  // Its leader is of release 0.1.0, which takes any restore of the same origin for a repeat.
 	lostWith error // What the caller of a restore gets in place of its success.
 
-	interrupted bool // The operator gives a restore up during its wait.
+	interrupted bool         // The operator gives a restore up during its wait.
+	meanwhile   func() error // What else happens in that wait. An error ends the restore.
+	unformed    bool         // Its status has no cluster version.
 	remembered  []report.Recollection
 	members     []report.Member
 }
@@ -101,6 +103,9 @@ func (c *testCluster) must(op catalog.Operation) {
 
 func (c *testCluster) Summary(context.Context, ids.Address) (report.Status, error) {
 	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered, ClusterVersion: c.Version, Members: c.members}
+	if c.unformed {
+		store.ClusterVersion = 0
+	}
 	return report.Status{Store: store, Groups: make([]report.Group, len(c.Groups))}, nil
 }
 
@@ -111,6 +116,11 @@ func (c *testCluster) Restore(_ context.Context, file []byte, to stamp.Timestamp
 	op := catalog.Operation{Kind: catalog.Restore, Backup: assert.Must(backup.Decode(file)), To: to, Force: force}
 	if c.interrupted {
 		return context.Canceled
+	}
+	if c.meanwhile != nil {
+		if err := c.meanwhile(); err != nil {
+			return err
+		}
 	}
 	if c.MustWait(op) {
 		c.run(catalog.RestoreWait)

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 )
@@ -26,43 +24,36 @@ func membersOf(store report.Store) []ids.Address {
 	return report.List(store.Members, func(m report.Member) ids.Address { return m.Address })
 }
 
-// replaceEarlierRestores makes the restore treat the latest clusters that only receipts name as it does the backup's own: they
-// must have stopped, and the new members will keep calling them.
-func (a *attempt) replaceEarlierRestores(ctx context.Context) error {
-	known, own, replaced := lineageOf(a.file), membersOf(a.before.Store), 0
+// replaceEarlierRestores adds the latest clusters that only receipts name to those that the restore replaces.
+func (a *attempt) replaceEarlierRestores() {
+	known, own, replaced := a.file.Ancestry(), membersOf(a.before.Store), 0
+	var possible, certain []catalog.Predecessor
 	for _, f := range slices.SortedFunc(slices.Values(a.receipts), func(x, y filed) int { return cmp.Compare(y.At, x.At) }) {
 		into, _ := ids.ParseCluster(f.Into)
 		if f.Members == nil {
 			f.Members = a.file.Peers // Release 0.2.0 recorded none.
 		}
 		members := slices.DeleteFunc(slices.Clone(f.Members), func(m ids.Address) bool { return slices.Contains(own, m) })
-		if into == 0 || slices.Contains(known, into) || len(members) == 0 || replaced == maxSiblings {
-			continue
+		named := func(cluster ids.ClusterID) []catalog.Predecessor {
+			return report.List(members, func(m ids.Address) catalog.Predecessor {
+				return catalog.Predecessor{Cluster: cluster, Member: m, Stopped: a.now}
+			})
 		}
-		if f.Pending { // Its cluster may be empty, or in other use. It is in the way only if it says that it was restored.
-			a.siblings = append(a.siblings, &catalog.Backup{Cluster: f.of, Peers: members})
-			continue
-		}
-		replaced++
-		known, a.siblings = append(known, into), append(a.siblings, &catalog.Backup{Cluster: into, Peers: members})
-		if a.before.Store.ClusterVersion >= version.Witnesses {
-			a.sent.Predecessors = slices.Concat(a.sent.Predecessors, report.List(members, func(m ids.Address) catalog.Predecessor {
-				return catalog.Predecessor{Cluster: into, Member: m, Stopped: a.now}
-			}))
+		switch {
+		case known.HasAny(into) || len(members) == 0:
+		case f.Pending || into == 0:
+			// Its cluster may be empty, or in other use. Under the name of the backup's cluster, it counts only if it was restored.
+			possible = append(named(f.of), possible...)
+		case replaced < maxSiblings:
+			known, certain, replaced = append(known, into), append(named(into), certain...), replaced+1
 		}
 	}
-	return checkStopped(ctx, a.into, a.siblings...)
+	a.sent.Predecessors = slices.Concat(possible, a.sent.Predecessors, certain) // The store keeps the last ones.
 }
 
-// checkStopped returns an error if a member of any backup's cluster answers.
-func checkStopped(ctx context.Context, client cluster, backups ...*catalog.Backup) error {
-	var asking sync.WaitGroup
-	found := make([][]string, len(backups))
-	for i, b := range backups {
-		asking.Go(func() { found[i] = client.Survivors(ctx, b) })
-	}
-	asking.Wait()
-	if survivors := slices.Concat(found...); len(survivors) > 0 {
+// checkStopped returns an error if a cluster that a restore of b replaces still answers.
+func checkStopped(ctx context.Context, client cluster, b *catalog.Backup) error {
+	if survivors := client.Survivors(ctx, b); len(survivors) > 0 {
 		return refusal(fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
 			"stop all of it for good, then retry; or to rehearse, give --drill in place of --old-cluster-stopped", strings.Join(survivors, ", ")))
 	}

@@ -2,12 +2,16 @@ package restore
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/core/store/witness"
 )
 
 func (w *world) newClusterElsewhere() *testCluster {
@@ -20,6 +24,84 @@ func (c *testCluster) calls(other *testCluster) bool {
 	return slices.ContainsFunc(c.Predecessors, func(p catalog.Predecessor) bool { return p.Cluster == other.Cluster })
 }
 
+// halts reports whether the cluster calls another's addresses, and the other obeys.
+func (c *testCluster) halts(other *testCluster) (halt bool) {
+	addresses, evidence := other.Membership.Members, witness.New()
+	if other.members != nil {
+		addresses = membersOf(report.Store{Members: other.members})
+	}
+	for _, p := range c.Predecessors {
+		for _, from := range c.Membership.Members {
+			call := witness.Succession{
+				From: from, Replaced: p.Cluster, Successor: c.Cluster, Stopped: p.Stopped, Restored: c.Horizon.RestoredAt, Real: true, Ancestry: c.Ancestry(),
+			}
+			halt = halt || slices.Contains(addresses, p.Member) && evidence.Supersede(1, call, other.Cluster, other.Catalog)
+		}
+	}
+	return halt
+}
+
+// The other site has only the first backup, and none of the receipts.
+func TestRestoreHaltsAnyLaterGenerationAtTheOldAddresses(t *testing.T) {
+	l := newLife(t, 0)
+	first := savedFile{path: filepath.Join(t.TempDir(), "copy")}
+	assert.NoError(os.Link(l.files[0].path, first.path))
+	for generation := range 8 {
+		l.testCluster = l.newCluster()
+		l.restores(stopped("none"), l.files[generation])
+		l.must(catalog.Operation{Kind: catalog.ForgetReplaced})
+		l.backUp()
+	}
+	drill, unrelated := l.newCluster(), l.newCluster()
+	drill.restores(Request{Drill: true, AdvancedTo: []string{"none"}}, l.files[8])
+	live := l.newClusterElsewhere()
+	live.restores(stopped("none"), first)
+	if !live.halts(l.testCluster) || live.halts(drill) || live.halts(unrelated) {
+		t.Errorf("it halts the eighth generation: %t; a drill: %t; another cluster: %t", live.halts(l.testCluster), live.halts(drill), live.halts(unrelated))
+	}
+	later := l.newCluster()
+	later.restores(stopped("none"), l.files[8])
+	if live.halts(later) {
+		t.Error("it halts a cluster that was restored after it")
+	}
+}
+
+func TestRestoreIntoAStoreThatHasYetToFormHaltsAnEarlierOne(t *testing.T) {
+	l := newLife(t, 0)
+	first, second := l.newClusterElsewhere(), l.newCluster()
+	first.restores(stopped("none"), l.files[0])
+	second.unformed = true
+	second.restores(stopped("none"), l.files[0])
+	if !second.halts(first) {
+		t.Error("the first cluster is never told to halt")
+	}
+}
+
+// Another operator's restore runs from its beginning to its end while this one waits.
+func TestRestoresAtOnceLeaveTheReceiptOfTheOneThatTookEffect(t *testing.T) {
+	for _, other := range []string{"into another cluster", "into the same", "into the same, unseen"} {
+		t.Run(other, func(t *testing.T) {
+			l := newLife(t, 0)
+			waiting, into := l.newCluster(), l.newClusterElsewhere()
+			if other != "into another cluster" {
+				into = &testCluster{world: l.world, Catalog: waiting.Catalog, term: waiting.term}
+			}
+			waiting.meanwhile = func() error {
+				if other == "into the same, unseen" {
+					into.lostWith = context.DeadlineExceeded
+				}
+				_, _ = stopped("2=%d", l.now+hour).run(t.Context(), into, nil, l.files[0].path)
+				if into.Catalog != waiting.Catalog {
+					return admin.ErrRefused
+				}
+				return nil
+			}
+			_, _ = stopped("none").run(t.Context(), waiting, nil, l.files[0].path)
+			l.newCluster().refuses(stopped("none"), l.files[0], "was itself an advance")
+		})
+	}
+}
+
 func TestADrillsDescendantLeavesProductionAlone(t *testing.T) {
 	l := newLife(t, 0)
 	l.testCluster = l.newCluster()
@@ -28,7 +110,7 @@ func TestADrillsDescendantLeavesProductionAlone(t *testing.T) {
 	live, descendant := l.newClusterElsewhere(), l.newCluster()
 	live.restores(stopped("none"), l.files[0])
 	descendant.restores(stopped("none"), l.files[1])
-	if descendant.calls(live) {
+	if descendant.calls(live) || descendant.halts(live) {
 		t.Error("it tells production to halt")
 	}
 }
@@ -46,7 +128,7 @@ func TestOnlyARestoreThatWasSeenToTakeEffectIsReplaced(t *testing.T) {
 			first.restores(stopped("none"), l.files[0])
 		}
 		second.restores(stopped("none"), l.files[0])
-		if second.calls(first) == calledOff {
+		if second.calls(first) == calledOff || second.halts(first) == calledOff {
 			t.Errorf("called off: %t; told to halt: %t", calledOff, second.calls(first))
 		}
 	}
@@ -54,9 +136,6 @@ func TestOnlyARestoreThatWasSeenToTakeEffectIsReplaced(t *testing.T) {
 
 // Its receipt is the same as that of a restore that was called off.
 func TestARestoreThatTookEffectUnseenIsReplaced(t *testing.T) {
-	if knownbug.Expect(t, `never told to halt`) {
-		return
-	}
 	l := newLife(t, 0)
 	first, second := l.newClusterElsewhere(), l.newCluster()
 	first.lostWith = context.DeadlineExceeded
@@ -64,7 +143,7 @@ func TestARestoreThatTookEffectUnseenIsReplaced(t *testing.T) {
 		t.Fatal("the command did not fail")
 	}
 	second.restores(stopped("none"), l.files[0])
-	if !second.calls(first) {
+	if !second.halts(first) {
 		t.Error("the first cluster is never told to halt")
 	}
 }

@@ -20,9 +20,10 @@ import (
 
 const (
 	receiptFormat = 1
-	// receiptPrefix and the old cluster's ID name the latest receipt. Earlier ones have a suffix, and none is ever overwritten.
+	// receiptPrefix and the old cluster's ID name the receipt of the latest restore that took effect, which is the only one that
+	// release 0.2.0 reads. Every other has a random part and otherSuffix too. No command overwrites another's receipt.
 	receiptPrefix = ".tso-restored-"
-	earlierSuffix = ".earlier"
+	otherSuffix   = ".receipt"
 )
 
 // receipt records a restore. No backup of the old cluster can know of it, and the operator may forget it. So it is kept beside
@@ -47,7 +48,7 @@ type receipt struct {
 func (p plan) receipt(into string) receipt {
 	return receipt{
 		Format: receiptFormat, Into: into, At: p.now, Revision: p.file.Revision, Taken: p.file.Time, Given: p.givenFromDate(), After: p.after(),
-		Leads: &p.leads, Lineage: lineageOf(p.file),
+		Leads: &p.leads, Lineage: p.file.Ancestry(),
 	}
 }
 
@@ -62,15 +63,6 @@ func (p plan) givenFromDate() Advances {
 		given.Tenants[tenant] += doubt
 	}
 	return given
-}
-
-// lineageOf returns a backup's cluster, and those that it knows to have come before.
-func lineageOf(b *catalog.Backup) []ids.ClusterID {
-	lineage := []ids.ClusterID{b.Cluster, b.RestoredFrom.Replaced()}
-	for _, p := range b.Predecessors {
-		lineage = append(lineage, p.Cluster)
-	}
-	return slices.DeleteFunc(slices.Compact(lineage), func(id ids.ClusterID) bool { return id == 0 })
 }
 
 // readReceipt reads the receipt at a path.
@@ -161,7 +153,7 @@ func receiptsIn(dir string, b *catalog.Backup) (found []filed) {
 		f := filed{path: filepath.Join(dir, name)}
 		f.of, _ = ids.ParseCluster(id)
 		f.receipt, f.err = readReceipt(f.path)
-		unfinished := f.err != nil && suffix != "" && !strings.HasSuffix(name, earlierSuffix) // A write that was cut short.
+		unfinished := f.err != nil && suffix != "" && !strings.HasSuffix(name, otherSuffix) // A write that was cut short.
 		if !unfinished && !errors.Is(f.err, fs.ErrNotExist) {
 			found = append(found, f)
 		}
@@ -175,7 +167,7 @@ func findReceipts(dirs []string, b *catalog.Backup) (related []filed, _ error) {
 	for _, dir := range dirs {
 		rest = append(rest, receiptsIn(dir, b)...)
 	}
-	for clusters := lineageOf(b); len(clusters) > 0; clusters = clusters[1:] {
+	for clusters := b.Ancestry(); len(clusters) > 0; clusters = clusters[1:] {
 		for i := len(rest) - 1; i >= 0; i-- {
 			f := rest[i]
 			if !slices.Contains(f.clusters(), clusters[0]) {
@@ -214,36 +206,30 @@ func confirm(receipts []filed) (err error) {
 
 // draft is the receipt of a restore that is under way. It is written first, since a command that fails may still take effect.
 type draft struct {
-	path    string
-	earlier string // Where the receipt that had the path has been moved, if there was one.
-	written bool
+	path   string
+	latest string // The name that it takes once the restore has taken effect.
 }
 
 func newDraft(dir string, b *catalog.Backup) *draft {
-	return &draft{path: filepath.Join(dir, receiptPrefix+b.Cluster.Hex())}
+	latest := filepath.Join(dir, receiptPrefix+b.Cluster.Hex())
+	return &draft{path: otherName(latest), latest: latest}
+}
+
+func otherName(latest string) string {
+	return fmt.Sprintf("%s.%016x%s", latest, entropy.Uint64(), otherSuffix)
 }
 
 func (d *draft) write(r receipt) error {
-	if !d.written && d.earlier == "" {
-		aside := fmt.Sprintf("%s.%016x%s", d.path, entropy.Uint64(), earlierSuffix)
-		switch err := os.Rename(d.path, aside); {
-		case err == nil:
-			d.earlier = aside
-		case !errors.Is(err, fs.ErrNotExist):
-			return err
-		}
+	if err := durable.WriteFile(d.path, codec.Encode(r), 0o644); err != nil || r.Pending {
+		return err
 	}
-	err := durable.WriteFile(d.path, codec.Encode(r), 0o644)
-	d.written = d.written || err == nil
-	return err
+	// The receipt counts under either name, so any of these steps may fail. A link, unlike a rename, replaces nothing.
+	_ = os.Rename(d.latest, otherName(d.latest))
+	if os.Link(d.path, d.latest) == nil {
+		_ = os.Remove(d.path)
+	}
+	return nil
 }
 
 // withdraw takes back the receipt of a restore that was refused. If that fails, a later restore is only asked for too much.
-func (d *draft) withdraw() {
-	switch {
-	case d.earlier != "":
-		_ = os.Rename(d.earlier, d.path)
-	case d.written:
-		_ = os.Remove(d.path)
-	}
-}
+func (d *draft) withdraw() { _ = os.Remove(d.path) }

@@ -126,7 +126,7 @@ func TestAReleasedReceiptBindsByTheOffsetsThatItsRestoreGave(t *testing.T) {
 	given := Advances{Any: now + hour, Tenants: map[ids.TenantID]stamp.Timestamp{2: now + 2*hour}}
 	after := Advances{Any: now + 4*hour}
 	released := codec.Encode(receipt{Format: 1, Into: "0000000000000000", At: now, Revision: b.Revision, Taken: b.Time, Given: given, After: after})
-	assert.NoError(os.WriteFile(newDraft(l.dir, b).path, released, 0o644))
+	assert.NoError(os.WriteFile(newDraft(l.dir, b).latest, released, 0o644))
 
 	l.newCluster().refuses(stopped("%d", now+2*hour), l.files[0], "was itself an advance")
 	l.newCluster().refuses(stopped("%v", given), l.files[1], "was itself an advance")
@@ -170,7 +170,7 @@ func TestAReceiptHoldsTheLastReleaseToTheSameOffsets(t *testing.T) {
 	next, b := l.newCluster(), l.files[1].read()
 	next.restores(stopped("%d,2=%d,3=%d", l.now+minute, l.now+hour, l.now-minute), l.files[1])
 	b.InDoubtSince = 0
-	released := assert.Must(newPlan(b, assert.Must(readReceipt(newDraft(l.dir, b).path)).Given, l.now))
+	released := assert.Must(newPlan(b, assert.Must(readReceipt(newDraft(l.dir, b).latest)).Given, l.now))
 	for tenant := range next.Owners.All() {
 		if had, _ := next.OffsetOf(tenant); released.leads.OffsetOf(tenant) != had {
 			t.Errorf("tenant %d had the offset %d, and would get %d", tenant, had, released.leads.OffsetOf(tenant))

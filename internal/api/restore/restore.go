@@ -66,8 +66,7 @@ type attempt struct {
 	before report.Status // Of the new cluster.
 
 	receipts []filed
-	siblings []*catalog.Backup // See replaceEarlierRestores.
-	drafts   []*draft          // The first is beside the file itself.
+	drafts   []*draft // The first is beside the file itself.
 }
 
 func (r Request) run(ctx context.Context, into cluster, credentials *trust.Credentials, path string) (Outcome, error) {
@@ -180,8 +179,11 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 	if err := checkKeys(ctx, credentials, a.sent.RevokedKeys, a.before.Store.Members); err != nil {
 		return err
 	}
-	if err := a.replaceEarlierRestores(ctx); err != nil {
-		return err
+	a.replaceEarlierRestores()
+	if len(a.sent.Predecessors) > len(a.file.Predecessors) {
+		if err := checkStopped(ctx, a.into, a.sent); err != nil {
+			return err
+		}
 	}
 	earlier := report.List(a.receipts, func(f filed) evidence { return f.evidence(a.plan) })
 	for _, e := range earlier {
@@ -222,9 +224,7 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	restore := func(ctx context.Context) error {
 		return a.into.Restore(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead)
 	}
-	stillStopped := func(ctx context.Context) error {
-		return checkStopped(ctx, a.into, append(slices.Clip(a.siblings), a.sent)...)
-	}
+	stillStopped := func(ctx context.Context) error { return checkStopped(ctx, a.into, a.sent) }
 	err = whileSafe(ctx, stillStopped, func(ctx context.Context) error { return whileSafe(ctx, a.checkLateServers, restore) })
 	if errors.Is(err, admin.ErrRefused) && !a.mayHaveRestored(ctx) {
 		for _, d := range a.drafts {
@@ -273,7 +273,7 @@ func (a *attempt) record(into report.Store, pending bool) (err error) {
 // repeat of the one that made its cluster, though it names further advances.
 func (a *attempt) readBack(ctx context.Context) (report.Store, error) {
 	after, err := a.into.Summary(ctx, "")
-	if err == nil && a.leads.Furthest() > a.leads.Groups {
+	if err == nil {
 		err = a.checkOffsets(ctx)
 	}
 	if err != nil && !errors.Is(err, admin.ErrRefused) {
@@ -283,6 +283,7 @@ func (a *attempt) readBack(ctx context.Context) (report.Store, error) {
 }
 
 // checkOffsets reads a backup of the new cluster, since nothing else has the offsets of tenants that are yet to be created again.
+// The receipt gets the offsets that it finds, which may be those of another operator's restore.
 func (a *attempt) checkOffsets(ctx context.Context) error {
 	file, err := a.into.Backup(ctx)
 	if err != nil {
@@ -292,9 +293,11 @@ func (a *attempt) checkOffsets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if newShortfall().add(made.Leads(0, a.now), evidence{leads: catalog.Leads{Least: a.leads.Least, Tenants: a.leads.Tenants}}) {
+	found := made.Leads(0, a.now)
+	if newShortfall().add(found, evidence{leads: catalog.Leads{Least: a.leads.Least, Tenants: a.leads.Tenants}}) {
 		return refusal(errors.New("this cluster has groups already, from a restore with fewer advances; restore into a new store, on empty disks"))
 	}
+	a.leads.Least, a.leads.Tenants = found.Least, found.Tenants
 	return nil
 }
 

@@ -114,6 +114,9 @@ const (
 
 	// Lineages makes the catalog and its backups keep the eras and the commands that led to them, so that histories can be compared.
 	Lineages = Fourth
+
+	// Founders makes a restored cluster keep the first cluster of its line, and the old members whose addresses it has taken over.
+	Founders = Fourth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -39,6 +39,8 @@ type Backup struct {
 	FormerMembers []ids.Address `cbor:"15,keyasint,omitempty"`
 	// Predecessors are those of Ledger too.
 	Predecessors []Predecessor `cbor:"80,keyasint,omitempty" since:"3"`
+	// Founder is that of Ledger too.
+	Founder ids.ClusterID `cbor:"110,keyasint,omitempty" since:"4"`
 	// Version is the old cluster's. A cluster at an earlier version would skip the fields that it does not know.
 	Version version.Cluster `cbor:"40,keyasint,omitempty"`
 
@@ -71,7 +73,7 @@ type Backup struct {
 // cluster's place: it does not wait for it, halt it, or answer to its addresses, and its backups replace none of the old one's.
 // No entry has term zero. The file's digest takes the revision's place, so that a drill of another file is no repeat.
 func (b *Backup) Detach(digest uint64) {
-	b.Peers, b.FormerMembers, b.Predecessors, b.Term, b.Revision = nil, nil, nil, 0, ids.Revision(digest)
+	b.Peers, b.FormerMembers, b.Predecessors, b.Founder, b.Term, b.Revision = nil, nil, nil, 0, 0, ids.Revision(digest)
 	b.Servers, b.Groups = nil, slices.Clone(b.Groups) // Members call the servers that they have records of.
 	for i := range b.Groups {
 		b.Groups[i].Members = nil
@@ -106,7 +108,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	}
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
-		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom, FormerMembers: c.FormerMembers, Predecessors: c.Predecessors,
+		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom, FormerMembers: c.FormerMembers, Predecessors: c.Predecessors, Founder: c.Founder,
 		Time: c.Time, InDoubtSince: c.inDoubtSince(), Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset, Archive: c.archive.encoded(),
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
@@ -289,7 +291,11 @@ func (c *Catalog) Trim(op Operation) Operation {
 	switch {
 	case op.Kind == Stage && !c.isNewPart(op): // So an attempt that follows a change of leader soon gets to where the last one ended.
 		op.Backup = nil
-	case c.Initial.Groups == 0 || op.Backup == nil:
+	case op.Backup == nil:
+	case c.Initial.Groups == 0 && c.Version < version.Witnesses: // An older member would stop at the field, which `tso restore` may have set.
+		plain := *op.Backup
+		plain.Predecessors, op.Backup = nil, &plain
+	case c.Initial.Groups == 0:
 	case c.isRepeatOf(op.Backup):
 		op.Backup = op.Backup.withoutContents()
 	default:

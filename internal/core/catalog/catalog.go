@@ -62,6 +62,8 @@ type Ledger struct {
 	// Predecessors is never changed in place. See predecessors.go.
 	Predecessors []Predecessor `cbor:"81,keyasint,omitempty" since:"3"`
 	Outages      []Outage      `cbor:"82,keyasint,omitempty" since:"3"` // The latest maxOutages, oldest first.
+	// Founder is the first cluster of the line of restores that led to this one. It is zero if there is no such line, as in a drill.
+	Founder ids.ClusterID `cbor:"110,keyasint,omitempty" since:"4"`
 
 	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
 	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -20,8 +21,44 @@ type Predecessor struct {
 	Stopped stamp.Timestamp // When the restore began, as near as is known by the old cluster's clocks.
 }
 
-// notePredecessors records the members of a backup's cluster, and of those that it had replaced in turn. An address that one
-// of this cluster's members has taken over is left out.
+// Ancestry is the clusters that are known to have had a cluster's tenants before it. Two clusters whose ancestries meet have
+// the same tenants, so only one of them may serve.
+type Ancestry []ids.ClusterID
+
+func ancestryOf(predecessors []Predecessor, clusters ...ids.ClusterID) Ancestry {
+	for _, p := range predecessors {
+		clusters = append(clusters, p.Cluster)
+	}
+	slices.Sort(clusters)
+	return slices.DeleteFunc(slices.Compact(clusters), func(id ids.ClusterID) bool { return id == 0 })
+}
+
+// Ancestry is empty unless the cluster was restored in place of another.
+func (c *Catalog) Ancestry() Ancestry {
+	return ancestryOf(c.Predecessors, c.RestoredFrom.Replaced(), c.Founder)
+}
+
+// Ancestry returns that of a cluster which is restored from b.
+func (b *Backup) Ancestry() Ancestry {
+	return ancestryOf(b.Predecessors, b.RestoredFrom.Replaced(), b.Founder, b.Cluster)
+}
+
+// HasAny reports whether any of some clusters is in the ancestry.
+func (a Ancestry) HasAny(clusters ...ids.ClusterID) bool {
+	return slices.ContainsFunc(clusters, func(id ids.ClusterID) bool { return slices.Contains(a, id) })
+}
+
+// Replaced returns the members that a restore of b replaces: its cluster's, and the latest of those which that had replaced in
+// turn. The restore checks that they have stopped, and the new members call them.
+func (b *Backup) Replaced(stopped stamp.Timestamp) []Predecessor {
+	all := slices.Clone(b.Predecessors)
+	for _, member := range b.Peers {
+		all = append(all, Predecessor{Cluster: b.Cluster, Member: member, Stopped: stopped})
+	}
+	return slices.DeleteFunc(all[max(0, len(all)-maxPredecessors):], func(p Predecessor) bool { return !ids.ValidName(p.Member) })
+}
+
+// notePredecessors records whom a restore replaces. Below version 4 it leaves out the addresses that this cluster has taken over.
 func (c *Catalog) notePredecessors(op Operation) {
 	if c.Version < version.Witnesses {
 		return
@@ -30,13 +67,12 @@ func (c *Catalog) notePredecessors(op Operation) {
 	if op.Force {
 		stopped = op.To
 	}
-	all := slices.Clone(b.Predecessors)
-	for _, member := range b.Peers {
-		all = append(all, Predecessor{Cluster: b.Cluster, Member: member, Stopped: stopped})
-	}
-	for _, p := range all[max(0, len(all)-maxPredecessors):] {
-		if ids.ValidName(p.Member) && !c.Membership.Has(p.Member) {
+	for _, p := range b.Replaced(stopped) {
+		if c.Version >= version.Founders || !c.Membership.Has(p.Member) {
 			c.Predecessors = append(c.Predecessors, p)
 		}
+	}
+	if c.Version >= version.Founders && c.RestoredFrom.Replaced() != 0 {
+		c.Founder = cmp.Or(b.Founder, b.RestoredFrom.Replaced(), b.Cluster)
 	}
 }

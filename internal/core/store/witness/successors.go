@@ -24,22 +24,23 @@ const enoughSuccessors = 2
 type Succession struct {
 	From                ids.Address
 	Replaced, Successor ids.ClusterID
-	Stopped             stamp.Timestamp // By when the replaced cluster had stopped, if the operator was right.
-	Restored            stamp.Timestamp // When the caller's cluster was restored, by its own clocks. Zero before release 0.3.0.
-	Real                bool            // The caller vouches that its cluster is no rehearsal.
+	Stopped             stamp.Timestamp  // By when the replaced cluster had stopped, if the operator was right.
+	Restored            stamp.Timestamp  // When the caller's cluster was restored, by its own clocks. Zero before release 0.3.0.
+	Real                bool             // The caller vouches that its cluster is no rehearsal.
+	Ancestry            catalog.Ancestry // Of the caller's cluster. Empty before release 0.3.0.
 }
 
-// replaces reports whether the caller has taken a cluster's place. A later restore of the backup's cluster replaces an earlier one.
-// Stopped cannot order them alone, since under --old-clocks-ahead an operator has typed it.
+// replaces reports whether the caller has taken a cluster's place: it descends from that cluster, or they share an ancestor and
+// the caller was restored later. Stopped cannot order two restores, since under --old-clocks-ahead an operator has typed it.
 func (s Succession) replaces(own ids.ClusterID, c *catalog.Catalog) bool {
-	replacedByOwn := slices.ContainsFunc(c.Predecessors, func(p catalog.Predecessor) bool { return p.Cluster == s.Successor })
-	switch s.Replaced {
-	case 0:
+	ours, theirs := c.Ancestry(), append(catalog.Ancestry{s.Replaced}, s.Ancestry...)
+	switch {
+	case own == 0 || s.Successor == own:
 		return false
-	case own: // Of two that name each other, the earlier halts.
-		return !replacedByOwn || cmp.Or(s.Restored, s.Stopped) > c.Horizon.RestoredAt
+	case theirs.HasAny(own): // Of two that name each other, the earlier halts.
+		return !ours.HasAny(s.Successor) || cmp.Or(s.Restored, s.Stopped) > c.Horizon.RestoredAt
 	}
-	return s.Replaced == c.RestoredFrom.Replaced() && s.Successor != own && !replacedByOwn && min(s.Stopped, s.Restored) > c.Horizon.RestoredAt
+	return ours.HasAny(theirs...) && !ours.HasAny(s.Successor) && s.Restored > c.Horizon.RestoredAt
 }
 
 func (s Succession) witness() Witness {

@@ -23,7 +23,7 @@ const (
 
 type SupersedeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cluster that has been replaced. A member of any other ignores the call.
+	// The cluster that has been replaced, and had the address that is called.
 	Replaced uint64 `protobuf:"fixed64,1,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// The caller's cluster.
 	Successor uint64 `protobuf:"fixed64,2,opt,name=successor,proto3" json:"successor,omitempty"`
@@ -34,7 +34,10 @@ type SupersedeRequest struct {
 	// The restore was no rehearsal. Without this, a store halts only if its log shows an outage at that time.
 	Real bool `protobuf:"varint,5,opt,name=real,proto3" json:"real,omitempty"`
 	// When the caller's cluster was restored, by its own clocks. It orders two restores of one cluster.
-	Restored      uint64 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored uint64 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The clusters that had the caller's tenants before it. A member ignores the call unless its own cluster, or one that it was
+	// restored from, is among these or is the replaced one.
+	Ancestry      []uint64 `protobuf:"fixed64,7,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +112,13 @@ func (x *SupersedeRequest) GetRestored() uint64 {
 		return x.Restored
 	}
 	return 0
+}
+
+func (x *SupersedeRequest) GetAncestry() []uint64 {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
 }
 
 type SupersedeResponse struct {
@@ -2901,14 +2911,15 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"\xae\x01\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"\xca\x01\n" +
 	"\x10SupersedeRequest\x12\x1a\n" +
 	"\breplaced\x18\x01 \x01(\x06R\breplaced\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\x06R\tsuccessor\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\tR\x06member\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\x04R\astopped\x12\x12\n" +
 	"\x04real\x18\x05 \x01(\bR\x04real\x12\x1a\n" +
-	"\brestored\x18\x06 \x01(\x04R\brestored\"-\n" +
+	"\brestored\x18\x06 \x01(\x04R\brestored\x12\x1a\n" +
+	"\bancestry\x18\a \x03(\x06R\bancestry\"-\n" +
 	"\x11SupersedeResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\"\x10\n" +
 	"\x0eForgetReplaced\"/\n" +
