@@ -14,6 +14,9 @@ Date: 2027-01-09. Found by an independent test of the clients (CL5, CL6).
   their `finally`, so the thread lost track of its lock. A caller's stack overflow left the lock held too (AA2), and a
   failed dial leaked its socket (AA3). The lock is now a monitor, which the JVM always frees, and a write counts as torn
   until it has ended: `TestAJavaClientOutlivesACallersFullStack`. Both tests passed 48 runs of 48.
+- **Attacked a third time** (BL2). Under the parallel collector the thread still died in 9 JVMs of 10. Its recovery used
+  classes for the first time, the JDK's among them, and those then stayed broken. A client now goes through a failure
+  once as it opens, and its thread survives any error: `TestAJavaClientOutlivesAHeapThatStaysFull`.
 - **Cost.** One more idle thread for each client. Calls are written with the lock held, and a client's
   [greatest rate is lower](../decisions/cost-of-fixes.md).
 - **Tests.** `TestJavaStagesMayWaitForCallsUnderOneLock`, `TestAJavaClientServesOnWhileNoThreadCanBeStarted`.

@@ -16,14 +16,14 @@ import (
 )
 
 // runScenario runs one of those in testdata/Threads.java, against a mock that serves every call.
-func runScenario(t *testing.T, jvm, scenario string) {
+func runScenario(t *testing.T, jvm, scenario string, options ...string) {
 	need(t, jvm)
 	each(t, []library{java}, func(t *testing.T, l library) {
 		socket := newSocket(t)
 		go listen(t, socket).serveAll()
 		// The common pool has threads of its own only if the machine seems to have three cores.
-		cmd := exec.CommandContext(rig.Deadline(t, 2*rig.Patience), jvm,
-			"-XX:-UsePerfData", "-XX:ActiveProcessorCount=3", "-Xmx16m", "-cp", assert.Must(l.program())+".d", "Threads", socket, scenario)
+		cmd := exec.CommandContext(rig.Deadline(t, 2*rig.Patience), jvm, append(options,
+			"-XX:-UsePerfData", "-XX:ActiveProcessorCount=3", "-Xmx16m", "-cp", assert.Must(l.program())+".d", "Threads", socket, scenario)...)
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("%v\n%s", err, out)
 		}
@@ -75,6 +75,12 @@ func TestAJavaClientServesOnWhileNoThreadCanBeStarted(t *testing.T) {
 func TestAJavaClientOutlivesAFullHeap(t *testing.T) {
 	rig.LongTest(t)
 	runScenario(t, "java", "full-heap")
+}
+
+// This collector frees nothing for the client's thread, whose first failure then comes while no class can be initialized.
+func TestAJavaClientOutlivesAHeapThatStaysFull(t *testing.T) {
+	rig.LongTest(t)
+	runScenario(t, "java", "long-full-heap", "-XX:+UseParallelGC")
 }
 
 func TestAJavaClientOutlivesACallersFullStack(t *testing.T) {

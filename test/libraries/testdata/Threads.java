@@ -77,20 +77,21 @@ final class Threads {
     }
 
     /** A query takes all the memory and fails, again and again, while other sessions call. */
-    private static CompletableFuture<Void> fillHeap(Client client) throws InterruptedException {
+    private static CompletableFuture<Void> fillHeap(Client client, int queries, long fullMillis)
+            throws InterruptedException {
         for (int i = 0; i < 16; i++) {
             Thread session = new Thread(() -> keepCalling(client));
             session.setDaemon(true);
             session.start();
         }
-        for (int i = 0; i < 10; i++) {
+        for (int i = 0; i < queries; i++) {
             Thread.sleep(100);
             try {
                 while (true) {
                     hoard = new Object[] {hoard};
                 }
             } catch (OutOfMemoryError e) {
-                Thread.sleep(100);
+                Thread.sleep(fullMillis);
                 hoard = null;
             }
         }
@@ -136,7 +137,10 @@ final class Threads {
             return fillStack(client);
         }
         if (scenario.equals("full-heap")) {
-            return fillHeap(client);
+            return fillHeap(client, 10, 100);
+        }
+        if (scenario.equals("long-full-heap")) {
+            return fillHeap(client, 3, 1000);
         }
         Callable<Timestamp> way = switch (scenario.substring(scenario.indexOf('-') + 1)) {
             case "blocking" -> () -> client.next(1);

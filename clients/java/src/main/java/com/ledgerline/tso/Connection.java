@@ -42,8 +42,6 @@ final class Connection {
      */
     static final int WAKES_PER_CALLER = 2;
     private static final long ORIGIN = System.nanoTime();
-    /** Naming it here initializes its class, which would stay broken if that first happened under a full heap. */
-    private static final Kind WHEN_TORN = Kind.DISCONNECTED;
 
     /** One socket. */
     private static final class Link {
@@ -113,10 +111,29 @@ final class Connection {
 
     static Connection start(UnixDomainSocketAddress address, long cluster) throws IOException {
         Connection connection = new Connection(address, cluster);
+        connection.rehearseFailure();
         Thread thread = new Thread(connection::run, "tso");
         thread.setDaemon(true);
         thread.start();
         return connection;
+    }
+
+    /**
+     * Initializes the classes that a failure needs, the JDK's too. A class stays broken for good if it is first used while
+     * the heap is full.
+     */
+    private void rehearseFailure() throws IOException {
+        try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+            channel.configureBlocking(false).register(selector, 0);
+        }
+        selector.selectNow();
+        Call call = new Call(0, 0, 0, true);
+        calls.put(0L, call);
+        disconnect(Kind.DISCONNECTED);
+        ended.clear();
+        call.future.thenRun(() -> {});
+        call.ended.countDown();
+        call.completeFuture();
     }
 
     /** Returns a time in nanoseconds that, unlike System.nanoTime, never overflows. */
@@ -176,8 +193,8 @@ final class Connection {
         try (selector) {
             while (!closing) {
                 try {
-                    takeTurn();
-                } catch (OutOfMemoryError e) {
+                    takeTurns();
+                } catch (RuntimeException | Error e) { // A full heap can surface as any of these, so call nothing here.
                     synchronized (lock) {
                         torn = true;
                     }
@@ -191,6 +208,13 @@ final class Connection {
                 LockSupport.parkNanos(MILLISECOND);
             }
             completer.close();
+        }
+    }
+
+    /** It is apart from {@code run}, since under a full heap the JVM may drop a compiled frame with its handlers. */
+    private void takeTurns() throws IOException {
+        while (!closing) {
+            takeTurn();
         }
     }
 
@@ -222,13 +246,13 @@ final class Connection {
         synchronized (lock) {
             if (torn) {
                 earliest = 0;
-                disconnect(WHEN_TORN);
+                disconnect(Kind.DISCONNECTED);
                 torn = false;
             }
             timeoutMillis = prepareToSleep();
         }
         Thread.interrupted(); // An interrupt would end every later select at once.
-        boolean readable = selector.select(key -> {}, timeoutMillis) > 0 && link.key.isReadable();
+        boolean readable = selector.select(key -> {}, timeoutMillis) > 0 && link != null && link.key.isReadable();
         synchronized (lock) {
             asleep = false;
         }
@@ -424,8 +448,10 @@ final class Connection {
             if (why == Kind.DISCONNECTED && !link.welcomed) {
                 lastWritten = link.writtenBefore;
             }
-            closeQuietly(link.channel);
+            Link old = link;
             link = null;
+            old.key.cancel();
+            closeQuietly(old.channel);
         }
         for (Iterator<Map.Entry<Long, Call>> all = calls.entrySet().iterator(); all.hasNext(); ) {
             Map.Entry<Long, Call> entry = all.next();
