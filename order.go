@@ -28,7 +28,9 @@ const (
 func (c *Client) revocations() uint64 { return c.conn.Revocations() + c.startOvers.Load() }
 
 // stepsBack reports whether a call that the core has ended has a value that is not above its tenant's mark.
-func stepsBack(call *async.Call) bool { return hasValues(call) && call.First <= call.Mark.Value }
+func (c *Client) stepsBack(call *async.Call) bool {
+	return !c.unguarded && hasValues(call) && call.First <= call.Mark.Value
+}
 
 // hasValues reports whether a call has timestamps. Bounds are none, and need not rise.
 func hasValues(call *async.Call) bool { return call.Err == nil && call.Tenant != wire.AllTenants }
@@ -44,7 +46,7 @@ func (c *Client) noteReturned(call *async.Call, revocations uint64) {
 // reportStepBack counts and logs a call's step back, and reports whether the value must be withheld. It is not if a key has
 // been revoked since the mark was set. A thief could otherwise stop the tenant for good with one huge value.
 func (c *Client) reportStepBack(call *async.Call, revocations uint64) (withheld bool) {
-	withheld = call.Mark.Revocations == revocations && !c.unguarded
+	withheld = call.Mark.Revocations == revocations
 	c.mu.Lock()
 	c.stats.StepsBack++
 	due := c.stepBackLogged.TryReset(stepBackLogGap, clock.Now())

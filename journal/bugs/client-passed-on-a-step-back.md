@@ -13,7 +13,8 @@ Date: 2027-01-09. Found by an independent review of the known issues of 0.2.0 (F
   could mend.
 - **A thief.** One huge value would stop a tenant for good. So a mark from before the latest revocation only reports.
 - **The judges.** The Go clients of the rig and of the lab return the value, so their histories are as before. Agents'
-  logs are read by `Cluster.CheckAgents`. The outside check reads the logs of both.
+  logs are read by `Cluster.CheckAgents`. The outside check reads the logs of both. At first the lab's clients still
+  sent such a value through the slower checks, which hid a planted bug in the quick ones. They now skip the rule.
 - **Cost.** Two locks and three map operations for each call, and about 50 bytes for each tenant that is remembered.
   After a lost advance, a client that had seen it waits until the advance is repeated.
 - **Tests.** Those in `order_test.go`, and `TestAgentAndGoClientWithholdTheTimestampsOfALostAdvance`.

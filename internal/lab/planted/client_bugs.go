@@ -6,7 +6,7 @@ var clientBugs = []bug{
 		"c.conn.BelievesNow(source) && c.keepTo(cluster)", "c.keepTo(cluster)").
 		caughtBy("test/revocation", "TestThiefThatHidesTheStoreCannotAnswerAClientForOverTenSeconds"),
 	plant("a call that does not block skips the checks of its outcome", "../events.go",
-		"if final {", "if true {").
+		"if final {", "if final || true {").
 		caughtBy(".", "TestPendingCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone"),
 	plant("the agent gives a caller the values of another cluster", "node/agent/call.go",
 		"answer.Cluster != s.cluster:", "false:").
