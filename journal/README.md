@@ -598,6 +598,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### HTTP, gRPC, PD's protocol and the agent
 
+- [Unknown tenants filled an agent's connection, and held up other connections](bugs/unknown-tenants-filled-a-connection.md)
 - [An HTTP caller read the answer to a request that it had given up](bugs/stale-http-answer.md) (**limit**)
 - [TiKV's client was told that an unknown keyspace had been deleted](bugs/keyspace-tombstone.md)
 - [Any local user could pose as the agent](bugs/agent-socket.md)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/rate"
 	"github.com/ledgerline/tso/internal/core/client/batch"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -17,6 +18,8 @@ import (
 //
 // A tenant is held back if it is throttled, or has long been stalled, or if its group is unserved while the cluster runs.
 // An outage of the whole cluster holds nobody back, since no other tenant could use the places.
+//
+// Each call for an unknown tenant must wait for the store. So in a flood of those, no excess call without a route is let in.
 
 const (
 	// unservedWait is how long a group may go unserved while other tenants get values. It outlasts a usual failover. If none
@@ -24,12 +27,15 @@ const (
 	unservedWait = 2 * maxTimeout
 	// reviewGap is the time between two reviews of the waiting tenants, however many callers they have.
 	reviewGap = maxBackoff
+	// Answers that a tenant is unknown make a flood if they keep coming more often than this. A far store gives ten times as many.
+	floodGap = 10 * time.Millisecond
 )
 
 // crowd is what the client knows of the groups that keep calls waiting.
 type crowd struct {
 	unserved map[ids.GroupID]*unservedGroup // An answer for any of a group's tenants removes it.
 	review   timer                          // Runs from an Impatient call until no call waits.
+	unknown  rate.Bucket                    // Charged for each answer that a tenant is unknown.
 }
 
 type unservedGroup struct {
@@ -105,10 +111,21 @@ func (c *Core) admitImpatient(t *tenant, call *Call) bool {
 		c.refuse(call, reason)
 		return false
 	}
+	if call.excess && len(t.Members) == 0 && c.crowd.unknown.Debt(c.now) > maxTimeout {
+		c.refuse(call, wire.Overloaded)
+		return false
+	}
 	if g := c.crowd.unserved[t.Group]; g != nil && c.sharesFate(t) && !g.hasScout(t.Group) {
 		g.scout = t
 	}
 	return true
+}
+
+// noteUnknown counts an answer that a tenant is unknown. A flood is forgotten within maxTimeout of its end.
+func (c *Core) noteUnknown() {
+	if c.crowd.unknown.Debt(c.now) < 2*maxTimeout {
+		c.crowd.unknown.Spend(c.now, floodGap)
+	}
 }
 
 // refuse ends a call that is in no tenant's list. Its caller is told at once, as that of a relayed call is.

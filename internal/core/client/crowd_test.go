@@ -100,11 +100,35 @@ func TestFloodOfUnknownTenantsHoldsUpNoOtherCallersFirstCall(t *testing.T) {
 	expectToOvertakeAFlood(t, &Call{Tenant: 2, Count: 1})
 }
 
+func TestFloodOnManyConnectionsHoldsUpNoQuietConnectionsFirstCall(t *testing.T) {
+	expectToOvertake(t, Call{Count: 1, Backlog: 499}, &Call{Tenant: 2, Count: 1, Backlog: 3})
+}
+
+func TestFloodOfUnknownTenantsLeavesTheLastPlacesToTenantsThatAreServed(t *testing.T) {
+	for unknown, want := range map[ids.TenantID]error{50: nil, 1000: wire.Overloaded} {
+		s := begin(t)
+		for tenant := range unknown {
+			s.call(1000 + tenant)
+		}
+		s.live(200*ms, func(_ ids.Address, r wire.Request) { s.reply(r, wire.Reply{Verdict: wire.UnknownTenant}) })
+		served, spared, excess := s.impatientCall(1, 0), s.impatientCall(2, 1), s.impatientCall(1000, 0)
+		s.pass(1100 * ms)
+		if later := s.impatientCall(3, 0); served.Err != nil || spared.Err != nil || excess.Err != want || later.Err != nil {
+			t.Errorf("after %d unknown tenants, the calls have ended with %v, %v, %v and %v", unknown, served.Err, spared.Err, excess.Err, later.Err)
+		}
+	}
+}
+
 func expectToOvertakeAFlood(t *testing.T, honest *Call) {
+	expectToOvertake(t, Call{Count: 1, Impatient: true}, honest)
+}
+
+func expectToOvertake(t *testing.T, madeUp Call, honest *Call) {
 	const flood = 10_000
 	s := begin(t)
 	for tenant := range ids.TenantID(flood) {
-		s.impatientCall(1000+tenant, 0)
+		madeUp.Tenant = 1000 + tenant
+		s.start(new(madeUp))
 	}
 	call, before := s.start(honest), 0
 	s.live(time.Second, func(to ids.Address, r wire.Request) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"container/heap"
+	"math/bits"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -12,12 +13,13 @@ import (
 // The tenant that has gone longest without a reply comes first, as a lost packet's data does in TCP. If it went to the back after
 // each loss, a lossy path would leave some tenants waiting many times as long as most.
 //
-// Tenants that have a route alternate with those that have none, of which callers can make up any number. A flood of those
-// crowds its own connection, so they take a third turn, and hold up no other connection's first calls.
+// Tenants that have a route alternate with those that have none, of which callers can make up any number. Those are divided by
+// the backlog of the connection that they came on, so that floods hold up no quieter connection's first calls.
 type queue struct {
-	turns  [3]turns // Of those with a route, those without, and those without that came in a crowd.
-	last   int      // Which of them had the last turn.
-	joined uint64   // How many tenants have.
+	turns  [2 + crowdClass]turns // Of those with a route, and then of those without, by their backlogClass.
+	size   int
+	last   int    // Which of them had the last turn.
+	joined uint64 // How many tenants have.
 }
 
 type turn struct {
@@ -26,7 +28,18 @@ type turn struct {
 	number  uint64        // Breaks ties.
 }
 
-func (q *queue) len() int { return len(q.turns[0]) + len(q.turns[1]) + len(q.turns[2]) }
+// crowdClass is the backlogClass of an Impatient call.
+const crowdClass = 4
+
+// backlogClass is 0 for a call that found no other on its connection, and rises by one for each eightfold backlog.
+func backlogClass(call *Call) uint8 {
+	if call.Impatient {
+		return crowdClass
+	}
+	return uint8(min((bits.Len(uint(call.Backlog))+2)/3, crowdClass))
+}
+
+func (q *queue) len() int { return q.size }
 
 // next returns which of turns has the next one.
 func (q *queue) next() int {
@@ -52,13 +65,10 @@ func (q *queue) push(t *tenant) {
 		return
 	}
 	q.joined++
+	q.size++
 	turns := &q.turns[0]
-	switch {
-	case len(t.Members) > 0:
-	case t.crowded:
-		turns = &q.turns[2]
-	default:
-		turns = &q.turns[1]
+	if len(t.Members) == 0 {
+		turns = &q.turns[1+t.class]
 	}
 	t.queuedAt, *turns = append(t.queuedAt, q), append(*turns, turn{t, max(t.since, t.heard), q.joined})
 	heap.Fix(turns, turns.Len()-1) // Push would allocate.
@@ -67,7 +77,7 @@ func (q *queue) push(t *tenant) {
 func (q *queue) pop() *tenant {
 	t := q.front()
 	t.queuedAt = slices.DeleteFunc(t.queuedAt, func(other *queue) bool { return other == q })
-	q.last = q.next()
+	q.last, q.size = q.next(), q.size-1
 	heap.Pop(&q.turns[q.last])
 	return t
 }

@@ -121,6 +121,7 @@ func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) 
 	c.call.Tenant, c.call.Count, c.call.Patience, c.call.Owner = asked.Tenant, max(asked.Count, 1), asked.Timeout(), c
 	inAgent := int(s.server.waiting.Load())
 	c.call.Impatient = len(s.waiting) >= patience.Crowd || inAgent >= maxWaiting/2
+	c.call.Backlog = len(s.waiting)
 	c.call.Spare = min(patience.Spare(frame.MaxCalls, len(s.waiting)), patience.Spare(maxWaiting, inAgent))
 	s.waiting = append(s.waiting, c)
 	s.sweepBy(now, c.deadline)
