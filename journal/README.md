@@ -263,6 +263,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 - [After small commands on large groups, a blackout lasted 19 s](bugs/replay-was-estimated.md)
 - [One old disk undid commands and sent timestamps back](bugs/old-disk-lost-entries.md) (**limit**)
+- [Old copies of directories were trusted if no server had its file](bugs/copies-without-a-witness.md) (**limit** in part)
 - [Removing a member declared its disk destroyed](bugs/removal-assumed-a-disk-destroyed.md)
 - [A restart counted members whose logs it had not compared](bugs/restart-compared-too-little.md)
 - [A late call for votes added up two forgotten votes](bugs/vote-from-an-earlier-life.md)

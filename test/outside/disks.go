@@ -79,6 +79,13 @@ func (c *cluster) copyDisk(m *machine) image {
 	return files
 }
 
+// snapshotDisk returns a copy that passes for the original, as a snapshot of its volume would.
+func (c *cluster) snapshotDisk(m *machine) image {
+	files := c.copyDisk(m)
+	delete(files, "origin")
+	return files
+}
+
 // putDisk replaces a stopped member's disk. A nil image is an empty disk.
 func (c *cluster) putDisk(m *machine, files image) {
 	c.disksReplaced = true

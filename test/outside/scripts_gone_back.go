@@ -146,7 +146,7 @@ func allDisksOld(oneWitness bool) func(*cluster) {
 // disks again, which have held none. So the store goes on from that member's log, and nothing may be lost.
 func oneDiskIsNotOld(c *cluster) {
 	good, others := c.members[:1], c.members[1:]
-	old := each(others, c.copyDisk)
+	old := each(others, c.snapshotDisk)
 	goBack := func() {
 		for i, m := range others {
 			c.putDisk(m, old[i])

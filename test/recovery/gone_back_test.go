@@ -33,6 +33,7 @@ func undo(r *rig.Rig, command string, args ...any) {
 	for _, p := range r.Members() {
 		r.Must(os.RemoveAll(p.DataDir))
 		r.Must(os.CopyFS(p.DataDir, os.DirFS(filepath.Join(copies, p.Name))))
+		passForOriginal(r, p)
 	}
 	r.ExpectSilence(func() {
 		for _, p := range r.Members() {

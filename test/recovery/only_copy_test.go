@@ -32,6 +32,7 @@ func TestOverruledMemberKeepsACopyOfItsLog(t *testing.T) {
 	for _, p := range others {
 		r.Must(os.RemoveAll(p.DataDir))
 		r.Must(os.CopyFS(p.DataDir, os.DirFS(filepath.Join(copies, p.Name))))
+		passForOriginal(r, p)
 		r.Must(p.Start())
 	}
 	r.Operate("tenant create 2000")

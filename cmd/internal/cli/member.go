@@ -27,7 +27,8 @@ tenant's timestamps go back. Each member disregards the witness for ten minutes.
 any member that it could not tell.
 
 After a blackout, a member with an empty disk waits if only half of the disks are left. Overrule that
-member to restart from those, if the others are gone for good and none of those left is an old copy.`,
+member to restart from those, if the others are gone for good and none of those left is an old copy.
+Likewise, overrule one of the members whose data directories are copies, if none of those is old.`,
 		Example: `  tso member overrule 127.0.0.1:7101
   tso member overrule $(tso status --json | jq -r '.store.witnesses | keys[]')     # all of them`,
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {

@@ -85,9 +85,13 @@ func (r Status) problems() []string {
 	if r.Store.MemberChange != "" {
 		p = append(p, "The "+r.Store.MemberChange+".")
 	}
+	witnesses := func(copied bool) []ids.Address {
+		return pick(slices.Sorted(maps.Keys(r.Store.Witnesses)), func(a ids.Address) (ids.Address, bool) { return a, (r.Store.Witnesses[a] == CopiedDisk) == copied })
+	}
+	note(&p, "The data directory is a copy at %s. "+VouchForCopies+".", "store member", witnesses(true))
 	if r.Store.ReplacedBy == "" {
 		note(&p, "The store's disks lack what is remembered by %s. Bring back the disks that have it, or restore a backup; do not `tso init`. See `tso member overrule --help`.",
-			"running peer", slices.Sorted(maps.Keys(r.Store.Witnesses)))
+			"running peer", witnesses(false))
 	}
 	servers := func(state string) []ids.Address {
 		return pick(r.Servers, func(s Server) (ids.Address, bool) { return s.Address, s.State() == state })
@@ -175,3 +179,11 @@ func pick[From, To any](from []From, each func(From) (To, bool)) (picked []To) {
 	}
 	return picked
 }
+
+const (
+	// CopiedDisk is what a member remembers, if it is a witness only because its disk may be an old copy.
+	CopiedDisk = "that its data directory was copied"
+	// VouchForCopies says how to end the wait for such members.
+	VouchForCopies = "Start a server that has its file, or the other members. If the copies were made after their members last ran, " +
+		"run `tso member overrule` for one of those"
+)

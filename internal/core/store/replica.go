@@ -73,6 +73,9 @@ func (m *Member) Referral(now clock.Instant) ids.Address { return m.replica.Refe
 // Witnesses returns the processes that the store is waiting on, as far as this member knows.
 func (m *Member) Witnesses() []Witness { return m.replica.Witnesses() }
 
+// NoteCopiedDisk says that this member has started on a copy of a data directory. Call it before the first event.
+func (m *Member) NoteCopiedDisk() { m.replica.NoteCopiedDisk() }
+
 // HaltFor halts this member for a witness that is to be believed.
 func (m *Member) HaltFor(w Witness) { m.replica.HaltFor(w) }
 

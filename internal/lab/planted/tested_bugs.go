@@ -245,6 +245,8 @@ var testedBugs = []bug{
 		"case s.missedRevocation(s.now):", "case false:").caughtBy("internal/core/server", "TestPrimaryThatCannotGetTheRevokedKeysStopsUntilTheyCome"),
 	plant("a member ignores the revocations that are kept with its certificate", "auth/ticket/revoked.go",
 		"keys = append(keys, RevocationOf(c.Identity))", "_ = c").caughtBy("test/security", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
+	plant("a member takes a copied directory for the original", "node/member.go",
+		"if d.IsCopy() {", "if false {").caughtBy("test/recovery", "TestOldCopiesUndoNoAdvanceThoughNoServerRemembersIt"),
 	plant("a server may renew or stop another's incarnation", "core/store/grant/path.go",
 		"case h == nil || h.address != from:", "case h == nil:").caughtBy("internal/core/store", "TestServerCannotRenewOrStopAnothersIncarnation"),
 	plant("datagram keys outlive the revoked authority that signed the peer", "net/transport/keys.go",

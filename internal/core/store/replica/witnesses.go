@@ -19,6 +19,8 @@ type hearsay struct {
 	checked clock.Instant // When it last asked the other members whether they have the entries of the servers' marks.
 	shared  clock.Instant // When it last told them of a loss.
 
+	disk copiedDisk
+
 	// See only_copy.go.
 	whole    wholeLog
 	kept     keptLog
@@ -84,6 +86,7 @@ func (r *Replica) witnessesAgainst(last ids.Position) []witness.Witness {
 		}
 	}
 	own := witness.Store{Self: r.config.Self, Cluster: r.cluster, Latest: &r.latest, Catalog: r.catalogForMarks(last), Serving: r.Serving()}
+	own.Copies = r.copiesInDoubt()
 	if r.refuses(last) {
 		own.Remembers = r.catalog.Applied
 	}
@@ -109,6 +112,7 @@ func (r *Replica) bestLog() ids.Position {
 // forgets a membership that every log in reach lacks, and disregards it for as long. The members would otherwise go on
 // repeating that membership to each other. To overrule an empty member is to give up what its disk held: see partnerToCopy.
 func (r *Replica) Overrule(addresses []ids.Address) {
+	addresses = r.vouchForCopies(addresses)
 	r.hearsay.Overrule(r.now, addresses)
 	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return r.peers.At(a) != nil })
 	holdsIt := func(p *peers.Peer) bool { return r.hasDisk(p) && !p.Heartbeat.Last.Before(r.latest.Updated) }

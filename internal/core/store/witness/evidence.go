@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const (
@@ -66,6 +67,7 @@ type Store struct {
 	Serving bool
 	// Remembers is the member's last applied entry, if the log in question is known to lack one of its commands.
 	Remembers ids.Position
+	Copies    []ids.Address // The members whose disks may be old copies, if a restart would need several of them.
 }
 
 // Sighting is a member's or a server's word that an entry was committed.
@@ -113,6 +115,9 @@ func (e *Evidence) Against(now clock.Instant, last ids.Position, s Store, member
 	}
 	if !s.Serving {
 		found = append(found, e.successorsAgainst(s.Catalog)...)
+	}
+	for _, address := range s.Copies {
+		found = append(found, Witness{address, report.CopiedDisk})
 	}
 	slices.SortStableFunc(found, func(a, b Witness) int { return cmp.Compare(a.Address, b.Address) })
 	return slices.CompactFunc(found, func(a, b Witness) bool { return a.Address == b.Address })

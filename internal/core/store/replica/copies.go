@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/store/storage"
+)
+
+// A restart is safe with one old disk. With more it rests on witnesses, and cannot tell an absent witness from none. But a shell can
+// tell that a data directory has been copied, which is how most disks come to be old. So a restart that needs two copies waits until a
+// server shows a mark, and so would object if they were old, or until an operator vouches for them. spec/copies.pml models this.
+
+// copiedDisk is what a member knows of where its disk came from.
+type copiedDisk struct {
+	copied  bool
+	vouched bool // By a server's mark, or an operator. That goes for the other members' copies too.
+}
+
+// NoteCopiedDisk says that this member has started on a copy of a data directory.
+func (r *Replica) NoteCopiedDisk() {
+	r.hearsay.disk.copied = len(r.catalog.Groups) > 0 && r.catalog.Version >= version.Witnesses
+}
+
+func (r *Replica) hasUnvouchedCopy() bool {
+	return r.hearsay.disk.copied && !r.hearsay.disk.vouched && !r.life.IsProven() && !r.life.WasProven()
+}
+
+// copiesInDoubt returns the members whose copies a restart must wait on.
+func (r *Replica) copiesInDoubt() (copies []ids.Address) {
+	if r.Serving() || r.hearsay.disk.vouched {
+		return nil
+	}
+	present := func(p *peers.Peer) bool { return r.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis }
+	for _, p := range r.peers.Members {
+		if present(p) && p.Heartbeat.CopiedDisk {
+			copies = append(copies, p.Address)
+		}
+	}
+	if len(copies) < 2 || r.peers.Count(present)-len(copies)+1 >= r.peers.Majority() {
+		return nil
+	}
+	return copies
+}
+
+// vouchForCopies takes an operator's word for the copies, if any of some addresses has one, and returns the other addresses.
+func (r *Replica) vouchForCopies(addresses []ids.Address) []ids.Address {
+	copies := r.copiesInDoubt()
+	others := slices.DeleteFunc(slices.Clone(addresses), func(a ids.Address) bool { return slices.Contains(copies, a) })
+	r.hearsay.disk.vouched = r.hearsay.disk.vouched || len(others) < len(addresses)
+	return others
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package disk
+
+func birthNanos(string) uint64 { return 0 }

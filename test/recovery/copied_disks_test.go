@@ -1,0 +1,110 @@
+package recovery
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// copyDirectories copies members' data directories, and returns a function that puts the copies in their place.
+func copyDirectories(r *rig.Rig, members []*cluster.Process) (putBack func()) {
+	copies := r.T.TempDir()
+	for _, p := range members {
+		r.Must(os.CopyFS(filepath.Join(copies, p.Name), os.DirFS(p.DataDir)))
+	}
+	return func() {
+		for _, p := range members {
+			r.Must(os.RemoveAll(p.DataDir))
+			r.Must(os.CopyFS(p.DataDir, os.DirFS(filepath.Join(copies, p.Name))))
+		}
+	}
+}
+
+// passForOriginal hides that a member's directory is a copy, as a snapshot of its volume would.
+func passForOriginal(r *rig.Rig, member *cluster.Process) {
+	r.Must(os.RemoveAll(filepath.Join(member.DataDir, "origin")))
+}
+
+func startWithoutServersFiles(r *rig.Rig, members []*cluster.Process) {
+	for _, p := range r.Servers() {
+		r.Must(os.RemoveAll(rig.StateDirOf(p)))
+		r.Must(p.Start())
+	}
+	for _, p := range members {
+		r.Must(p.Start())
+	}
+}
+
+func stoppedCluster(t *testing.T) *rig.Rig {
+	t.Parallel()
+	config := rig.Secure
+	config.Secure = false
+	r := &rig.Rig{Cluster: rig.StartCluster(t, config), T: t}
+	r.Operate("init --groups 1 --tenants 1")
+	r.AwaitMemories()
+	rig.KillAll(r.Processes())
+	return r
+}
+
+func TestOldCopiesUndoNoAdvanceThoughNoServerRemembersIt(t *testing.T) {
+	rig.LongTest(t)
+	for name, copied := range map[string]int{"three copies": 3, "two copies and a member that was down": 2} {
+		t.Run(name, func(t *testing.T) {
+			r := stoppedCluster(t)
+			members := r.Members()
+			putBack := copyDirectories(r, members[:copied])
+			r.RestartWithout(members[2:3], 1)
+			r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+			before := r.Get(1)
+			rig.KillAll(r.Processes())
+			putBack()
+			for range 2 { // A second start makes no original of a copy.
+				rig.KillAll(r.Processes())
+				startWithoutServersFiles(r, members[:3])
+				if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
+					t.Fatalf("tenant 1 had %d, and then %s", before, got)
+				}
+			}
+			r.Prints("status", "data directory is a copy")
+			if copied == 2 {
+				r.Restart(members[3])
+				r.GetsAbove(before)
+			}
+		})
+	}
+}
+
+func TestStoreThatIsMovedByCopyingNeedsNoOperatorIfAServerHasItsFile(t *testing.T) {
+	r := stoppedCluster(t)
+	copyDirectories(r, r.Members())()
+	r.Restart(r.Processes()...)
+	before := r.Get(1)
+
+	r.AwaitMemories()
+	rig.KillAll(r.Processes())
+	startWithoutServersFiles(r, r.Members()) // The copies are the originals by now.
+	r.GetsAbove(before)
+}
+
+func TestOneCopyNeedsNeitherAServersFileNorAnOperator(t *testing.T) {
+	r := stoppedCluster(t)
+	copyDirectories(r, r.Members()[:1])()
+	startWithoutServersFiles(r, r.Members()[:3])
+	r.Get(1)
+}
+
+func TestOperatorCanVouchForCopies(t *testing.T) {
+	r := stoppedCluster(t)
+	copyDirectories(r, r.Members())()
+	startWithoutServersFiles(r, r.Members())
+	for _, p := range r.Members() {
+		rig.AwaitLog(t, p, "are copies")
+	}
+	r.Operate("member overrule %s", r.Store()[0])
+	r.Get(1)
+}
