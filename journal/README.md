@@ -44,6 +44,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 - [One append-only file as the disk](decisions/disk.md)
 - [A member takes its room beforehand](decisions/room-beforehand.md)
+- [No member votes without its disk](decisions/diskless-voter.md)
 - [The disk can ask for the whole log](decisions/log-from-memory.md)
 - [A member that cannot save grants to servers that register later](decisions/later-servers.md)
 - [How a member comes back](decisions/rejoining.md) †
@@ -290,6 +291,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A deaf member passed for a far one, and slowed a restart](bugs/deaf-member-passed-for-a-far-one.md)
 - [Adding a removed member again cost every server its groups](bugs/returning-member.md)
 - [Nothing failed over if the store's members were far apart](bugs/far-members.md) (**open**)
+- [The store kept electing on links that were late, thin or had jitter](bugs/elections-on-poor-links.md)
+- [Several members sent their copies over one thin link](bugs/copies-on-a-thin-link.md) (**open**)
+- [A member stalled while it passed on a large log](bugs/relayed-log.md)
 - [A far member did not stand in for a near one that was of no use](bugs/useless-near-member.md)
 - [A member that had followed a second store refused the same append for ever](bugs/endless-appends.md)
 - [A client stayed at a dead member that its list named twice](bugs/member-named-twice.md)
@@ -325,6 +329,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [On slow disks, hasty elections kept a failover from ending](bugs/hasty-elections.md) (**open**)
 - [A leader with a somewhat slow disk kept the lead](bugs/somewhat-slow-leader.md)
 - [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
+- [No tenant was called unknown while full disks left no leader](bugs/unknown-without-a-leader.md)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)
 - [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)

@@ -33,6 +33,8 @@ func (s *shell) postAll(now clock.Instant, messages []msg.Addressed) {
 	for _, m := range messages {
 		if m.Message.AboutLease() {
 			s.post(now, batch, m.To, m.Message.AppendLease(batch.Scratch()), true)
+		} else if m.Hedge {
+			s.endpoint.PostHedge(string(m.To), m.Message.Encode())
 		} else {
 			s.postInParts(now, batch, m.To, m.Message)
 		}
@@ -48,7 +50,7 @@ func asksForCluster(m *msg.Message) bool {
 }
 
 // hedges reports whether a message goes in datagrams too if its link is stuck. Those do without which a server that has a lease
-// soon cannot use it. Members' own messages do not, since a third member passes those on. The caller holds the core's lock.
+// soon cannot use it. A member's core hedges those to other members itself. The caller holds the core's lock.
 func (s *shell) hedges(m *msg.Message) bool {
 	switch core := s.core.(type) {
 	case *server.Server:

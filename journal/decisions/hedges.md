@@ -47,4 +47,4 @@ hedge that was kept, which a flood of repeats kept young. With both mended, 72 r
   hedge only while they have no connection.
 - A link's hedges are limited to 260 KB a second, since its trouble may be congestion. A message of over 64 KB has none.
 - Members' messages to each other have none. Their probes would pass, and so hide a broken link from the detour through a
-  third member, which carries any size.
+  third member, which carries any size. (They [now have hedges](../bugs/elections-on-poor-links.md), but for the probes.)

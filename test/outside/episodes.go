@@ -165,6 +165,8 @@ func episodes() []episode {
 
 		{name: "compactions", about: "large commands fill the logs, and power fails as they are compacted, at last on full volumes", script: compactionsAreCut, shows: compactsSafely, dialled: true, extraSlots: 1},
 		{name: "thin-link", about: "a member with an empty disk and a restarted server fetch 60,000 tenants over a thin link", script: catchUpThinly, shows: thinLinkWorks},
+		{name: "members-late-tcp", about: "TCP between members takes 700 ms longer than UDP, and a primary dies", script: membersTCPIsLate, noOperator: true},
+		{name: "members-jitter", about: "each packet between members takes 0 to 500 ms, and a primary dies", script: membersHaveJitter, noOperator: true},
 		{name: "client-lossy", about: "a client machine loses half of its packets each way, and a primary dies", script: clientLosesHalf, shows: bearsLoss, onlyUDP: true},
 		{name: "small-datagrams", about: "datagrams of over 512 bytes are dropped within the cluster; a server is drained, and a zone's servers die", script: onlySmallDatagramsPass, servers: 18, goClients: 6, groups: 900, noOperator: true, extraSlots: 1},
 

@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 // These scripts are about links that work, but poorly.
 
@@ -18,6 +21,30 @@ func catchUpThinly(c *cluster) {
 	c.expect(thinLinkWorks, len(behind) == 0, "after 40 s, %v have not caught up: %q", names(behind), each(behind, c.whyUnready))
 	logBytes()
 	sleep(3)
+}
+
+// failOverThoughMembersDelay delays the packets between members that a selector of `ip rule` matches, and then a primary dies.
+func failOverThoughMembersDelay(c *cluster, selector string, wait func([]byte) time.Duration) {
+	var paths []string
+	for _, from := range c.members {
+		for _, to := range except(c.members, from) {
+			paths = append(paths, "from "+from.ip+" to "+to.ip+" "+selector)
+		}
+	}
+	c.push(busyTenant)
+	primary := c.primary()
+	c.delay(paths, wait, false)
+	hold()
+	c.powerOff(primary)
+	hold()
+}
+
+func membersTCPIsLate(c *cluster) {
+	failOverThoughMembersDelay(c, "ipproto 6", func([]byte) time.Duration { return 700 * time.Millisecond })
+}
+
+func membersHaveJitter(c *cluster) {
+	failOverThoughMembersDelay(c, "", func([]byte) time.Duration { return rand.N(500 * time.Millisecond) })
 }
 
 func clientLosesHalf(c *cluster) {

@@ -10,7 +10,9 @@ import (
 
 // No process fails, and nothing is lost.
 func TestStoreKeepsItsLeaderThoughItsMembersPathsHaveJitter(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It takes a minute, and delays packets at random.
+	if !*lossy {
+		t.Skip("takes a minute, and delays packets at random; -lossy runs it")
+	}
 	r := start(t, shape{groups: 60, tenants: 60})
 	if r == nil {
 		return

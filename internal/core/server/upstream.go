@@ -12,6 +12,10 @@ import (
 // firstViewTimeout is how long the upstream has to send the first view. The upstream must connect first.
 const firstViewTimeout = time.Second
 
+// congestionTimeout is how long a large delta may pause on its way from an upstream that still answers. The first view gets up to
+// half as long more to begin, by its size.
+const congestionTimeout = 4 * time.Second
+
 // checkUpstream changes to another upstream if the current one is silent, has no leader, or fails to deliver deltas or
 // proposals.
 func (s *Server) checkUpstream() {
@@ -29,7 +33,10 @@ func (s *Server) checkUpstream() {
 		transit = max(transit, m.transit)
 	}
 	if l.behindSince != 0 && s.Outbox.Receiving() { // The link is thinner than that estimate allows for.
-		l.upstreamSince = s.now
+		l.upstreamSince, l.receiving = s.now, s.now
+		return
+	}
+	if l.behindSince != 0 && l.receiving >= l.behindSince && l.receiving.Within(congestionTimeout, s.now) && s.heardRecently(l.upstream) {
 		return
 	}
 	if l.behindSince != 0 && max(l.behindSince, l.upstreamSince).Within(transit, s.now) {
@@ -37,7 +44,7 @@ func (s *Server) checkUpstream() {
 	}
 	patience := s.interval() + transit
 	if s.view.Cluster == 0 {
-		patience = max(patience, firstViewTimeout)
+		patience = max(patience, firstViewTimeout+min(8*transit, congestionTimeout/2))
 	}
 	overdue := func(since clock.Instant, limit time.Duration) bool {
 		return since != 0 && !max(since, l.upstreamSince).Within(limit, s.now)

@@ -30,6 +30,8 @@ const (
 	maxSharers       = 64
 	maxSharerTenants = 16
 	maxPartFull      = 2
+	// largeTenants is the length of a list from which an entry can take long to cross a thin link.
+	largeTenants = 4096
 	// backlogLimit is how long submissions may keep waiting before all of them are refused as busy. If operators outpace
 	// a slow disk, the queue would otherwise grow until every command's caller had given up before its turn.
 	backlogLimit = 2 * time.Second
@@ -282,6 +284,9 @@ func (m *Member) proposeWaiting() {
 		if next.Operations[0].Kind == catalog.Restore && (len(s.proposed) > 0 || !m.caughtUp()) {
 			return // The log may hold a copy of this restore already, and has room for only one whole backup.
 		}
+		if len(next.Operations[0].Tenants) > largeTenants && m.largeEntryMustWait() {
+			return
+		}
 		count, hasRoom := 1, false
 		if m.catalog.Version >= version.Churn {
 			count, hasRoom = s.sharers()
@@ -299,6 +304,14 @@ func (m *Member) proposeWaiting() {
 		}
 		s.waiting, s.proposed = slices.Delete(s.waiting, 0, count), append(s.proposed, next)
 	}
+}
+
+// largeEntryMustWait reports whether a large entry would hold up a failover, whose entries cannot overtake it. So large entries
+// go one at a time, and give way for a while to a failover that has begun.
+func (m *Member) largeEntryMustWait() bool {
+	s := &m.duties.submissions
+	failsOver := m.replica.FailoverWaits() || m.duties.dismissing || m.duties.dismissed
+	return len(s.proposed) > 0 || !m.caughtUp() || failsOver && s.waitingSince.Within(backlogLimit/2, m.now)
 }
 
 // refuseForClocks turns a restore away while it cannot be given a time. In the queue it would hold up every other command.

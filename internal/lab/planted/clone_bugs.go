@@ -47,6 +47,6 @@ var copyBugs = []bug{
 		and("core/store/replica/clones.go", "r.log.Last().Term != term || ", "").
 		caughtBy(simulator+"clones", "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
 	plant("a restored member is ignored until its clock has caught up", "core/store/peers/heartbeats.go",
-		"overtaken := t.Reachable(p) && ", "overtaken := ").
+		"return t.Reachable(p) && origin.Nonce", "return origin.Nonce").
 		caughtBy(simulator+"clones", "TestRestoredMemberIsHeardThoughItsClockHasGoneBack"),
 }

@@ -35,7 +35,7 @@ func dialerFrom(local *net.UDPAddr) net.Dialer {
 // dialPeer connects to a peer at whichever of its addresses answers first, as the right process (see answerer.go).
 // While TCP gets no answer it begins a new attempt at every dial.HedgeDelay, and it has the peer's name looked up again.
 func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) {
-	dialer := dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connect: e.Connect, Connected: limitStalls}
+	dialer := dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connect: e.Connect, Connected: tuneConnected}
 	if e.credentials != nil {
 		dialer.TLS = func(candidate string) *tls.Config { return e.dialing(peer, candidate) }
 	} else {

@@ -19,6 +19,8 @@ const (
 	maxFragmentedBytes = maxFragments * fragmentBytes
 	// maxIncomplete limits the peers whose fragments are kept. Each one's arrive together, so few are needed.
 	maxIncomplete = 64
+	// maxInterleaved limits the incomplete messages of one peer. A path with jitter mixes the fragments of several.
+	maxInterleaved = 8
 )
 
 // postFragments sends a message of at most maxFragmentedBytes in datagrams, if the peer's address and key are known.
@@ -31,10 +33,10 @@ func (e *Endpoint) postFragments(to string, payload []byte) {
 	}
 }
 
-// fragments puts messages together again. It keeps one incomplete message for each peer. The zero value is ready.
+// fragments puts messages together again. The zero value is ready.
 type fragments struct {
 	mu     sync.Mutex
-	byPeer map[string]*incomplete
+	byPeer map[string][]*incomplete // Oldest first.
 }
 
 type incomplete struct {
@@ -50,19 +52,24 @@ func (f *fragments) appendWhole(list []Arrival, a Arrival) ([]Arrival, error) {
 	index, count := a.Payload[0], int(a.Payload[1])
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	m := f.byPeer[a.From]
-	if m == nil && (f.byPeer == nil || len(f.byPeer) >= maxIncomplete) { // Most of these have lost a fragment.
-		f.byPeer = map[string]*incomplete{}
+	kept := f.byPeer[a.From]
+	if kept == nil && (f.byPeer == nil || len(f.byPeer) >= maxIncomplete) { // Most of these have lost a fragment.
+		f.byPeer = map[string][]*incomplete{}
 	}
-	if m == nil || m.serial != a.Serial || len(m.data) != count {
-		m = &incomplete{a.Serial, make([][]byte, count)}
-		f.byPeer[a.From] = m
+	at := slices.IndexFunc(kept, func(m *incomplete) bool { return m.serial == a.Serial && len(m.data) == count })
+	if at < 0 {
+		at, kept = len(kept), append(kept, &incomplete{a.Serial, make([][]byte, count)})
 	}
+	m := kept[at]
 	m.data[index] = slices.Clone(a.Payload[fragmentHeadBytes:])
 	if slices.ContainsFunc(m.data, func(data []byte) bool { return data == nil }) {
+		f.byPeer[a.From] = slices.Delete(kept, 0, max(len(kept)-maxInterleaved, 0))
 		return list, nil
 	}
-	delete(f.byPeer, a.From)
+	f.byPeer[a.From] = slices.Delete(kept, at, at+1)
+	if len(kept) == 1 {
+		delete(f.byPeer, a.From)
+	}
 	a.Payload = slices.Concat(m.data...)
 	return append(list, a), nil
 }

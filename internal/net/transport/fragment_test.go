@@ -35,6 +35,21 @@ func TestFragmentsJoinOnlyWithThoseOfTheirOwnMessage(t *testing.T) {
 	}
 }
 
+func TestFragmentsOfSeveralMessagesMayBeInterleaved(t *testing.T) {
+	var f fragments
+	var whole []Arrival
+	for index := range byte(2) {
+		for serial := range uint64(maxInterleaved) {
+			var err error
+			whole, err = f.appendWhole(whole, fragment("a", serial, index, 2, "x"))
+			must(t, err)
+		}
+	}
+	if len(whole) != maxInterleaved || len(f.byPeer) != 0 {
+		t.Errorf("%d messages arrived, and the fragments of %d peers are kept", len(whole), len(f.byPeer))
+	}
+}
+
 func TestFragmentsThatFitNoMessageAreRefusedAndFewAreKept(t *testing.T) {
 	var f fragments
 	for _, a := range []Arrival{{}, fragment("a", 1, 0, 1, ""), fragment("a", 1, 2, 2, "x"), fragment("a", 1, 0, maxFragments+1, "x")} {

@@ -27,6 +27,7 @@ const (
 // hedging is a link's part in this. Endpoint.mu guards it.
 type hedging struct {
 	socket   net.Conn // Beneath TLS. Nil while the link has no connection.
+	bulky    bool     // A large message may still be on its way: see bulkStallTimeout.
 	hedges   []hedge  // Oldest first.
 	watching bool     // A goroutine is in watchProgress.
 
@@ -63,6 +64,25 @@ func (e *Endpoint) SendHedged(to string, payload []byte) {
 		l.watching = true
 		go l.watchProgress()
 	}
+}
+
+// PostHedge sends a message in datagrams at once, within the limits on hedges. The caller has sent it on the link too.
+func (e *Endpoint) PostHedge(to string, payload []byte) {
+	e.mu.Lock()
+	l := e.links[to]
+	allowed := l != nil && len(payload) <= maxFragmentedBytes && l.trySpend(clock.Now(), payload)
+	e.mu.Unlock()
+	if allowed {
+		e.postFragments(to, payload)
+	}
+}
+
+func (h *hedging) trySpend(now clock.Instant, payload []byte) bool {
+	if h.spent.Debt(now) >= time.Second {
+		return false
+	}
+	h.spent.Spend(now, rate.Cost(len(payload), hedgeBytesPerSecond))
+	return true
 }
 
 func (l *link) setSocket(socket net.Conn) {
@@ -118,8 +138,7 @@ func (h *hedging) takeDue(now clock.Instant, p progress) (due []hedge) {
 		h.hedges = slices.DeleteFunc(h.hedges, func(old hedge) bool { return overdue(old.queued) })
 	case h.stuck || overdue(h.moved):
 		for _, next := range h.hedges {
-			if h.spent.Debt(now) < time.Second {
-				h.spent.Spend(now, rate.Cost(len(next.payload), hedgeBytesPerSecond))
+			if h.trySpend(now, next.payload) {
 				due = append(due, next)
 			}
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -17,6 +18,9 @@ const (
 	// recordTimeout is how long a connection may take to find room for maxWriteBytes. TCP and tunnels notice a silent
 	// peer sooner by themselves.
 	recordTimeout = 3 * farTimeout
+	// bulkStallTimeout takes the place of stallTimeout while a large message is on its way. On a congested link one segment can be
+	// lost several times in a row, and a new connection would have to begin the message again.
+	bulkStallTimeout = 2 * farTimeout
 	// backlogBytes is how much a link must have left to deliver to count as Sending. It is more than the usual messages in flight.
 	backlogBytes = 8 << 10
 )
@@ -33,19 +37,38 @@ func (e *Endpoint) Sending(peer ids.Address) bool {
 // Receiving reports whether a large message from a store member is arriving. To ask for it again, or to ask another member,
 // would only divide the link among the copies.
 func (e *Endpoint) Receiving() bool {
-	return clock.Instant(e.largeArrived.Load()).Within(stallTimeout, clock.Now())
+	return clock.Instant(e.largeArrived.Load()).Within(2*stallTimeout, clock.Now())
 }
 
 func (l *link) noteWritten() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.takenBytes > maxWriteBytes {
+		l.bulky = true
+	} else if l.bulky && unacknowledgedBytes(l.socket) < backlogBytes {
+		l.bulky = false
+		allowStalls(l.socket, stallTimeout)
+	}
 	l.takenBytes = 0
+}
+
+// allowStalls says for how long a connection's data may stay unacknowledged. A tunnel keeps its own limit.
+func allowStalls(conn net.Conn, limit time.Duration) {
+	switch conn := conn.(type) {
+	case *tls.Conn:
+		allowStalls(conn.NetConn(), limit)
+	case *net.TCPConn:
+		limitStalls(conn, limit)
+	}
 }
 
 // movingWriter gives each record a deadline of its own.
 type movingWriter struct{ conn net.Conn }
 
 func (w movingWriter) Write(p []byte) (written int, _ error) {
+	if len(p) > maxWriteBytes {
+		allowStalls(w.conn, bulkStallTimeout)
+	}
 	for record := range slices.Chunk(p, maxWriteBytes) {
 		if err := w.conn.SetWriteDeadline(time.Now().Add(recordTimeout)); err != nil {
 			return written, err

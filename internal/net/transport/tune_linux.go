@@ -31,15 +31,23 @@ func tuneLink(fd int) {
 // stallRoundTrips is how many round trips a stall may last on a long path. That is time to repeat a lost segment.
 const stallRoundTrips = 3
 
-// limitStalls has the kernel end a new connection if its data ever stays unacknowledged for long. Otherwise TCP would double its
+// tuneConnected sets the options that a route could override before the connection is made. It asks for BBR, which the kernel may
+// lack. CUBIC takes every loss for congestion, and so moves a log at only 250 KB a second over round trips of 50 ms with 2% loss.
+func tuneConnected(conn *net.TCPConn) {
+	limitStalls(conn, stallTimeout)
+	if socket, err := conn.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+	}
+}
+
+// limitStalls has the kernel end a connection if its data ever stays unacknowledged for long. Otherwise TCP would double its
 // retransmission timeout after every loss, and stay silent long after a partition had healed.
-func limitStalls(conn *net.TCPConn) {
+func limitStalls(conn *net.TCPConn, limit time.Duration) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
 		return
 	}
 	_ = socket.Control(func(fd uintptr) {
-		limit := stallTimeout
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			limit = max(limit, stallRoundTrips*min(time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond, farTimeout))
 		}

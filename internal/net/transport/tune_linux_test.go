@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"crypto/rand"
 	"errors"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -37,5 +39,41 @@ func TestConnectionWithUnsentDataIsNotIdle(t *testing.T) {
 	}
 	if p := progressOf(conn); p.idle {
 		t.Errorf("a connection with %d bytes to deliver is idle", unacknowledgedBytes(conn))
+	}
+}
+
+func stallLimitOf(conn *net.TCPConn) time.Duration {
+	var millis int
+	assert.NoError(assert.Must(conn.SyscallConn()).Control(func(fd uintptr) {
+		millis = assert.Must(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))
+	}))
+	return time.Duration(millis) * time.Millisecond
+}
+
+func TestLinkBearsALongerStallOnlyWhileALargeMessageIsOnItsWay(t *testing.T) {
+	listener := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	conn := assert.Must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	defer conn.Close()
+	peer := assert.Must(listener.Accept())
+	defer peer.Close()
+	go io.Copy(io.Discard, peer)
+	tuneConnected(conn)
+	l := &link{Endpoint: &Endpoint{advertise: "a:1"}, hedging: hedging{socket: conn}}
+	limitAfter := func(bytes int) time.Duration {
+		payload := make([]byte, bytes)
+		rand.Read(payload)
+		l.queue, l.queuedBytes = []message{{payload: payload, bytes: bytes}}, bytes
+		assert.NoError(l.write(conn))
+		return stallLimitOf(conn)
+	}
+	if limit := limitAfter(1 << 20); limit != bulkStallTimeout {
+		t.Errorf("a large message may stall for %v", limit)
+	}
+	for unacknowledgedBytes(conn) > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if limit := limitAfter(100); limit != stallTimeout {
+		t.Errorf("afterwards, a small one may stall for %v", limit)
 	}
 }

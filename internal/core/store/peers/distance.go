@@ -25,13 +25,18 @@ const (
 	maxDistance = 2750 * time.Millisecond
 	// echoLife is how long a repeated echo counts. A member that does hear repeats one for ReachTimeout, when its path grows longer.
 	echoLife = 2 * ReachTimeout
+	// jitterWindow has enough heartbeats to include a slow one.
+	jitterWindow = 8 * HeartbeatInterval
 )
 
-// roundTrip estimates the round trip to one member. It falls at once and rises slowly, so that a stall or some late
-// heartbeats do not pass for a long path.
+// roundTrip estimates the round trip to one member. It rises slowly, so that a stall or some late heartbeats do not pass for a long
+// path. It falls only to the longest recent sample, so that on a path with jitter it follows the slow messages, and not the quick ones.
 type roundTrip struct {
 	length  time.Duration
 	sampled clock.Instant
+
+	longest     [2]time.Duration // The longest samples of the present jitterWindow, and of the one before.
+	windowBegan clock.Instant
 
 	echoed, advanced clock.Instant // The latest echo, and when it first came.
 }
@@ -41,9 +46,16 @@ func (r *roundTrip) add(now, echoed clock.Instant) {
 	if echoed != r.echoed {
 		r.echoed, r.advanced = echoed, now
 	}
-	if r.advanced.Within(echoLife, now) {
-		r.length, r.sampled = min(now.Sub(echoed), r.length+min(now.Sub(r.sampled), HeartbeatInterval)/2), now
+	if !r.advanced.Within(echoLife, now) {
+		return
 	}
+	if r.windowBegan.TryReset(jitterWindow, now) {
+		r.longest = [2]time.Duration{0, r.longest[0]}
+	}
+	sample := now.Sub(echoed)
+	r.longest[0] = max(r.longest[0], sample)
+	risen := min(max(sample, r.length), r.length+min(now.Sub(r.sampled), HeartbeatInterval)/2)
+	r.length, r.sampled = min(risen, max(r.longest[0], r.longest[1])), now
 }
 
 // DistanceOf returns the time by which a round trip exceeds nearRoundTrip, up to maxDistance.
@@ -52,7 +64,9 @@ func DistanceOf(roundTrip time.Duration) time.Duration {
 }
 
 // Distance returns the time by which this member's round trip to a majority exceeds nearRoundTrip.
-func (t *Table) Distance() time.Duration {
+func (t *Table) Distance() time.Duration { return t.distance }
+
+func (t *Table) measureDistance() time.Duration {
 	if t.Every(func(p *Peer) bool { return p.roundTrip.length <= nearRoundTrip }) {
 		return 0
 	}

@@ -15,8 +15,8 @@
 //	late            a Raft message, except a snapshot, was sent 1 s      drop the message
 //	                before its sender's latest heartbeat
 //	broken link     no direct heartbeat, or no probe, for 200 ms         detour through a third member
-//	unsteady        within the last 1 s, the link was broken for longer  do not count the link toward health
-//	                than a save takes
+//	unsteady        within the last 1 s, the link was broken for longer  do not count the link toward health;
+//	                than a save takes                                    hedge small messages in datagrams
 //	unhealthy       a save takes 300 ms, or it lacks steady links both   if a healthy majority can elect
 //	                ways with a majority, or it leads and is stalled     another, neither follow nor elect it,
 //	                                                                     and do not wait for it to save an
@@ -26,6 +26,9 @@
 //	                                                                     elsewhere
 //	hung            the leader is stalled, and a save takes it 1.5 s     the leader sends no Raft messages
 //	                (up to 2 s if the voters' disks are slow too)
+//
+// The thresholds for silence, lateness and stalls grow with the distance. While a large message crosses a link, its probes may be
+// late, and the store is not stalled for up to 4 s more.
 //
 // A half-broken member does more harm than a dead one. As leader it gets enough Raft heartbeats through to keep
 // its place, and commits next to nothing. As the last vote of a majority it makes the store look able to accept

@@ -20,6 +20,9 @@ const (
 	LateLimit = time.Second
 	// SlowSync is the time for one save from which a disk can count as unhealthy.
 	SlowSync = 300 * time.Millisecond
+	// TransferLimit is how long entries may be crossing a leader's links before that counts against it. Another member's links may
+	// be better, and a failover must still have time to end under that one.
+	TransferLimit = 4 * time.Second
 	// StallLimit is how long entries may wait to be applied before the store counts as stalled.
 	StallLimit = 1500 * time.Millisecond
 )
@@ -42,7 +45,7 @@ func (t *Table) Voter(p *Peer) bool { return t.Reachable(p) && p.Heartbeat.Prove
 func (t *Table) Grants(p *Peer) bool { return t.Voter(p) || t.Reachable(p) && p.Heartbeat.Provisional }
 
 // HeardLately is a stricter test than reachable, for what a heartbeat says about health.
-func (t *Table) HeardLately(p *Peer) bool { return p.Heard.Within(DirectTimeout, t.now) }
+func (t *Table) HeardLately(p *Peer) bool { return p.Heard.Within(DirectTimeout+t.distance/2, t.now) }
 
 // Timely reports whether a message was sent since both p and this member last started, and less than limit before p's latest
 // heartbeat. A call for votes that was meant for an earlier life could add this member's vote to one that another has forgotten.
@@ -109,7 +112,7 @@ func (t *Table) Lags(syncTime time.Duration) bool {
 // LinkedWithMajority reports whether this member has steady links both ways with a majority. Patience is as in HeardSteadily.
 func (t *Table) LinkedWithMajority(patience time.Duration) bool {
 	linked := func(p *Peer) bool {
-		return p == t.Self || t.HeardSteadily(p, patience) && slices.Contains(p.Heartbeat.Steady, t.Self.Address)
+		return p == t.Self || t.HeardSteadily(p, patience) && t.HearsSteadily(p)
 	}
 	return t.Count(linked) >= t.Majority()
 }

@@ -27,6 +27,7 @@ func Echoed(heartbeat *msg.Heartbeat, nonce ids.Nonce) (sent clock.Instant) {
 func (t *Table) Accept(p *Peer, heartbeat *msg.Heartbeat, echoed clock.Instant) bool {
 	if echoed != 0 {
 		p.roundTrip.add(t.now, echoed)
+		t.distance = t.measureDistance()
 	}
 	if !t.fresh(p, heartbeat, echoed) {
 		if !t.Reachable(p) {
@@ -49,9 +50,12 @@ func (t *Table) Accept(p *Peer, heartbeat *msg.Heartbeat, echoed clock.Instant) 
 // would make a dead member seem alive, an old log seem its latest, and a past time seem the present.
 // Once p is unreachable, a recent echo is proof enough. Its clock goes back if its machine is restored from a snapshot.
 func (t *Table) fresh(p *Peer, heartbeat *msg.Heartbeat, echoed clock.Instant) bool {
+	return !t.overtaken(p, heartbeat.Origin) && echoed.Within(ReachTimeout+t.Distance(), t.now)
+}
+
+func (t *Table) overtaken(p *Peer, origin msg.Origin) bool {
 	latest := p.Heartbeat.Origin
-	overtaken := t.Reachable(p) && heartbeat.Origin.Nonce == latest.Nonce && heartbeat.Origin.Sent <= latest.Sent
-	return !overtaken && echoed.Within(ReachTimeout+t.Distance(), t.now)
+	return t.Reachable(p) && origin.Nonce == latest.Nonce && origin.Sent <= latest.Sent
 }
 
 // SetOwn adds the echoes to this member's heartbeat and records it. It reports whether to send the heartbeat now, because it is
@@ -66,6 +70,7 @@ func (t *Table) SetOwn(heartbeat *msg.Heartbeat) (send bool) {
 		t.heartbeatSent = 0
 	}
 	t.Self.Heartbeat = *heartbeat
+	t.distance = t.measureDistance()
 	return t.heartbeatSent.TryReset(HeartbeatInterval, t.now)
 }
 

@@ -39,6 +39,7 @@ func (t *Table) Connected(p *Peer) bool {
 }
 
 // NoteDirect records a message that came from p with no detour. Only a timely message shows that the link works now.
+// But probes wait behind a large message, so none is expected while one is arriving, and the next may be late.
 // Patience is as in HeardSteadily.
 func (t *Table) NoteDirect(p *Peer, message *msg.Message, patience time.Duration) {
 	if !t.unbroken(p, patience) {
@@ -47,14 +48,24 @@ func (t *Table) NoteDirect(p *Peer, message *msg.Message, patience time.Duration
 	switch {
 	case message.Heartbeat != nil && message.Heartbeat.Origin == p.Heartbeat.Origin:
 		p.direct = t.now
-	case message.Probe != nil && t.Timely(p, *message.Probe, DirectTimeout):
+		if t.Receiving.Within(DirectTimeout, t.now) && t.unbroken(p, patience) {
+			p.probed = t.now
+		}
+	case message.Probe != nil && (t.Timely(p, *message.Probe, DirectTimeout+t.distance) || t.Receiving.Within(TransferLimit, t.now)):
 		p.probed = t.now
+	case message.Probe != nil:
+		p.probedLate = t.now
 	}
+}
+
+// ProbesAreLate reports whether p's connection to this member delivers its messages, but well after its datagrams.
+func (t *Table) ProbesAreLate(p *Peer) bool {
+	return t.Reachable(p) && p.probedLate.Within(LateLimit, t.now)
 }
 
 // HeardDirectly reports whether the link from p to this member works, for datagrams and for connections.
 func (t *Table) HeardDirectly(p *Peer) bool {
-	return min(p.direct, p.probed).Within(DirectTimeout, t.now)
+	return t.unbroken(p, 0)
 }
 
 // HeardSteadily reports whether the link from p to this member has worked for steadyTime without a break. Patience is
@@ -63,7 +74,12 @@ func (t *Table) HeardSteadily(p *Peer, patience time.Duration) bool {
 	return t.unbroken(p, patience) && !p.broken.Within(steadyTime, t.now)
 }
 
+// HearsSteadily reports whether p has said the same of the link from this member.
+func (t *Table) HearsSteadily(p *Peer) bool {
+	return slices.Contains(p.Heartbeat.Steady, t.Self.Address)
+}
+
 // unbroken is HeardDirectly with some patience, since a break can cost an election.
 func (t *Table) unbroken(p *Peer, patience time.Duration) bool {
-	return min(p.direct, p.probed).Within(DirectTimeout+patience, t.now)
+	return min(p.direct, p.probed).Within(DirectTimeout+t.distance/2+patience, t.now)
 }

@@ -51,6 +51,9 @@ func (t *Table) LeaderIsSilent(since clock.Instant, timeout time.Duration) bool 
 // KeepPaceWith reads p's clock from a heartbeat, fresh or not: none is fresh until this member answers in time. QuietSince is when a
 // leader was last heard, or an election last moved. It reports whether this member's own heartbeat is overdue by that clock.
 func (t *Table) KeepPaceWith(p *Peer, origin msg.Origin, quietSince clock.Instant, leaderless bool) (overdue bool) {
+	if t.overtaken(p, origin) {
+		return false // Beside the next one, it would look like a clock that races.
+	}
 	p.pace.sinceHeartbeat.note(t.heartbeatSent, origin)
 	p.pace.sinceLeader.note(quietSince, origin)
 	if leaderless && t.Reachable(p) { // Only fresh ones count here: a turn that a backlog set off could split the vote.

@@ -3,6 +3,7 @@ package peers
 import (
 	"hash/fnv"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -20,12 +21,13 @@ type Peer struct {
 	FirstSent clock.Instant // When, by its own clock, the peer's present process sent its first fresh heartbeat.
 	HearsSelf clock.Instant // When the peer last said that it hears this member directly.
 
-	echo      msg.Origin    // The Origin that this member's heartbeats echo back to the peer.
-	direct    clock.Instant // When a fresh heartbeat last arrived with no detour.
-	probed    clock.Instant // When a timely probe last arrived on the peer's connection.
-	broken    clock.Instant // When direct or probed was last found overdue.
-	pace      peerPace      // See pace.go.
-	roundTrip roundTrip     // See distance.go.
+	echo       msg.Origin    // The Origin that this member's heartbeats echo back to the peer.
+	direct     clock.Instant // When a fresh heartbeat last arrived with no detour.
+	probed     clock.Instant // When a timely probe last arrived on the peer's connection.
+	probedLate clock.Instant // When a probe last arrived that was not timely.
+	broken     clock.Instant // When direct or probed was last found overdue.
+	pace       peerPace      // See pace.go.
+	roundTrip  roundTrip     // See distance.go.
 
 	// The rest is set by the table's owner. A fresh heartbeat clears Foreign and OtherPeers.
 	Told         clock.Instant // When the peer last sent its membership, which is all that a removed member hears from it.
@@ -35,7 +37,8 @@ type Peer struct {
 	LogSentAt    clock.Instant // When the peer was last sent a log, by this member or probably by another.
 	SnapshotSent clock.Instant // When Raft sent the peer a snapshot, or zero if none is outstanding.
 	Appended     ids.Position  // The last entry that Raft has sent the peer, with the term in which it did.
-	LargeArrived clock.Instant // When a large message from the peer last arrived.
+	Lagged       clock.Instant // When the link to the peer was last seen to hold messages up.
+	NextHedge    clock.Instant // When the peer may next be sent entries in datagrams.
 }
 
 // Table is one member's peers. Its answers are as of the last call of Advance.
@@ -44,7 +47,10 @@ type Table struct {
 	Members []*Peer // The peers that count toward a majority.
 	Self    *Peer
 
+	Receiving clock.Instant // When a large message was last arriving. The table's owner sets it.
+
 	now           clock.Instant
+	distance      time.Duration // As of the last tick or heartbeat.
 	heartbeatSent clock.Instant // When this member last sent its heartbeat, or zero if the next must not wait.
 }
 

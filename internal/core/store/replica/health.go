@@ -49,7 +49,7 @@ func (r *Replica) Ailing() bool {
 // needs no successor to be named and no message to reach p.
 func (r *Replica) barredFromLeading(p *peers.Peer) bool {
 	// A message can overtake the heartbeat that ends a brief stall, and to ignore it can cost an election.
-	if p.Heartbeat.Healthy && p.Heard.Within(peers.DirectTimeout+r.patience(), r.now) || !r.peers.HealthyMajority(peers.InRaft) {
+	if p.Heartbeat.Healthy && p.Heard.Within(peers.DirectTimeout+r.peers.Distance()/2+r.patience(), r.now) || !r.peers.HealthyMajority(peers.InRaft) {
 		return false
 	}
 	return r.peers.Count(func(q *peers.Peer) bool {
@@ -58,7 +58,11 @@ func (r *Replica) barredFromLeading(p *peers.Peer) bool {
 }
 
 // stalled reports whether entries have been waiting in this member's log for peers.StallLimit, with none applied.
-func (r *Replica) stalled() bool { return !r.role.progress.Within(peers.StallLimit, r.now) }
+// An entry takes two round trips, which do not count. Nor does the time that a large one takes to cross a link, up to peers.TransferLimit.
+func (r *Replica) stalled() bool {
+	since := min(max(r.role.progress, r.role.transferred), r.role.progress.Add(peers.TransferLimit))
+	return !since.Within(peers.StallLimit+2*r.peers.Distance(), r.now)
+}
 
 // hung reports whether this member is stalled by its own disk. A hung leader sends no Raft messages,
 // so that it is replaced even when the other members are not healthy enough to bar it from leading. It bears a little
@@ -80,6 +84,6 @@ func (r *Replica) CanCommit() bool {
 			return r.peers.Reachable(p) && peers.InRaft(p) && ids.EraOf(p.Heartbeat.Term) <= era
 		}) >= r.peers.Majority()
 	default:
-		return leader.Heartbeat.CanCommit && r.peers.NextHop(leader) != nil
+		return leader.Heartbeat.CanCommit && (r.peers.NextHop(leader) != nil || r.peers.ProbesAreLate(leader))
 	}
 }

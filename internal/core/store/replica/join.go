@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -30,6 +31,9 @@ const (
 	warnInterval = 5 * time.Second
 	// logTransitPerByte is about twice the time that it takes to encode, send, load and save one byte of a snapshot.
 	logTransitPerByte = 100 * time.Nanosecond
+	// thinTransitPerByte is the same on a thin link. It counts only up to firstBytesTimeout, which is time to connect over such a
+	// link. From then on the receiver sees that the log is arriving, and asks for no other.
+	thinTransitPerByte, firstBytesTimeout = 4 * time.Microsecond, 2 * time.Second
 )
 
 // tickJoin takes this member out of Raft if it has no place there, and asks to join while it is outside.
@@ -42,7 +46,7 @@ func (r *Replica) tickJoin() {
 		return
 	}
 	if committing := r.peers.Committing(); len(committing) > 0 {
-		r.join(committing[r.start.joins%len(committing)], r.start.nonce)
+		r.join(r.nextDonor(committing), r.start.nonce)
 	} else if partner, _ := r.partnerToCopy(); partner != nil {
 		r.join(partner, 0)
 	} else if holder := r.holderOfLogToCompare(); holder != nil {
@@ -57,15 +61,27 @@ func (r *Replica) join(p *peers.Peer, nonce ids.Nonce) {
 	}
 	if r.start.joined.TryReset(joinInterval, r.now) {
 		r.start.joins++
+		r.start.donor = p
 		r.sendPeer(p, &msg.Message{Join: &msg.Join{Nonce: nonce}})
 	}
+}
+
+// nextDonor returns which of some members to ask for a log: each in turn, until one has begun to send. A congested link can then carry
+// nothing for seconds, and only that member knows whether its copy is lost. Another's would only divide the link.
+func (r *Replica) nextDonor(among []*peers.Peer) *peers.Peer {
+	if r.peers.Receiving.Within(peers.TransferLimit, r.now) && slices.Contains(among, r.start.donor) {
+		return r.start.donor
+	}
+	return among[r.start.joins%len(among)]
 }
 
 // handleJoin returns the command that commits a joining member's nonce, or sends it the log. The joining member repeats its Join
 // while a large log is on its way, and a second copy would only delay it. So a repeat is ignored until the log must
 // have been lost.
 func (r *Replica) handleJoin(p *peers.Peer, join *msg.Join) (forward *catalog.Command) {
-	onItsWay := p.LogSentAt.Within(time.Duration(r.catalog.ApproximateBytes())*logTransitPerByte, r.now) || r.config.Outbox.Sending(p.Address)
+	bytes := time.Duration(r.catalog.ApproximateBytes())
+	transit := max(bytes*logTransitPerByte, min(bytes*thinTransitPerByte, firstBytesTimeout))
+	onItsWay := p.LogSentAt.Within(transit, r.now) || r.config.Outbox.Sending(p.Address)
 	switch {
 	case join.Nonce == 0: // The sender is in Raft already, and needs only a later log. That comes from memory, however slow the disk.
 		if !onItsWay && (!r.Leading() || r.log.LastSaved().Term == r.log.Term()) {
@@ -91,7 +107,7 @@ func (r *Replica) applyBoot(boot *catalog.Boot) {
 		return
 	}
 	p.LogSentAt = r.now
-	if p.Joining == boot.Nonce {
+	if p.Joining == boot.Nonce && !r.config.Outbox.Sending(p.Address) {
 		p.Joining = 0
 		r.sendLog(p)
 	}
@@ -105,7 +121,10 @@ func (r *Replica) sendLog(p *peers.Peer) {
 }
 
 // Prepare loads the log in a large JoinReply. A shell may call it outside any event, to spare the member that work.
-func Prepare(message *msg.Message) {
+func Prepare(self ids.Address, message *msg.Message) {
+	if d := message.Detour; d != nil && d.To == self && d.Message != nil {
+		message = d.Message
+	}
 	if len(message.JoinReply) < msg.MinLargeBytes {
 		return
 	}

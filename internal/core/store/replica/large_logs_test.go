@@ -14,9 +14,6 @@ import (
 
 // A congested connection can carry nothing for a while, and its receiver then cannot tell that a log is on its way.
 func TestALogOnACongestedLinkIsSentOnce(t *testing.T) {
-	if knownbug.Expect(t, `\d+ copies of the log were sent`) {
-		return
-	}
 	s := newStore(t)
 	s.stop("d:1")
 	s.start("d:1", raftlog.Image{})
@@ -47,9 +44,6 @@ func TestALogOnACongestedLinkIsSentOnce(t *testing.T) {
 
 // A shell encodes under the core's lock whatever is not marked as large.
 func TestALogThatIsRelayedIsStillMarkedAsLarge(t *testing.T) {
-	if knownbug.Expect(t, `under its lock`) {
-		return
-	}
 	const size = 4 * msg.MinLargeBytes
 	relay := newStore(t).running["b:1"]
 	log := (&msg.Message{Cluster: relay.cluster, JoinReply: make([]byte, size)}).Large(size, nil)

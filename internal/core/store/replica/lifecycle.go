@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/life"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/reserve"
 )
 
@@ -22,6 +23,7 @@ type start struct {
 
 	joined clock.Instant // When this member last sent a Join.
 	joins  int           // How many Joins it has sent, so that it asks the other members in turn.
+	donor  *peers.Peer   // To whom it sent the last.
 
 	stuck stuck
 	era   ids.Era // The era of the restart that this member began, or zero if it began none.

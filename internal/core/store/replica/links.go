@@ -7,10 +7,18 @@ import (
 
 // sendPeer sends a message to a member, by a detour if only a detour is known to work.
 func (r *Replica) sendPeer(p *peers.Peer, message *msg.Message) {
+	awaitsLog := r.peers.Reachable(p) && !peers.InRaft(p) && p.LogSentAt != 0 && !p.LogSentAt.Within(joinInterval, r.now)
+	if (message.Raft != nil || message.Reserve != nil) && awaitsLog && r.Serving() {
+		return // It would drop the message, which would only slow the log that it waits for.
+	}
 	if via := r.peers.NextHop(p); via != nil && via != p {
 		r.detour(via, p, message)
 	} else {
 		r.Send(p.Address, message)
+	}
+	ofCommit := message.Forward != nil && message.Forward.Proposal != nil || message.Reserve != nil || message.Reserved != nil
+	if (ofCommit || message.Read != 0 || message.ReadReply != nil) && r.needsHedges(p) {
+		r.config.Outbox.Hedge(p.Address, message)
 	}
 }
 
@@ -19,6 +27,9 @@ func (r *Replica) sendPeer(p *peers.Peer, message *msg.Message) {
 func (r *Replica) sendHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) {
 	r.Send(p.Address, &msg.Message{Heartbeat: heartbeat})
 	r.Send(p.Address, &msg.Message{Probe: &heartbeat.Origin})
+	if r.linkLagsNow(p) {
+		p.Lagged = r.now
+	}
 	if !r.agrees(p) || !r.peers.Reachable(p) && r.latest.Changes > 0 {
 		r.tellMembership(p.Address)
 	}

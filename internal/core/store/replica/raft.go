@@ -40,6 +40,7 @@ type role struct {
 	looked        clock.Instant // When this member last checked whether it is its turn to campaign.
 	raftHeartbeat clock.Instant // When this member, as leader, last ticked Raft.
 	progress      clock.Instant // When an entry was last applied, or none was waiting.
+	transferred   clock.Instant // When commits last waited for entries that were crossing a link.
 	behindSince   clock.Instant // Since when this member has lacked entries that its leader has applied, or zero.
 
 	urgent   bool // A failover was waiting when this member last looked.
@@ -139,9 +140,8 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 		return
 	}
 	// The late messages of a leader that is gone would put off both an election and a restart.
-	limit := peers.LateLimit
-	r.noteLargeArrival(from)
-	if message.GetType() == pb.MsgSnap || r.slowedByLink(from, message) {
+	limit := peers.LateLimit + r.peers.Distance()
+	if message.GetType() == pb.MsgSnap || r.slowedByLink(message) {
 		limit = math.MaxInt64 // A snapshot may be large, and so slow to arrive.
 	}
 	if !r.peers.Timely(from, sent.Origin, limit) {

@@ -206,6 +206,7 @@ type Judge func() (suspects, released []ids.Incarnation)
 
 // Tick runs the timers. If the member is serving, its heartbeat carries what judge returns.
 func (r *Replica) Tick(judge Judge) {
+	r.tickTransfers()
 	r.tickHearsay()
 	r.tickJoin()
 	r.tickRoom()

@@ -5,12 +5,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/life"
 	"github.com/ledgerline/tso/internal/core/store/reserve"
 	"github.com/ledgerline/tso/internal/core/store/storage"
@@ -89,11 +87,7 @@ func (r *Replica) deliver(messages []*pb.Message) {
 				r.sendSnapshot(p, message)
 				continue
 			}
-			needless := r.noteAppend(p, message)
-			if needless {
-				continue
-			}
-			r.sendPeer(p, &msg.Message{Raft: &msg.Raft{Origin: r.Origin(), Subject: r.subjectOf(message), Data: assert.Must(proto.Marshal(message))}})
+			r.sendRaft(p, message)
 		}
 	}
 }

@@ -10,16 +10,24 @@ import (
 // On a thin link a large append takes seconds. Dropping it as late would have Raft send it again, for ever, and each copy
 // would make the next message later still. Only time depends on what this file decides, since Raft bears any delay or loss.
 
-// noteLargeArrival records whether the message from p that is being handled is a large one.
-func (r *Replica) noteLargeArrival(p *peers.Peer) {
-	if r.config.Outbox.Receiving() {
-		p.LargeArrived = r.now
+// tickTransfers records whether a large message is arriving, and whether commits must wait for one.
+func (r *Replica) tickTransfers() {
+	waits := r.config.Outbox.Receiving()
+	if waits {
+		r.peers.Receiving = r.now
+	}
+	if r.Leading() {
+		hasAll := func(p *peers.Peer) bool { return r.peers.Voter(p) && !r.config.Outbox.Sending(p.Address) }
+		waits = !r.role.progress.Within(electionTimeout, r.now) && r.peers.Count(hasAll) < min(r.peers.Majority(), r.peers.Count(r.peers.Voter))
+	}
+	if waits {
+		r.role.transferred = r.now
 	}
 }
 
 // slowedByLink reports whether an append is large, or has queued behind a large message.
-func (r *Replica) slowedByLink(p *peers.Peer, message *pb.Message) bool {
-	return message.GetType() == pb.MsgApp && p.LargeArrived.Within(peers.LateLimit, r.now)
+func (r *Replica) slowedByLink(message *pb.Message) bool {
+	return message.GetType() == pb.MsgApp && (r.config.Outbox.Receiving() || r.peers.Receiving.Within(peers.TransferLimit, r.now))
 }
 
 // noteAppend records the entries in a message for p, and reports whether they repeat some that are still being sent.

@@ -14,17 +14,39 @@ import (
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
+// linkEnds tells a member of the large messages that are on their way, as a real transport does.
+type linkEnds struct {
+	now           func() time.Duration
+	sendsUntil    map[ids.Address]time.Duration
+	receivesUntil time.Duration
+}
+
+func (l *linkEnds) Sending(to ids.Address) bool { return l.now() < l.sendsUntil[to] }
+func (l *linkEnds) Receiving() bool             { return l.now() < l.receivesUntil }
+
 // narrowLinks makes each connection between members carry so many bytes a second. A message waits for those before it, to the
 // nearest 16 ms and for 16 s at most.
-func narrowLinks(s scene.Scenario, rate time.Duration) {
+func narrowLinks(s scene.Scenario, rate time.Duration) { narrowLinksFrom(s, s.Members, rate) }
+
+func narrowLinksFrom(s scene.Scenario, senders []*sim.Machine, rate time.Duration) {
 	const least, most = 16 * sim.Milli, 8192 * sim.Milli
-	for _, from := range s.Members {
+	ends := map[*sim.Machine]*linkEnds{}
+	for _, m := range s.Members {
+		ends[m] = &linkEnds{now: s.Now, sendsUntil: map[ids.Address]time.Duration{}}
+		m.Member().Outbox.Links = ends[m]
+	}
+	for _, from := range senders {
 		for _, to := range s.Members {
 			var idleAt, wait time.Duration
 			for lag := least; lag <= most; lag *= 2 { // Each lag is one binary digit of the wait.
 				s.Disturb([]*sim.Machine{from}, []*sim.Machine{to}, sim.Noise{Lag: lag, Only: func(m *msg.Message) bool {
 					if lag == least && onALink(m) {
-						idleAt = max(idleAt, s.Now()) + time.Duration(len(m.Encode()))*time.Second/rate
+						bytes := len(m.Encode())
+						idleAt = max(idleAt, s.Now()) + time.Duration(bytes)*time.Second/rate
+						ends[from].sendsUntil[to.Address] = idleAt - 8<<10*time.Second/rate
+						if bytes > 16<<10 {
+							ends[to].receivesUntil = max(ends[to].receivesUntil, idleAt)
+						}
 						wait = min(idleAt-s.Now(), 2*most-least)
 					}
 					return onALink(m) && wait/lag%2 == 1
@@ -50,7 +72,6 @@ func TestFailoverIsInTimeThoughALargeCommandCrossesThinLinks(t *testing.T) {
 	scene.WithAndWithout(t, func(t *testing.T, large bool) {
 		count := 100
 		if large {
-			knownbug.OnlyOnRequest(t) // It is slow.
 			count = 100_000
 		}
 		s := scene.NewScenario(t, scene.WithMembers(6), scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.CompactBytes = 0 })
@@ -90,4 +111,14 @@ func TestRestartIsInTimeThoughALargeLogCrossesThinLinks(t *testing.T) {
 		s.Run(time.Second)
 		s.Served()
 	})
+}
+
+func TestLargeCommandEndsThoughItTakesSevenSecondsToCrossTheLinks(t *testing.T) {
+	if knownbug.Expect(t, `the command did not end`) {
+		return
+	}
+	s := scene.NewScenario(t, func(s *sim.Setup) { s.CompactBytes = 0 })
+	narrowLinks(s, lossyRate/10)
+	s.Run(time.Second)
+	s.Expect(s.Try(20*time.Second, createRandom(s, 20_000)), "the command did not end")
 }

@@ -34,8 +34,5 @@ func TestFailoversAreInTimeThoughUDPIsLateBesidePromptTCP(t *testing.T) {
 }
 
 func TestFailoversAreInTimeThoughTCPIsLateBesidePromptUDP(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	serveThrough(t, sim.Noise{Lag: 1500 * sim.Milli, Only: onALink})
 }

@@ -311,9 +311,6 @@ func TestTenantIsCalledUnknownThoughBothMembersWithGoodDisksAreProvisional(t *te
 
 // A member confirms its catalog only while it knows a leader, and none can be elected.
 func TestTenantIsCalledUnknownThoughFullDisksLeaveNoLeader(t *testing.T) {
-	if knownbug.Expect(t, `was not called unknown within 10 s`) {
-		return
-	}
 	s := scene.NewStory(t)
 	scene.Each([]*sim.Machine{s.A, s.B}, (*sim.Machine).HangDisk)
 	s.Run(20 * time.Second)
