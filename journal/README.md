@@ -71,6 +71,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Transfers without a coordinator](decisions/transfers.md) †
 - [Planned changes carry a closing ceiling](decisions/closing-ceilings.md)
 - [A failover carries a closing ceiling too](decisions/failover-ceilings.md)
+- [The store is slow to follow clocks that jump](decisions/clock-jumps.md)
 - [An incarnation proves itself with a secret](decisions/incarnation-secrets.md)
 - [The bounds of all tenants' timestamps](decisions/bounds.md)
 - [What transfers cost](decisions/transfer-figures.md) †
@@ -349,6 +350,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Each new primary gave greedy tenants a whole budget](bugs/new-budget-at-each-handover.md)
 - [A link's new key looked like its server's death](bugs/new-key-looked-like-a-death.md)
 - [A lossy leader kept a group vacant until the 10 s were over](bugs/lossy-leader-kept-a-group-vacant.md)
+- [Clocks that jumped dragged every tenant ahead](bugs/clocks-that-jumped.md) (**limit**)
+- [A server took an old time from grants](bugs/old-time-from-grants.md) (**open**)
+- [One primary's stall cost the next its lease](bugs/second-stall.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
 - [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)

@@ -93,6 +93,19 @@ So on slow enough disks one of three promises must give: the lag, the jump after
 moves the sync time at which that happens, and pays with one of the other two. The lag harms least, since order is kept
 and it ends with its cause. It stays as a limit.
 
+## The second attempt, repeated
+
+On 2027-01-09 it was built again, since closing ceilings have removed the longer jump from most failovers. This time the
+server asks for the further ceilings. The code is [experiments/slow-syncs.patch](../../experiments/slow-syncs.patch).
+The table counts the seeds in which `TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds` failed.
+
+| change | failed |
+|---|---|
+| The leader stays, and ceilings go 5 s ahead while saves are slow. | 6 of 20 |
+| Requests also wait 5 s if a member has just said that it can commit again. | 3 of 40 |
+
+Those three were not traced. So the lag is not gone, and callers would wait longer. The change is not in this build.
+
 ## A leader that gave way at the limit
 
 `TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember` failed under its seed 22 after a change to renewals. Its
@@ -118,6 +131,6 @@ Date: 2027-01-08. Found by the outside check, in `pause-zone` with four members 
   had left the group behind, which ends the wait for ceilings.
 - **Open (R260).** Members whose clocks froze with the server's give the old time, and the others none. To demand a time from
   a whole majority would cover that. But one member that hears no other would then hold up the rounds that it is among the
-  first to grant, so it was not built.
+  first to grant, so it was built only [later](old-time-from-grants.md).
 - **Tests.** `TestTimestampsAreNearRealTimeWhenAPrimaryResumesWithHalfOfTheStore`,
   `TestAnswerToARaiseThatWaitedOutAPauseDoesNotEndTheWaitForAFreshOne`. Both failed before.

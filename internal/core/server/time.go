@@ -44,17 +44,24 @@ func (s *Server) takeTime(round lease.Round) {
 	if known > 2 && latest-second > loneLead+stamp.Span(s.current.holder.Spread()) {
 		latest = second
 	}
-	if latest == 0 {
-		s.noteUntimedRound()
-		return
+	if latest != 0 {
+		// Grants that waited in a queue are old by up to their round trip, and must not set the time back by that.
+		age := s.now.Sub(s.store.time.at)
+		atLeast := s.store.time.time + stamp.Span(age-age/20) // This machine's clock may run fast.
+		s.store.time = reading{max(latest, min(atLeast, latest+stamp.Span(min(s.current.holder.RoundTrip(), maxLag)))), s.now}
 	}
-	s.store.time, s.store.untimedSince = reading{latest, s.now}, 0
+	if s.store.quorum().ReachedBy(known) { // Any fewer may all have been frozen with this server.
+		s.store.untimedSince = 0
+	} else {
+		s.noteUntimedRound()
+	}
 }
 
-// untimedLimit is how long values wait for a round that carries the time. A store that lacks it for longer can save nothing.
-const untimedLimit = raiseInterval
+// untimedLimit is how long values wait for a round that carries the time. It outlasts the store's wait after a jump of
+// its clocks. A store that lacks the time for longer can save nothing.
+const untimedLimit = 2 * raiseInterval
 
-// noteUntimedRound is called when members that do not know the time confirm a round, as they do just after an outage.
+// noteUntimedRound is called when a round is confirmed, but no majority has given the time, as just after an outage.
 func (s *Server) noteUntimedRound() { s.store.untimedSince = cmp.Or(s.store.untimedSince, s.now) }
 
 // awaitsTime reports whether values must stay, because no round can show whether they are outdated. This server's own reading

@@ -131,3 +131,18 @@ func TestAnswerToARaiseThatWaitedOutAPauseDoesNotEndTheWaitForAFreshOne(t *testi
 	s.askAt(pause)
 	s.expect(0)
 }
+
+func TestGrantsThatWaitedInTheSocketSetNoTimestampBehind(t *testing.T) {
+	const stall = 80 * time.Millisecond
+	s := beginLater(t)
+	s.pass(s.interval())
+	s.grantAt(0, members...)
+	interval := s.interval()
+	s.pass(interval)
+	s.at = s.at.Add(stall)
+	s.grantAt(interval, members...)
+	s.askAt(interval + stall)
+	if lag := (later + stamp.Span(interval+stall)).Time().Sub(s.expect(wire.Issued).First.Time()); lag > stall/4 {
+		t.Errorf("the timestamp is %v behind", lag)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/store/walltime"
 )
 
 // Origin names this start of the member, and the present moment.
@@ -76,7 +77,7 @@ func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verd
 	if !r.peers.Accept(p, heartbeat, echoed) {
 		return false
 	}
-	r.config.Clocks.NotePeer(r.now, p.Address, heartbeat.Wall, echoed, max(r.now.Sub(echoed)-peers.ReachTimeout, 0))
+	r.config.Clocks.NotePeer(r.now, p.Address, walltime.Reading{Wall: heartbeat.Wall, At: heartbeat.Origin.Sent}, echoed, max(r.now.Sub(echoed)-peers.ReachTimeout, 0))
 	if r.leadsWithout(heartbeat.Committed) { // A restored leader may have nothing to propose, and so no other way to find out.
 		r.startAfresh("another member has applied an entry that this leader did not write")
 	}

@@ -23,7 +23,7 @@ func readAll(c *Clocks, now clock.Instant, wall stamp.Timestamp, lag time.Durati
 	c.SetPeers(members, func(ids.Address) bool { return true })
 	c.NoteOwn(now, wall)
 	for _, other := range members[1:] {
-		c.NotePeer(now, other, wall-stamp.Span(lag), now.Add(-lag), lag)
+		c.NotePeer(now, other, Reading{wall - stamp.Span(lag), someInstant}, now.Add(-lag), lag)
 	}
 	return c
 }

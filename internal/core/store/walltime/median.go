@@ -34,16 +34,16 @@ func (c *Clocks) timeBounds(now clock.Instant) (least, most stamp.Timestamp) {
 
 func disagree(least, most stamp.Timestamp) bool { return most-least > catalog.ClockSkew }
 
-// Disagree reports whether any two members' clocks disagree. The servers are asked from then on, even if a third
-// member settles the matter, so that their answers are at hand if that member is lost.
+// Disagree reports whether any two members' clocks disagree, or one has jumped. The servers are asked from then on, even if
+// a third member settles the matter, so that their answers are at hand if that member is lost.
 func (c *Clocks) Disagree(now clock.Instant) bool {
 	walls := c.memberClocks(now)
-	return len(walls) > 0 && disagree(slices.Min(walls), slices.Max(walls))
+	jumped := slices.ContainsFunc(c.members, func(p *peerClock) bool { return p.jump.size != 0 && p.latest.Extrapolate(now) != 0 })
+	return jumped || len(walls) > 0 && disagree(slices.Min(walls), slices.Max(walls))
 }
 
-// Time returns the store's time, erring early: the true time is no earlier. It is zero if too few members have been
-// heard.
-func (c *Clocks) Time(now clock.Instant) stamp.Timestamp {
+// median returns the median of the members' clocks, erring early. It is zero if too few members have been heard.
+func (c *Clocks) median(now clock.Instant) stamp.Timestamp {
 	least, most := c.timeBounds(now)
 	if !disagree(least, most) {
 		return least

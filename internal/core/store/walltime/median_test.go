@@ -18,7 +18,7 @@ func heard(walls ...stamp.Timestamp) *Clocks {
 	c.NoteOwn(someInstant, walls[0])
 	for range 2 { // A first reading counts as a jump, and must be taken anew.
 		for i, wall := range walls[1:] {
-			c.NotePeer(someInstant, members[1+i], wall, someInstant+1, 0)
+			c.NotePeer(someInstant, members[1+i], Reading{wall, someInstant}, someInstant+1, 0)
 		}
 	}
 	return c
@@ -41,8 +41,8 @@ func TestOneWrongClockCannotMoveTheTime(t *testing.T) {
 func TestThereIsNoTimeWithoutFreshReadingsOfAMajority(t *testing.T) {
 	forgetful := heard(someTime, someTime, someTime)
 	forgetful.Forget(someInstant)
-	forgetful.NotePeer(someInstant, "b", someTime, someInstant, 0) // These were on their way meanwhile.
-	forgetful.NotePeer(someInstant, "c", someTime, someInstant, 0)
+	forgetful.NotePeer(someInstant, "b", Reading{someTime, someInstant}, someInstant, 0) // These were on their way meanwhile.
+	forgetful.NotePeer(someInstant, "c", Reading{someTime, someInstant}, someInstant, 0)
 	for name, got := range map[string]stamp.Timestamp{
 		"half":      heard(someTime, someTime).Time(someInstant),
 		"old":       heard(someTime, someTime, someTime).Time(someInstant.Add(Timeout)),

@@ -61,3 +61,9 @@ func (c *Clocks) Tally(now clock.Instant, known iter.Seq[Server], listed map[ids
 		c.serverMedian = bounds{least: Reading{least, now}, most: Reading{most, now}}
 	}
 }
+
+// awaitsServers reports whether a time must not be given until the servers have voted on it. Machines may have been frozen while
+// this member was out of touch, and those may be most of the first few that it hears again.
+func (c *Clocks) awaitsServers(now clock.Instant, median stamp.Timestamp) bool {
+	return c.outOfTouch.Within(Timeout/3, now) && c.Disagree(now) && !agree(c.serverMedian.most.Extrapolate(now), median)
+}

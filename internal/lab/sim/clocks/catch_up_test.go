@@ -142,9 +142,6 @@ func TestTimestampsAreNearRealTimeWhenAPrimaryResumesWithHalfOfTheStore(t *testi
 
 // Here the only members that give a time give the one at which they froze.
 func TestTimestampsAreNearRealTimeWhenAPrimaryThawsWithHalfOfTheStore(t *testing.T) {
-	if knownbug.Expect(t, `a timestamp is .* behind real time`) {
-		return
-	}
 	for seed := range uint64(16) { // Only about half of all seeds show it.
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			resumeWithHalfOfTheStore(t, seed, (*sim.Machine).Freeze, (*sim.Machine).Freeze)
@@ -173,5 +170,16 @@ func resumeWithHalfOfTheStore(t *testing.T, seed uint64, stopPrimary, stopMember
 	for _, call := range s.Judge.Calls[before:] {
 		lag := call.Sent - stamp.Timestamp(call.First).Time().Sub(sim.Origin)
 		s.Expect(call.Outcome != history.Issued || lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
+	}
+}
+
+// Half of the members' wall clocks are then slow, and only the servers can tell which half.
+func TestTimestampsAreNearRealTimeThoughThawedClocksStayBehind(t *testing.T) {
+	freeze := func(m *sim.Machine) {
+		m.Freeze()
+		m.SetWall(-13 * time.Second)
+	}
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { resumeWithHalfOfTheStore(t, seed, freeze, freeze) })
 	}
 }

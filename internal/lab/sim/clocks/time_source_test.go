@@ -1,6 +1,7 @@
 package clocks
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +11,6 @@ import (
 )
 
 func TestOneSecondOfAWrongTimeSourceLeavesNoTenantAhead(t *testing.T) {
-	if knownbug.Expect(t, `ahead of real time`) {
-		return
-	}
 	s := scene.NewStory(t, scene.WithMembers(6))
 	s.Run(sim.MaxLead)
 	wrong := scene.Together(s.Members[:4])
@@ -23,4 +21,98 @@ func TestOneSecondOfAWrongTimeSourceLeavesNoTenantAhead(t *testing.T) {
 	s.Run(time.Minute)
 	lead := s.Get(s.Clients[0], 2).Time().Sub(sim.Origin) - s.Now()
 	s.Expect(lead < sim.MaxLead, "a minute later a timestamp is %v ahead of real time", lead)
+}
+
+// distanceAfter keeps a tenant asking for some time. It returns how far its last timestamp is from real time, and its longest wait.
+func distanceAfter(s scene.Story, d time.Duration) (distance, longestWait time.Duration) {
+	for end := s.Now() + d; s.Now() < end; s.Run(100 * sim.Milli) {
+		asked := s.Now()
+		distance = (s.Get(s.Clients[0], 2).Time().Sub(sim.Origin) - s.Now()).Abs()
+		longestWait = max(longestWait, s.Now()-asked)
+	}
+	return distance, longestWait
+}
+
+func everyMachine(s scene.Story) []*sim.Machine { return slices.Concat(s.Members, s.Servers) }
+
+func TestClocksThatJumpDragNoTimestampsAlong(t *testing.T) {
+	for name, try := range map[string]struct {
+		wrong        func(scene.Story) []*sim.Machine
+		jump, length time.Duration
+	}{
+		"most members, for long": {func(s scene.Story) []*sim.Machine { return s.Members[:3] }, time.Hour, time.Minute},
+		"most members, a little": {func(s scene.Story) []*sim.Machine { return s.Members[:3] }, 4 * time.Second, 5 * time.Second},
+		"all members, for long":  {func(s scene.Story) []*sim.Machine { return s.Members }, time.Hour, time.Minute},
+		"all, for a second":      {everyMachine, time.Hour, time.Second},
+		"all, by a year":         {everyMachine, 365 * sim.Day, time.Minute},
+		"all, back by a year":    {everyMachine, -365 * sim.Day, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scene.NewStory(t)
+			s.Run(sim.MaxLead)
+			wrong := scene.Together(try.wrong(s))
+			wrong.SetWall(try.jump)
+			s.After(try.length/2, s.Primary(2).Kill)
+			s.After(try.length, func() { wrong.SetWall(0) })
+			distance, wait := distanceAfter(s, try.length+time.Second)
+			s.Expect(distance < 100*sim.Milli && wait < 2*time.Second, "a timestamp is %v from real time, and a call took %v", distance, wait)
+		})
+	}
+}
+
+func TestTimestampsFollowClocksThatJumpToTheRightTime(t *testing.T) {
+	freeze := func(s scene.Story, machines []*sim.Machine) {
+		scene.Each(machines, (*sim.Machine).Freeze)
+		s.Run(time.Minute)
+		scene.Each(machines, (*sim.Machine).Resume)
+	}
+	correct := func(s scene.Story, machines []*sim.Machine) {
+		scene.Together(everyMachine(s)).SetWall(-20 * time.Second)
+		s.Run(time.Minute)
+		scene.Together(machines).SetWall(0)
+	}
+	for name, jump := range map[string]func(scene.Story){
+		"all thaw":                     func(s scene.Story) { freeze(s, everyMachine(s)) },
+		"the store thaws":              func(s scene.Story) { freeze(s, s.Members) },
+		"most of the store thaws":      func(s scene.Story) { freeze(s, s.Members[1:]) },
+		"all were slow":                func(s scene.Story) { correct(s, everyMachine(s)) },
+		"all were slow, and one stays": func(s scene.Story) { correct(s, everyMachine(s)[1:]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scene.NewStory(t)
+			s.Run(sim.MaxLead)
+			jump(s)
+			s.Run(300 * sim.Milli) // The members hear each other's clocks.
+			for range 30 {
+				distance, wait := distanceAfter(s, sim.Milli)
+				s.Expect(distance < sim.NearRealTime+wait && wait < 2*time.Second, "a timestamp is %v from real time, and took %v", distance, wait)
+			}
+		})
+	}
+}
+
+func TestWrongTimeSourceThatAllShareLeavesNoTenantAhead(t *testing.T) {
+	if knownbug.Expect(t, `from real time`) {
+		return
+	}
+	s := scene.NewStory(t)
+	scene.Together(everyMachine(s)).SetWall(time.Hour)
+	distanceAfter(s, 5*time.Second)
+	scene.Together(everyMachine(s)).SetWall(0)
+	distance, _ := distanceAfter(s, 15*time.Second)
+	s.Expect(distance < sim.MaxLead, "a timestamp is %v from real time", distance)
+}
+
+func TestTimestampsAreNearRealTimeWhenEveryMachineThaws(t *testing.T) {
+	if knownbug.Expect(t, `from real time`) {
+		return
+	}
+	s := scene.NewStory(t)
+	s.Run(sim.MaxLead)
+	distanceAfter(s, sim.Milli)
+	scene.Each(everyMachine(s), (*sim.Machine).Freeze)
+	s.Run(time.Minute)
+	scene.Each(everyMachine(s), (*sim.Machine).Resume)
+	distance, _ := distanceAfter(s, sim.Milli)
+	s.Expect(distance < sim.MaxLead, "a timestamp is %v from real time", distance)
 }

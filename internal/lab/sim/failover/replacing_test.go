@@ -212,3 +212,16 @@ func TestStoreNamesALiveServerThoughManyHaveJustDied(t *testing.T) {
 	s.Until("the call ends", func() bool { return call.Ended })
 	s.Expect(call.Outcome == history.Issued, "not served: %v", call.Call)
 }
+
+func TestLongLeaseOutlastsAStallSoonAfterAnotherPrimarys(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
+	s.Run(20 * time.Second)
+	before := s.Catalog().History.Failovers
+	for _, server := range []*sim.Machine{s.Primary(1), s.Primary(2), s.Primary(3)} {
+		server.Pause()
+		s.Run(2 * time.Second)
+		server.Resume()
+		s.Run(4 * time.Second)
+		s.Expect(s.Catalog().History.Failovers == before, "%v was replaced after a stall of 2 s", server)
+	}
+}

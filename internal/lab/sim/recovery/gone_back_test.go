@@ -318,9 +318,6 @@ func TestTwoRestoredMembersSendNothingBack(t *testing.T) {
 // see if they were right, and the others had just fallen an hour behind.
 func TestHalfOfTheClocksDragNothingWhileAMemberIsDown(t *testing.T) {
 	scene.WithAndWithout(t, func(t *testing.T, fault bool) {
-		if fault && knownbug.Expect(t, `a timestamp is .* ahead`) {
-			return
-		}
 		s := scene.NewStory(t, withFiles)
 		if fault {
 			s.Members[3].PowerOff()
