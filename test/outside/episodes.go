@@ -60,6 +60,7 @@ func episodes() []episode {
 
 		{name: "clock-one-wrong", about: "one member's wall clock is an hour ahead, then behind, through a failover and a blackout", script: oneClockWrong, shows: oneWrongClock, dialled: true},
 		{name: "clock-stale", about: "all clocks jump while a member is cut off; it restarts the store", script: staleClocks, noOperator: true, dialled: true, vacantSeat: true},
+		{name: "clock-wrong-source", about: "most wall clocks, and then all, jump ahead and are put right", script: wrongTimeSource, noOperator: true, dialled: true},
 		{name: "clock-stale-frozen", about: "likewise: a member is frozen while the store goes on, and wakes into a restart", script: frozenReadings, noOperator: true, dialled: true, vacantSeat: true},
 		{name: "clock-all-back", about: "every machine loses power, and starts an hour behind", script: allClocksBack, dialled: true, routine: true},
 		{name: "clock-doubt", about: "after a blackout a bare majority starts, one clock a minute wrong, with one server", script: clockDoubt, noOperator: true, dialled: true, routine: true, vacantSeat: true},

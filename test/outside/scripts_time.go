@@ -148,3 +148,18 @@ func neededClockDrifts(c *cluster) {
 	}
 	c.setRate(1, store[1])
 }
+
+// Nothing waives the promises about real time, so a timestamp that follows any of these jumps breaks them.
+func wrongTimeSource(c *cluster) {
+	jump := func(by time.Duration, seconds float64, machines ...*machine) {
+		c.setWall(by, machines...)
+		sleep(seconds)
+		c.setWall(0, machines...)
+		sleep(2)
+	}
+	awaitRealTime()
+	jump(time.Hour, 5, c.members[1:]...)
+	jump(time.Hour, 5, c.members...)
+	jump(time.Hour, 1, c.nodes()...)
+	jump(365*24*time.Hour, 5, c.nodes()...)
+}
