@@ -404,6 +404,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A drill kept calling the live cluster's drained servers](bugs/drill-called-live-servers.md)
 - [A replaced cluster served on, if it was called under another generation's name](bugs/restore-halted-only-two-generations.md)
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
+- [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
+- [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)
 
 ### Second stores, and clients that follow a change of members
 

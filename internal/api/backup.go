@@ -79,7 +79,6 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if refusal := b.CheckCoversClocks(advancedTo); refusal != nil && clocksAhead {
 		return adminError(refusal)
 	}
-	b.InDoubtSince = 0        // It is for the operator's command, and a member of an older build would stop at it.
 	if s.credentials != nil { // This member may know of keys that were revoked after the backup was taken.
 		b.RevokedKeys = append(b.RevokedKeys, s.credentials.Revoked.List()...)
 	}

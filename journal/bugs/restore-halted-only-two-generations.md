@@ -11,6 +11,8 @@ Date: 2027-01-09. Found by an independent test of the operator's tools (BO1, BO3
   one test of a cluster that is found there: whether the two ancestries meet. Each restored cluster keeps the first
   cluster of its line, so they meet after any number of restores. A restore whose command never saw it take effect is
   now covered too (AR3).
+- **Far away** (BO6). The check asked for a cluster's ancestry on a second connection, and ran out of time at a round
+  trip of 1.2 s. It now asks on the first.
 - **Cost.** A restore asks up to 18 addresses. A backup, the catalog and the call each have a new field.
 - **Tests.** `TestRestoreHaltsAnyLaterGenerationAtTheOldAddresses`,
   `TestRestoreIntoAStoreThatHasYetToFormHaltsAnEarlierOne`,

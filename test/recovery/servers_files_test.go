@@ -59,16 +59,37 @@ func TestAServerThatStartsDuringARestoreCallsItOffUntilItIsOverruled(t *testing.
 	refused := make(chan struct{})
 	go func() {
 		defer close(refused)
-		rig.Rejects(t, r.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "tso member overrule "+late.Address)
+		rig.Rejects(t, r.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "tso member overrule --files "+late.Address)
 	}()
 	rig.Eventually(t, "the restore waits", func() bool {
 		return slices.ContainsFunc(r.Members(), func(p *cluster.Process) bool { return strings.Contains(p.Log(), "a restore is waiting") })
 	})
 	r.Must(late.Start())
 	<-refused
-	r.Operate("member overrule %s", late.Address)
+	for range 2 { // To overrule a witness, however often, leaves its files in force.
+		r.Operate("member overrule %s", late.Address)
+		rig.Rejects(t, r.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "would go back")
+	}
+	r.Operate("member overrule --files %s", late.Address)
 	r.Operate(rig.RestoreCommand, file, "none")
 	r.Get(3)
+}
+
+// The servers run on in the first empty store, whose witnesses they are.
+func TestARestoreIsHeldToTheFilesOfServersThatHaveJoinedAnotherEmptyStore(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r, file, _ := loseStoreAfterAnAdvance(t)
+	formAgain(r, r.Servers()...)
+	fresh := r.Servers()[0]
+	rig.KillAll(append(r.Members(), fresh))
+	r.Must(os.RemoveAll(rig.StateDirOf(fresh)))
+	for _, member := range r.Members() {
+		r.Must(os.RemoveAll(member.DataDir))
+		r.Must(member.Start())
+	}
+	r.Must(fresh.Start())
+	rig.Rejects(t, r.Cluster, fmt.Sprintf(rig.RestoreCommand+" --overrule", file, "none"), "would go back")
 }
 
 func TestASecondInitIsHeldToItsServersFiles(t *testing.T) {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	public "github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
 func init() {
+	var files bool
 	overrule := operate(&cobra.Command{
 		Use:   "overrule ADDRESS...",
 		Short: "Let the store restart though a process remembers what its disks lack",
@@ -36,7 +36,11 @@ Likewise, overrule one of the members whose data directories are copies, if none
 		if err != nil {
 			return result{}, err
 		}
-		missed, err := public.Over(store).Overrule(ctx, args...)
+		tell := store.Overrule
+		if files {
+			tell = store.OverruleFiles
+		}
+		missed, err := tell(ctx, args)
 		text := "overruled " + strings.Join(args, ", ")
 		if errors.Is(err, admin.ErrOthersUnknown) {
 			text += fmt.Sprintf(", but %v\nif there are others, repeat the command with exactly the present members in --store", err)
@@ -48,6 +52,7 @@ Likewise, overrule one of the members whose data directories are copies, if none
 		}
 		return result{text, map[string]any{"overruled": args, "missed": report.OrEmpty(missed)}}, err
 	})
+	overrule.Flags().BoolVar(&files, "files", false, "set aside what these servers' files say of earlier clusters, for an init or a restore")
 	root.AddCommand(family("member", "List, add, remove and replace members of the store", memberList(), memberAdd(), memberRemove(), memberReplace(), overrule, memberForgetReplaced()))
 }
 

@@ -283,3 +283,5 @@ func TestGivingUpSaysWhatEachMemberSaid(t *testing.T) {
 		t.Errorf("Change at a paused member: %v", err)
 	}
 }
+
+func (*member) OverruleFiles([]ids.Address) {}

@@ -27,8 +27,17 @@ var ErrOthersUnknown = errors.New("none of them said in time who the members are
 // The client's addresses may lack a member. Or they may include a former one, and then a member with an empty disk, which
 // remembers none, refuses the call. So the members that have been told say who the others are, and of which cluster.
 func (c Client) Overrule(ctx context.Context, witnesses []string) (missed []string, _ error) {
+	return c.overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
+}
+
+// OverruleFiles is Overrule for what some servers' files say of earlier clusters.
+func (c Client) OverruleFiles(ctx context.Context, servers []string) (missed []string, _ error) {
+	return c.overrule(ctx, &tsov1.OverruleRequest{Addresses: servers, Files: true})
+}
+
+func (c Client) overrule(ctx context.Context, request *tsov1.OverruleRequest) (missed []string, _ error) {
 	c = c.Remembering()
-	told, err := c.overruleListed(ctx, witnesses)
+	told, err := c.overruleListed(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +58,7 @@ func (c Client) Overrule(ctx context.Context, witnesses []string) (missed []stri
 		if clusterIn(trailer) != cluster {
 			return nil, status.Error(codes.Unavailable, "it is of no cluster yet")
 		}
-		return member.Overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
+		return member.Overrule(ctx, request)
 	})
 	for i, err := range errs {
 		if err != nil {
@@ -60,9 +69,9 @@ func (c Client) Overrule(ctx context.Context, witnesses []string) (missed []stri
 }
 
 // overruleListed tells the members at the client's addresses, and returns those that took it. It fails if none did.
-func (c Client) overruleListed(ctx context.Context, witnesses []string) (told []string, _ error) {
+func (c Client) overruleListed(ctx context.Context, request *tsov1.OverruleRequest) (told []string, _ error) {
 	_, errs := callEach(ctx, c, c.Members, func(ctx context.Context, member services) (*tsov1.OverruleResponse, error) {
-		return member.Overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
+		return member.Overrule(ctx, request)
 	})
 	for i, err := range errs {
 		if err == nil {

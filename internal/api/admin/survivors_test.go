@@ -17,7 +17,7 @@ type restored struct {
 }
 
 func (m *restored) Status() report.Status {
-	return report.Status{Store: report.Store{Cluster: m.cluster.Hex(), Replaces: m.replaces.Hex()}}
+	return report.Status{Store: report.Store{Cluster: m.cluster.Hex(), Ancestry: []string{m.replaces.Hex()}}}
 }
 
 func TestRestoreFindsAnotherClusterThatHasTakenTheOldOnesPlace(t *testing.T) {

@@ -26,7 +26,7 @@ func (a *attempt) recollected(store report.Store) []evidence {
 		}
 		return evidence{
 			leads: leads, furthest: leads.Groups + span(r.MostOffsetMS), what: r.String(),
-			unless: fmt.Sprintf("if no database of cluster %s will use this one, run `tso member overrule %s`",
+			unless: fmt.Sprintf("if no database of cluster %s will use this one, run `tso member overrule --files %s`",
 				r.Cluster, strings.Join(convert.Strings[string](r.Servers), " ")),
 		}
 	})

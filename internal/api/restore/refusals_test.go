@@ -234,6 +234,25 @@ func TestAnAdvanceThatWasLostInAShortOutageIsCoveredThoughTheStoreRanOn(t *testi
 	}
 }
 
+func TestAnAdvanceIsCoveredThoughTheBackupIsOfARestoreThatMissedIt(t *testing.T) {
+	for runs, first := range map[stamp.Timestamp]Request{minute: stopped("none"), 25 * hour: {Drill: true, AdvancedTo: []string{"none"}}} {
+		l := newLife(t, 0)
+		advanced, target := l.now, l.now+100*hour
+		l.now += hour
+		for generation := range 2 {
+			l.testCluster = l.newCluster()
+			l.restores(first, l.files[generation])
+			l.run(runs)
+			l.backUp()
+		}
+		last := l.newCluster()
+		last.restores(stopped("2=%d", target), l.files[2])
+		if offset, _ := last.OffsetOf(2); offset < target-advanced {
+			t.Errorf("after %+v, the tenant's offset is %d s too small", first, (target-advanced-offset)/stamp.Second)
+		}
+	}
+}
+
 func TestADryRunRefusesWhatTheStoreWould(t *testing.T) {
 	l := newLife(t, 0)
 	next, r := l.newCluster(), stopped("%d", l.now-minute)

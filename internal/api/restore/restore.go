@@ -199,7 +199,7 @@ func (a *attempt) outcome(contents backup.Contents) Outcome {
 		o.Advice += fmt.Sprintf("\n--advanced-to %v has no effect, since real time had passed that by the backup's date", passed)
 	}
 	if !ahead.isEmpty() && a.file.CompleteUntil() < a.file.Time {
-		o.Advice += fmt.Sprintf("\nthe old store had an outage, in which it may have gone back; so the advances count from %s", dateOf(a.file.CompleteUntil()))
+		o.Advice += fmt.Sprintf("\nthe old store had an outage or a restore, in which it may have gone back; so the advances count from %s", dateOf(a.file.CompleteUntil()))
 	}
 	if a.leads.Groups > catalog.RestoreSlack {
 		o.Advice += fmt.Sprintf("\nwrong clocks, in the old cluster or in one that a receipt names, leave the groups %d s ahead; they work that off", a.leads.Groups/stamp.Second)

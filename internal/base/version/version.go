@@ -115,7 +115,8 @@ const (
 	// Lineages makes the catalog and its backups keep the eras and the commands that led to them, so that histories can be compared.
 	Lineages = Fourth
 
-	// Founders makes a restored cluster keep the first cluster of its line, and the old members whose addresses it has taken over.
+	// Founders makes a restored cluster keep the first cluster of its line, the date of its backup, and the old members whose
+	// addresses it has taken over.
 	Founders = Fourth
 )
 

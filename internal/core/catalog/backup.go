@@ -48,7 +48,7 @@ type Backup struct {
 	Time  stamp.Timestamp `cbor:"4,keyasint"`
 	Limit stamp.Timestamp `cbor:"5,keyasint"`
 	// InDoubtSince is zero, or a time since which the backup may lack commands: see outages.go. It is in the file at any
-	// cluster version, since older builds skip it, and never in the log.
+	// cluster version, since older builds skip it.
 	InDoubtSince stamp.Timestamp `cbor:"95,keyasint,omitempty" since:"4"`
 
 	Groups         []SavedGroup `cbor:"6,keyasint"`
@@ -292,16 +292,25 @@ func (c *Catalog) Trim(op Operation) Operation {
 	case op.Kind == Stage && !c.isNewPart(op): // So an attempt that follows a change of leader soon gets to where the last one ended.
 		op.Backup = nil
 	case op.Backup == nil:
-	case c.Initial.Groups == 0 && c.Version < version.Witnesses: // An older member would stop at the field, which `tso restore` may have set.
-		plain := *op.Backup
-		plain.Predecessors, op.Backup = nil, &plain
 	case c.Initial.Groups == 0:
+		op.Backup = op.Backup.knownAt(c.Version)
 	case c.isRepeatOf(op.Backup):
 		op.Backup = op.Backup.withoutContents()
 	default:
 		op.Backup = new(Backup)
 	}
 	return op
+}
+
+// knownAt returns b without the fields that a backup of any version may have, if a member of an older build would stop at them.
+func (b Backup) knownAt(v version.Cluster) *Backup {
+	if v < version.Witnesses {
+		b.Predecessors = nil
+	}
+	if v < version.Founders {
+		b.InDoubtSince = 0
+	}
+	return &b
 }
 
 // withoutContents returns only what identifies a backup, or nil for nil.
@@ -347,6 +356,7 @@ func (c *Catalog) restore(op Operation) {
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
 	c.RestoredFrom = b.id()
 	c.notePredecessors(op)
+	c.noteGapBeforeRestore(b)
 	c.addFormerMembers(slices.Concat(b.FormerMembers, b.Peers)) // So that settings which were written for the old cluster lead to this one.
 	c.Watermark = max(c.Watermark, b.Floor(c.stoppedAt(op)))
 	c.Horizon.restore(c.Watermark, c.Time)

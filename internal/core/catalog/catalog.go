@@ -62,6 +62,8 @@ type Ledger struct {
 	// Predecessors is never changed in place. See predecessors.go.
 	Predecessors []Predecessor `cbor:"81,keyasint,omitempty" since:"3"`
 	Outages      []Outage      `cbor:"82,keyasint,omitempty" since:"3"` // The latest maxOutages, oldest first.
+	// RestoredUntil is the CompleteUntil of the backup that was restored. The catalog may lack the old cluster's later commands.
+	RestoredUntil stamp.Timestamp `cbor:"111,keyasint,omitempty" since:"4"`
 	// Founder is the first cluster of the line of restores that led to this one. It is zero if there is no such line, as in a drill.
 	Founder ids.ClusterID `cbor:"110,keyasint,omitempty" since:"4"`
 

@@ -90,7 +90,7 @@ func (b *Backup) OffsetFor(target stamp.Timestamp) stamp.Timestamp {
 // The result means the same to members of every build.
 func (b *Backup) WithAdvances(ofAny stamp.Timestamp, targets map[ids.TenantID]stamp.Timestamp) (_ *Backup, to stamp.Timestamp, _ *Error) {
 	advanced := *b
-	advanced.InDoubtSince, advanced.Offsets = 0, map[ids.TenantID]stamp.Timestamp{}
+	advanced.Offsets = map[ids.TenantID]stamp.Timestamp{}
 	maps.Copy(advanced.Offsets, b.Offsets)
 	for tenant, target := range targets {
 		if offset := b.OffsetFor(target); offset > max(b.Offsets[tenant], b.archive().offsetOf(tenant), b.LeastOffset) {

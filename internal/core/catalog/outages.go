@@ -53,9 +53,19 @@ func (c *Catalog) WasOutDuringRestore(began stamp.Timestamp) bool {
 	})
 }
 
+func (c *Catalog) noteGapBeforeRestore(b *Backup) {
+	if c.Version >= version.Founders {
+		c.RestoredUntil = b.CompleteUntil()
+	}
+}
+
 // inDoubtSince returns the earliest time from which the catalog may lack commands, or zero. A store that has gone back to old
-// disks or snapshots writes new entries before it finds that out. The time that it has lost looks like an outage.
+// disks or snapshots writes new entries before it finds that out. The time that it has lost looks like an outage. So does that
+// between a backup and its restore. A drill never has the live cluster's later commands.
 func (c *Catalog) inDoubtSince() (since stamp.Timestamp) {
+	if c.IsDrill() {
+		since = c.RestoredUntil
+	}
 	ran, until := stamp.Timestamp(0), c.Time
 	for _, o := range slices.Backward(c.outagesOfAnyLength()) {
 		ran, until = ran+until.Past(o.To), o.From
@@ -70,9 +80,12 @@ func (c *Catalog) inDoubtSince() (since stamp.Timestamp) {
 	return since
 }
 
-// outagesOfAnyLength adds to the outages each restart whose gap was too short to be recorded.
+// outagesOfAnyLength adds to the outages the gap before a restore, and each restart whose gap was too short to be recorded.
 func (c *Catalog) outagesOfAnyLength() []Outage {
 	all := slices.Clone(c.Outages)
+	if c.RestoredUntil != 0 {
+		all = append(all, Outage{From: min(c.RestoredUntil, c.Horizon.RestoredAt), To: c.Horizon.RestoredAt})
+	}
 	for _, e := range c.History.ByKind[FailoverEvent] {
 		if e.What == storeRestarted {
 			all = append(all, Outage{From: e.Time.Past(shortestOutage), To: e.Time})

@@ -21,7 +21,6 @@ type Recollection struct {
 	Offset      stamp.Timestamp `cbor:"3,keyasint,omitempty"` // The highest of any tenant, which need not be in Advanced.
 	LeastOffset stamp.Timestamp `cbor:"4,keyasint,omitempty"`
 	Advanced    []Advanced      `cbor:"5,keyasint,omitempty"`
-	Running     bool            `cbor:"6,keyasint,omitempty"` // The server is still of that cluster, and so a witness too.
 
 	RevokedKeys []ids.RevokedKey `cbor:"7,keyasint,omitempty"` // It may leave out those that the new store lists.
 }

@@ -73,8 +73,6 @@ type Store struct {
 	Witnesses map[ids.Address]string `json:"witnesses,omitempty"`
 	// ReplacedBy is the ID of a cluster whose members say that it was restored in place of this one.
 	ReplacedBy string `json:"replaced_by,omitempty"`
-	// Replaces is the ID of the cluster in whose place this one was restored. A drill has none.
-	Replaces string `json:"replaces,omitempty"`
 	// Ancestry is the IDs of all the clusters that are known to have had this one's tenants before it.
 	Ancestry []string `json:"ancestry,omitempty"`
 	// Recollections are listed only while the store has no groups.

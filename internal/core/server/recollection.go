@@ -63,14 +63,16 @@ func (s *Server) sendRecollections() {
 	}
 }
 
-// tellOtherStore sends what the server remembers of its own cluster to a member of another, which may have taken its place.
+// tellOtherStore sends what the server remembers to a member of another cluster, which may have taken the place of its own.
 func (s *Server) tellOtherStore(to ids.Address, its ids.ClusterID) {
 	if its == 0 || s.memory.Cluster == 0 || its == s.memory.Cluster {
 		return
 	}
-	r := s.memory.recollection()
-	r.Running = true
-	s.Outbox.Send(to, &msg.Message{Cluster: its, Recollection: r})
+	for _, m := range append([]Memory{s.memory}, s.config.Memories...) {
+		if m.Cluster != 0 && m.Cluster != its {
+			s.Outbox.Send(to, &msg.Message{Cluster: its, Recollection: m.recollection()})
+		}
+	}
 }
 
 func (m Memory) recollection() *msg.Recollection {

@@ -26,7 +26,6 @@ type recollections map[ids.Address]*recollector
 type recollector struct {
 	said      map[ids.ClusterID]heardRecollection
 	overruled clock.Instant
-	running   bool // See msg.Recollection.
 }
 
 type heardRecollection struct {
@@ -48,7 +47,6 @@ func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
 	if server == nil {
 		return
 	}
-	server.running = r.Running
 	maps.DeleteFunc(server.said, func(_ ids.ClusterID, old heardRecollection) bool { return !old.heard.Within(contactTimeout, m.now) })
 	// A server may have a stale file of the same cluster in another directory.
 	if old, known := server.said[r.Cluster]; known && old.Limit+old.Offset <= r.Limit+r.Offset || !known && len(server.said) < maxRecollections {
@@ -59,20 +57,13 @@ func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
 	}
 }
 
-// overruleRecollections sets aside what some servers say of earlier clusters, and returns the other addresses. Those servers
-// remain witnesses of this cluster. One that still runs in the earlier cluster is first overruled only as a witness, which is
-// all that `tso restore --overrule` means.
-func (m *Member) overruleRecollections(addresses []ids.Address) (others []ids.Address) {
-	for _, address := range addresses {
-		server := m.recollections[address]
-		counts := server != nil && !server.overruled.Within(witness.OverruleTime, m.now) && len(m.catalog.Groups) == 0
-		if counts && (!server.running || m.replica.Overruled(address)) {
-			server.overruled = m.now
-		} else {
-			others = append(others, address)
+// OverruleFiles sets aside what some servers say of earlier clusters, for a while. They remain witnesses.
+func (m *Member) OverruleFiles(now clock.Instant, servers []ids.Address) {
+	for _, address := range servers {
+		if server := m.recollections[address]; server != nil {
+			server.overruled = now
 		}
 	}
-	return others
 }
 
 // recollected sums up what servers have lately said of each earlier cluster whose tenants were ahead of the clock.
@@ -124,7 +115,7 @@ func (m *Member) refuseIfRecollected(op catalog.Operation) *catalog.Error {
 	}
 	return &catalog.Error{
 		Problem: fmt.Sprintf("this store is new, but %s", report.Abridge(earlier)),
-		Next: "use `tso restore`, since " + report.InitGoesBack + ". If no database of that cluster will use this one, give --overrule " +
-			"or, with a tso before 0.3.0, run `tso member overrule ADDRESS...` for those servers",
+		Next: "use `tso restore`, since " + report.InitGoesBack + ". If no database of that cluster will use this one, give --overrule, " +
+			"or run `tso member overrule --files ADDRESS...`; either needs tso 0.3.0 or later",
 	}
 }

@@ -12,16 +12,16 @@ import (
 	"github.com/ledgerline/tso/internal/core/store/witness"
 )
 
-func toldOfAnAdvance(t *testing.T, running bool) (*granting, *msg.Recollection) {
-	g, r := newGranting(t), &msg.Recollection{Cluster: 77, Offset: stamp.Second, Running: running}
+func toldOfAnAdvance(t *testing.T) (*granting, *msg.Recollection) {
+	g, r := newGranting(t), &msg.Recollection{Cluster: 77, Offset: stamp.Second}
 	g.catalog.Groups, g.catalog.Initial = nil, catalog.Initial{}
 	g.handleRecollection("old:1", r)
 	return g, r
 }
 
 func TestAnOverrulingOfAServersFilesExpires(t *testing.T) {
-	g, r := toldOfAnAdvance(t, false)
-	g.overruleRecollections([]ids.Address{"old:1"})
+	g, r := toldOfAnAdvance(t)
+	g.OverruleFiles(g.now, []ids.Address{"old:1"})
 	during := len(g.recollected())
 	g.now = g.now.Add(2 * witness.OverruleTime)
 	g.handleRecollection("old:1", r)
@@ -31,14 +31,17 @@ func TestAnOverrulingOfAServersFilesExpires(t *testing.T) {
 }
 
 func TestToOverruleARunningServerAsAWitnessLeavesItsAdvancesInForce(t *testing.T) {
-	g, _ := toldOfAnAdvance(t, true)
-	if witnesses := g.overruleRecollections([]ids.Address{"old:1"}); len(witnesses) != 1 || len(g.recollected()) != 1 {
-		t.Errorf("it overrules the witnesses %v, and leaves %v", witnesses, g.recollected())
+	g, _ := toldOfAnAdvance(t)
+	for range 2 {
+		g.Overrule(g.now, []ids.Address{"old:1"})
+	}
+	if left := g.recollected(); len(left) != 1 {
+		t.Errorf("it leaves %v", left)
 	}
 }
 
 func TestOnlyAnInitThatCouldSucceedIsToldHowToOverruleFiles(t *testing.T) {
-	g, _ := toldOfAnAdvance(t, false)
+	g, _ := toldOfAnAdvance(t)
 	op := catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 1}}
 	if err := g.refuseIfRecollected(op); err == nil || !strings.Contains(err.Error(), "tso member overrule") {
 		t.Errorf("a sound init got %v", err)

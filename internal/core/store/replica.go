@@ -102,7 +102,7 @@ func (m *Member) Resign(now clock.Instant) {
 // Overrule makes this member disregard some witnesses for a while.
 func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 	m.begin(now)
-	m.replica.Overrule(m.overruleRecollections(addresses))
+	m.replica.Overrule(addresses)
 	m.replica.Settle()
 }
 

@@ -132,6 +132,3 @@ func (r *Replica) disowns(from ids.Address, heard *catalog.Membership) bool {
 	p := r.peers.At(from)
 	return p == nil || !r.peers.Reachable(p) || r.overruled(from) || p.Heartbeat.Last.Before(heard.Updated)
 }
-
-// Overruled reports whether an operator has lately overruled a witness.
-func (r *Replica) Overruled(address ids.Address) bool { return r.hearsay.Overruled(r.now, address) }

@@ -204,8 +204,10 @@ func (*ForgetReplaced) Descriptor() ([]byte, []int) {
 }
 
 type OverruleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Sets aside what these servers' files say of earlier clusters, and overrules no witness.
+	Files         bool `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *OverruleRequest) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *OverruleRequest) GetFiles() bool {
+	if x != nil {
+		return x.Files
+	}
+	return false
 }
 
 type OverruleResponse struct {
@@ -2922,9 +2931,10 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\bancestry\x18\a \x03(\x06R\bancestry\"-\n" +
 	"\x11SupersedeResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\"\x10\n" +
-	"\x0eForgetReplaced\"/\n" +
+	"\x0eForgetReplaced\"E\n" +
 	"\x0fOverruleRequest\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x12\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\bR\x05files\"\x12\n" +
 	"\x10OverruleResponse\"#\n" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\r\n" +
