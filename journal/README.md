@@ -648,6 +648,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An agent stayed ready while every server was dead](bugs/agent-ready-without-servers.md)
 - [A move failed calls of TiKV's client, up to a minute later](bugs/pd-move-failed-calls.md)
 - [PARKED could follow the final response on a stream](bugs/parked-after-the-answer.md)
+- [TiKV's client can take 12 s if its member falls silent 3 s after its server](bugs/pd-poll-unheld-too-long.md) (**open**)
 
 ### Deployment files and examples
 

@@ -3,7 +3,7 @@
  * again later, and call or be called.
  *
  * A drill begins a new line of clusters, and a real restore continues that of its backup. This model shows that the latest of a
- * line is never halted, and that a cluster halts when its successor calls, or a later restore of the same backup's cluster. It assumes
+ * line is never halted, and that a cluster halts when any later one of its line calls. It assumes
  * that the new clusters' clocks order the restores. successor.pml models the timing of the calls. */
 
 #include "judge.pml"
@@ -12,9 +12,10 @@ mtype = {
 	own_time,     /* Two restores are ordered by when they took place, and not by the time that an operator typed. */
 	drill_lineage,/* The backup of a drill is not related to the receipts of the cluster that it copied. */
 	drill_origin, /* Nor does a drill halt for a successor of that cluster. */
-	pending,      /* A pending receipt makes no predecessor. */
+	pending,      /* A pending receipt's cluster is not named in calls. */
 	by_name,      /* A cluster halts for a call that names it. */
-	by_origin     /* It also halts for a later restore that names the cluster which it had itself replaced. */
+	by_ancestry,  /* It also halts for a later restore with which it shares an ancestor. */
+	founder       /* Each cluster keeps the first of its line, since it may forget its predecessors. */
 };
 
 #define CLUSTERS 4
@@ -24,14 +25,16 @@ mtype = {
 byte now;
 byte live = 1, latest = 1, drills; /* Sets of clusters: those with groups, and the latest of each line. */
 byte line[CLUSTERS], from[CLUSTERS] = NONE, restored[CLUSTERS], stopped[CLUSTERS], predecessors[CLUSTERS];
+byte first[CLUSTERS] = NONE;
 byte receipt[CLUSTERS];            /* The lineage in the receipt of a restore into each cluster. */
 byte a, b, c, lineage;
 bool halts, cluster_right;
 
 #define origin(x, rule) (has(drills, x) && kept(rule) -> NONE : from[x])
+#define ancestry(x, rule) ((1 << origin(x, rule) | 1 << first[x] | predecessors[x]) & ~(1 << NONE))
 
 /* These restore a backup of a into b. */
-inline find_lineage() { lineage = (1 << a | 1 << origin(a, drill_lineage) | predecessors[a]) & ~(1 << NONE) }
+inline find_lineage() { lineage = 1 << a | ancestry(a, drill_lineage) }
 
 inline begin() { now++; live = live | 1 << b; latest = latest | 1 << b; from[b] = a; restored[b] = now }
 
@@ -46,17 +49,18 @@ inline restore(has_receipts, typed) {
 		fi;
 		latest = (line[c] == line[a] -> latest & ~(1 << c) : latest)
 	}
+	first[b] = (kept(founder) -> (first[a] == NONE -> a : first[a]) : NONE);
 	begin(); line[b] = line[a]; stopped[b] = (typed -> FUTURE : now); receipt[b] = lineage
 }
 
-/* a calls b about each of its predecessors, since b may have any of their addresses. */
+/* a calls b, which may have the address of any of its predecessors. */
 inline call() {
-	halts = has(predecessors[a], b) && kept(by_name) ||
-		has(predecessors[a], origin(b, drill_origin)) && kept(by_origin) && !has(predecessors[b], a) &&
-		(kept(own_time) -> min(stopped[a], restored[a]) : stopped[a]) > restored[b];
+	halts = (has(ancestry(a, drill_origin), b) && kept(by_name) ||
+		(ancestry(a, drill_origin) & ancestry(b, drill_origin)) != 0 && kept(by_ancestry) && !has(ancestry(b, drill_origin), a) &&
+		(kept(own_time) -> restored[a] : stopped[a]) > restored[b]) && predecessors[a] != 0;
 	if
 	:: has(latest, b) -> cluster_right = !halts
-	:: else -> cluster_right = halts || line[a] != line[b] || restored[a] < restored[b] || from[a] != b && from[a] != from[b]
+	:: else -> cluster_right = halts || line[a] != line[b] || restored[a] < restored[b] || predecessors[a] == 0
 	fi;
 	assert(cluster_right)
 }
@@ -78,6 +82,7 @@ end:
 			:: find_lineage(); receipt[b] = lineage /* The command is called off. */
 			fi
 		:: has(live, a) && has(live, b) && a != b -> call()
+		:: a == b -> predecessors[a] = 0 /* tso member forget-replaced */
 		:: else
 		fi;
 		a = 0; b = 0; c = 0; lineage = 0; halts = false
