@@ -74,7 +74,8 @@ func (c *client) begin(ctx context.Context, get func(context.Context) (int64, in
 		defer func() { <-c.places }()
 		begun.physical, begun.logical, begun.err = get(context.WithoutCancel(ctx))
 		// TiKV's client cancels its own stream when it is told of another server, as after a move.
-		if status.Code(begun.err) == codes.Canceled && !c.ended() && ctx.Err() == nil {
+		cancelled := status.Code(begun.err) == codes.Canceled || errors.Is(begun.err, context.Canceled)
+		if cancelled && !c.ended() && ctx.Err() == nil {
 			begun.physical, begun.logical, begun.err = get(context.WithoutCancel(ctx))
 		}
 		// The end of the client spoils its pool just as the end of a call does, so nothing that comes later is believed.

@@ -69,6 +69,7 @@ func TestNoValueIsBelievedOnceTheClientHasEnded(t *testing.T) {
 // moving fails its first call as TiKV's client does when it changes servers.
 type moving struct {
 	pd.Client
+	with  error
 	moved bool
 }
 
@@ -77,11 +78,13 @@ func (m *moving) GetTS(context.Context) (physical, logical int64, err error) {
 		return 7, 8, nil
 	}
 	m.moved = true
-	return 0, 0, status.Error(codes.Canceled, context.Canceled.Error())
+	return 0, 0, m.with
 }
 
 func TestAChangeOfServersFailsNoCall(t *testing.T) {
-	if physical, _, err := Wrap(t.Context(), new(moving)).GetTS(t.Context()); physical != 7 || err != nil {
-		t.Errorf("a call got %d, %v", physical, err)
+	for _, with := range []error{status.Error(codes.Canceled, context.Canceled.Error()), context.Canceled} {
+		if physical, _, err := Wrap(t.Context(), &moving{with: with}).GetTS(t.Context()); physical != 7 || err != nil {
+			t.Errorf("a call got %d, %v", physical, err)
+		}
 	}
 }

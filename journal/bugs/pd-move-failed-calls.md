@@ -5,5 +5,6 @@ Date: 2027-01-09. Found by an independent test of the clients (NL1).
 - **How it showed.** A minute after a move, the calls under way failed as cancelled. The documents promise no error.
 - **Cause.** At its routine lookup the client is told of the new primary, and cancels its own stream.
 - **Fix.** [The wrapper](pd-context-ended.md) repeats such a call once. The bare client still fails it.
+- **Attacked.** An independent test saw one call fail with the context's own error, and not gRPC's. Both are repeated now.
 - **Cost.** None.
 - **Test.** `TestAChangeOfServersFailsNoCall`.
