@@ -482,6 +482,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [After 16 revocations, each further one voided the tickets in use](bugs/revocations-lost-their-grace.md)
 - [Revoking a server that shared a member's key took the majority](bugs/key-shared-with-a-member.md)
 - [A certificate that was appended in UTF-16 was not revoked](bugs/mixed-encodings.md)
+- [`Dial` failed in the middle of a renewal](bugs/start-during-a-renewal.md)
 
 ### Commands, status and events
 

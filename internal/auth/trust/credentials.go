@@ -85,7 +85,7 @@ func FromConfig(config *tls.Config) (*Credentials, error) {
 // Load reads a directory of credentials. The credentials are reloaded when the files change. A nil log means
 // whichever is the default at the time of a warning.
 func Load(dir string, log *slog.Logger) (*Credentials, error) {
-	files, err := read(dir, nil)
+	files, err := readSettled(dir)
 	if err != nil {
 		return nil, fmt.Errorf("%w\n%s should hold %s, %s and %s, as `tso cert` makes them", err, dir, AuthorityFile, CertificateFile, KeyFile)
 	}

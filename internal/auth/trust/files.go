@@ -83,6 +83,19 @@ func read(dir string, last *contents) (*contents, error) {
 	}, nil
 }
 
+var errNoPair = errors.New(CertificateFile + " and " + KeyFile)
+
+// readSettled is read for a caller that has no earlier contents. A renewal replaces the key and then the certificate, so for a
+// moment they are no pair.
+func readSettled(dir string) (*contents, error) {
+	for began := time.Now(); ; time.Sleep(reloadInterval / 20) {
+		files, err := read(dir, nil)
+		if !errors.Is(err, errNoPair) || time.Since(began) >= reloadInterval {
+			return files, err
+		}
+	}
+}
+
 // keyPair is tls.X509KeyPair, with errors that name the file and the cause.
 func keyPair(certificate, key []byte) (none tls.Certificate, _ error) {
 	switch chain := certificatesIn(certificate); {
@@ -95,7 +108,7 @@ func keyPair(certificate, key []byte) (none tls.Certificate, _ error) {
 	}
 	own, err := tls.X509KeyPair(certificate, key)
 	if err != nil {
-		return none, fmt.Errorf("%s and %s: %w", CertificateFile, KeyFile, err)
+		return none, fmt.Errorf("%w: %w", errNoPair, err)
 	}
 	return own, nil
 }

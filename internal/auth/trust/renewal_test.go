@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -96,6 +97,22 @@ func (c *Credentials) shows() *x509.Certificate {
 	c.reading.Lock()
 	c.readAgain(func() {})
 	return c.current.Load().config.Certificates[0].Leaf
+}
+
+func TestLoadWaitsForTheSecondFileOfARenewal(t *testing.T) {
+	root := outsider{}.authority(day)
+	renewed, halfway := secretOf(root, root.member(nil)), secretOf(root, root.member(nil))
+	halfway[KeyFile] = renewed[KeyFile]
+	dir := halfway.mount(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := Load(dir, nil); err == nil || !strings.Contains(err.Error(), "does not match") {
+			t.Errorf("with a key that stays wrong: %v", err)
+		}
+		time.AfterFunc(reloadInterval/2, func() { renewed.mount(dir) })
+		if _, err := Load(dir, nil); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestOnlyARenewalThatOthersAcceptReplacesAWorkingCertificate(t *testing.T) {
