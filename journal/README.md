@@ -543,6 +543,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Transports and names
 
+- [Late UDP was worse than blocked UDP](bugs/late-udp.md)
 - [A reply to a link-local address left by the wrong link](bugs/link-local-replies.md)
 - [A process that listened on a host name never joined](bugs/listen-on-a-name.md)
 - [Among strangers, a new IP's second tunnel evicts its first](bugs/second-tunnel-evicts-the-first.md) (**open**)

@@ -102,10 +102,12 @@ func (s *shell) post(now clock.Instant, batch *transport.Batch, to ids.Address, 
 }
 
 func (p *paths) noteArrival(now clock.Instant, a *transport.Arrival) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if a.Datagram {
-		p.mu.Lock()
-		defer p.mu.Unlock()
 		p.state.NoteReceived(now, ids.Address(a.From), a.Serial)
+	} else {
+		p.state.NoteReceivedOnLink(ids.Address(a.From), a.Serial)
 	}
 }
 

@@ -12,4 +12,4 @@ Date: 2027-01-09. Found by an independent review of the known issues of 0.2.0 (J
   members mark all their answers, and a client without a given ID takes such an answer for a refusal; one of 0.2.0 does
   not. A server that knows of no groups forwards no request that lacks an ID, since its view may be about to change.
 - **Cost.** A rehearsal needs the ID. A drill that release 0.2.0 made has no mark, and serves as before.
-- **Test.** `TestADrillGivesNothingToACallerThatDoesNotNameIt`.
+- **Tests.** `TestADrillGivesNothingToACallerThatDoesNotNameIt`, and the outside check's `restore-drill`.

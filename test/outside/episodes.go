@@ -81,6 +81,7 @@ func episodes() []episode {
 		{name: "crowd-no-udp", about: "that crowd's UDP is blocked, and a primary dies", script: noUDP(true), shows: withoutUDP, needsTLS: true, goClients: 300, agents: 10, extraSlots: 2},
 		{name: "no-udp", about: "UDP is blocked everywhere, and a primary dies", script: noUDP(false), shows: withoutUDP, extraSlots: 1},
 		{name: "loss", about: "a tenth of all packets is lost, and a primary dies", script: func(c *cluster) { c.lose(10); sleep(3); serverDies(c) }},
+		{name: "late-udp", about: "UDP between members and servers takes 1.5 s, while TCP is prompt; a primary dies", script: lateUDP, shows: withoutUDP, extraSlots: 1, routine: true},
 		{name: "jitter", about: "packets are delayed, repeated and lost; a primary dies with the store's leader", script: jitteryFailover, extraSlots: 1, routine: true},
 
 		{name: "revoke", about: "a client's key and a primary's are revoked; then a blackout", script: revokeKeys, needsTLS: true},
@@ -138,6 +139,7 @@ func episodes() []episode {
 		{name: "hidden-store", about: "a client machine reaches every server and no member", script: storeIsHidden, needsTLS: true},
 
 		{name: "restore-predecessor", about: "a cluster is restored at other addresses, and the old one regains power", script: predecessorReturns, shows: haltsPredecessor, spares: 4, noOperator: true},
+		{name: "restore-drill", about: "a drill takes the addresses of a lost cluster, before the real restore", script: drillTakesTheAddresses, shows: namesCluster, noOperator: true, routine: true},
 		{name: "restore-named", about: "a tenant is advanced after the backup; two restores name it", script: restoreTwice(true), shows: restoresAdvances, noOperator: true},
 		{name: "restore-advanced", about: "the same, with a bare --advanced-to", script: restoreTwice(false), shows: restoresAdvances, noOperator: true},
 		{name: "restore-untold", about: "an init and a restore leave out an advance that the servers remember", script: restoreUntold, shows: restoresAdvances, noOperator: true},

@@ -63,3 +63,15 @@ func onlySmallDatagramsPass(c *cluster) {
 	c.powerOff(those(c.zone(c.primary()), (*machine).isServer)...)
 	hold()
 }
+
+func lateUDP(c *cluster) {
+	var selectors []string
+	for _, from := range c.nodes() {
+		for _, to := range except(c.nodes(), from) {
+			selectors = append(selectors, "ipproto 17 from "+from.ip+" to "+to.ip)
+		}
+	}
+	c.delay(selectors, func([]byte) time.Duration { return 1500 * time.Millisecond }, false)
+	sleep(12)
+	serverDies(c)
+}

@@ -91,6 +91,21 @@ func predecessorReturns(c *cluster) {
 	}
 }
 
+// No caller has the drill's ID: neither those that name no cluster, nor the agents, which start afresh.
+func drillTakesTheAddresses(c *cluster) {
+	c.insist(words("backup %s", backupFile))
+	c.kill(c.nodes()...)
+	began := c.now()
+	c.formAfresh(c.nodes()...)
+	c.insist(words("restore %s --drill --advanced-to none", backupFile))
+	c.killAgents()
+	c.startAgents()
+	sleep(8)
+	c.kill(c.nodes()...)
+	c.bans = append(c.bans, ban{namesCluster, span{began, c.now()}, everyCall})
+	c.restoreBackup("none", c.nodes()...)
+}
+
 func restoreTwice(named bool) func(*cluster) {
 	return func(c *cluster) {
 		earlier := c.copyDisk(c.members[0])

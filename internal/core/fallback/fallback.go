@@ -4,7 +4,8 @@
 // Silence alone does not start the copies: the peer may be dead, paused or overloaded, and copies would only add to
 // its load. Copies start when the peer sends a notice on the link, which shows that the peer is running and yet
 // receives no datagrams from this process. A notice expires unless repeated, and the peer stops repeating it once a
-// fresh datagram arrives: one that was sent after all the others that have arrived.
+// fresh datagram arrives: one that was sent after all the others that have arrived, and that the link has not
+// overtaken by much.
 package fallback
 
 import (
@@ -34,6 +35,7 @@ type Paths struct {
 
 type path struct {
 	serial         uint64        // Of the peer's last fresh datagram.
+	linkSerial     uint64        // Of the last message on the peer's link.
 	received       clock.Instant // When that datagram arrived.
 	awaitedSince   clock.Instant // When the first datagram after that was sent to the peer. Zero if none was.
 	noticeSent     clock.Instant // When the peer was last sent a notice.
@@ -59,11 +61,21 @@ func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notic
 
 // NoteReceived records a datagram from a peer. The serials of a peer's datagrams rise, so a late one or a copy shows
 // itself, and proves nothing about the path now. They can fall when the peer restarts, so they are kept only for a time.
+//
+// A serial is also the time of sending, in nanoseconds. UDP that is far slower than the link counts as blocked.
 func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address, serial uint64) {
 	p := ps.getOrCreatePath(from)
+	if serial+uint64(noticeInterval) < p.linkSerial {
+		return
+	}
 	if serial > p.serial || !p.received.Within(forgetTime, now) {
 		p.serial, p.received, p.awaitedSince = serial, now, 0
 	}
+}
+
+// NoteReceivedOnLink records a message on a peer's link.
+func (ps *Paths) NoteReceivedOnLink(from ids.Address, serial uint64) {
+	ps.getOrCreatePath(from).linkSerial = serial
 }
 
 // HandleNotice records a peer's notice, and returns a notice to send back, or nil. Without the reply, a process that

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -27,9 +26,6 @@ func serveThrough(t *testing.T, noise sim.Noise) {
 }
 
 func TestFailoversAreInTimeThoughUDPIsLateBesidePromptTCP(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	serveThrough(t, sim.Noise{Lag: 1500 * sim.Milli, Only: datagram})
 }
 
