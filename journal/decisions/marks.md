@@ -100,3 +100,17 @@ disk, only servers still refuse them.
 - **Old disks, and no server with a file.** Nothing that runs remembers.
 - **A mark older than the trail,** of 256 entries. Servers have by then used the store for that long. Entries that no server
   proposes do not count, up to 16,384.
+
+## What else could narrow those limits
+
+These were reasoned, and not built. [Telling a copy from its original](../bugs/copies-without-a-witness.md) was built.
+
+- **Confirm a command only once a server has synced its mark.** A command must succeed with no server running, as the
+  revocation of the last one's key must, and a server need not be able to write its file. So the wait would need a limit,
+  and would guarantee nothing. With a limit it would close most of the last 0.2 s, and add that much to each command. That
+  is still worth a try for advances, which are rare.
+- **Wait for a server with a mark after every blackout.** That would cover snapshots of volumes too. But a store that is
+  whole, and whose servers have lost their files, sees the same, and owes service.
+- **Spare the needless copy of a log below cluster version 4.** The catalog then records only its latest restart. Take a
+  member whose last command is older than the trail, and than that restart. An earlier restart may or may not have lost
+  the command, and the trail is the same either way. To skip the copy could destroy the only record of that command.

@@ -40,6 +40,11 @@ On real processes under TLS, a round trip of 300 ms had let the old cluster give
 then up to 5.9 s behind. Now it gave none at 400 ms. But with some 70 processes on four cores, the first calls took over
 3 s, and it gave 5.
 
+**Tried and rejected: 5 s after an outage of 15 s.** `TestReplacedStoreServesNothingThoughItsSuccessorsCallsAreLate`
+then passes. The simulator's blackouts are seldom that long, so the cost was measured by treating each as if it were,
+under seeds 1 to 300. With 2 s no run was late, and none was a near miss. With 5 s one broke the promise of 10 s, and
+14 were near misses. No wait is enough for every delay either: until a call arrives, the store sees an ordinary blackout.
+
 **Two members, by a call of their own.** One key may be stolen. The calls avoid the links between peers, along which
 a member would take the other cluster's secrets and revocations. Each dials afresh, since a dial that began while a
 machine was off is not answered when it starts. Six members make 144 dials a second to six addresses, until
