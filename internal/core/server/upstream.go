@@ -12,8 +12,8 @@ import (
 // firstViewTimeout is how long the upstream has to send the first view. The upstream must connect first.
 const firstViewTimeout = time.Second
 
-// congestionTimeout is how long a large delta may pause on its way from an upstream that still answers. The first view gets up to
-// half as long more to begin, by its size.
+// congestionTimeout is how long a large delta may pause on its way from an upstream that still answers. A large first view
+// gets as long to begin.
 const congestionTimeout = 4 * time.Second
 
 // checkUpstream changes to another upstream if the current one is silent, has no leader, or fails to deliver deltas or
@@ -33,10 +33,10 @@ func (s *Server) checkUpstream() {
 		transit = max(transit, m.transit)
 	}
 	if l.behindSince != 0 && s.Outbox.Receiving() { // The link is thinner than that estimate allows for.
-		l.upstreamSince, l.receiving = s.now, s.now
+		l.upstreamSince, l.receiving, l.receivingAfter = s.now, s.now, s.view.Changed
 		return
 	}
-	if l.behindSince != 0 && l.receiving >= l.behindSince && l.receiving.Within(congestionTimeout, s.now) && s.heardRecently(l.upstream) {
+	if s.awaitsLargeDelta(transit) {
 		return
 	}
 	if l.behindSince != 0 && max(l.behindSince, l.upstreamSince).Within(transit, s.now) {
@@ -44,7 +44,7 @@ func (s *Server) checkUpstream() {
 	}
 	patience := s.interval() + transit
 	if s.view.Cluster == 0 {
-		patience = max(patience, firstViewTimeout+min(8*transit, congestionTimeout/2))
+		patience = max(patience, firstViewTimeout)
 	}
 	overdue := func(since clock.Instant, limit time.Duration) bool {
 		return since != 0 && !max(since, l.upstreamSince).Within(limit, s.now)
@@ -52,6 +52,17 @@ func (s *Server) checkUpstream() {
 	if !s.heardRecently(l.upstream) || !l.upstream.canCommit || overdue(l.behindSince, patience) || overdue(s.current.unansweredSince, raiseInterval) {
 		s.nextUpstream()
 	}
+}
+
+// awaitsLargeDelta reports whether a large delta may only be held up by congestion. A few late grants are then no ground to have
+// another member send it too, since the copies would divide the link.
+func (s *Server) awaitsLargeDelta(transit time.Duration) bool {
+	const slowdown = 16 // Of a thin link, against the estimate of the transit time.
+	l := &s.store
+	paused := l.receivingAfter == s.view.Changed && l.receiving.Within(congestionTimeout, s.now)
+	connecting := s.view.Cluster == 0 && l.upstreamSince.Within(min(slowdown*transit, congestionTimeout), s.now)
+	able := l.upstream.canCommit || !s.storeCanCommit()
+	return l.upstream.heard.Within(firstViewTimeout, s.now) && (paused || connecting && able)
 }
 
 func (s *Server) nextUpstream() {
