@@ -295,6 +295,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The store kept electing on links that were late, thin or had jitter](bugs/elections-on-poor-links.md)
 - [Several members sent their copies over one thin link](bugs/copies-on-a-thin-link.md) (**open**)
 - [A member stalled while it passed on a large log](bugs/relayed-log.md)
+- [Small datagrams hid the loss of members' heartbeats](bugs/small-datagrams-hid-lost-heartbeats.md)
 - [A far member did not stand in for a near one that was of no use](bugs/useless-near-member.md)
 - [A member that had followed a second store refused the same append for ever](bugs/endless-appends.md)
 - [A client stayed at a dead member that its list named twice](bugs/member-named-twice.md)
@@ -331,6 +332,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A leader with a somewhat slow disk kept the lead](bugs/somewhat-slow-leader.md)
 - [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
 - [No tenant was called unknown while full disks left no leader](bugs/unknown-without-a-leader.md)
+- [Two somewhat slow disks stopped every change of members](bugs/slow-disks-stopped-changes.md)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)
 - [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)

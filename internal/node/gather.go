@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/fallback"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
@@ -60,7 +61,9 @@ func (g *gathering) take(a *transport.Arrival) bool {
 	if err != nil {
 		return false
 	}
-	g.node.paths.noteArrival(g.now, a)
+	if fallback.ProvesPathToMember(&message) {
+		g.node.paths.noteArrival(g.now, a)
+	}
 	g.node.member.Grants.Gather(g.now, ids.Address(a.From), &message, g.send)
 	return true
 }

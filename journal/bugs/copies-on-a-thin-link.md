@@ -11,4 +11,5 @@ Date: 2027-01-09. Found by the outside check's episode `thin-link` (O270).
 - **Cost.** If a cut meets a large message, that link can stay silent for about 3 s after the cut ends. If the sender of a
   large message dies, its receiver waits 2 s, and not 1 s, before it asks another.
 - **Tests.** `TestALogOnACongestedLinkIsSentOnce`, `TestLinkBearsALongerStallOnlyWhileALargeMessageIsOnItsWay`.
-- **Still open.** The episode still fails with six members under TLS.
+- **Still open.** The episode still fails with six members under TLS. In the last two runs the server was in time, but
+  the member got two copies. Probes and callers' traffic take about half of the link.

@@ -13,9 +13,12 @@ func (r *Replica) patience() time.Duration { return min(r.log.LastSaveTime(), ti
 
 // selfHealthy reports whether this member's disk keeps up, it has steady links with a majority, and it is no useless leader.
 func (r *Replica) selfHealthy() bool {
-	keepsUp := r.peers.KeepsUp(r.log.SyncTime(r.now)) && !r.peers.Lags(r.log.LastingDelay())
+	keepsUp := r.peers.KeepsUp(r.log.SyncTime(r.now)) && !(r.Leading() && r.diskLags())
 	return keepsUp && r.peers.LinkedWithMajority(r.patience()) && !r.leadsInVain()
 }
+
+// diskLags reports whether a majority's disks are far quicker than this member's. It then makes a poor leader, but a sound follower.
+func (r *Replica) diskLags() bool { return r.peers.Lags(r.log.LastingDelay()) }
 
 // leadsInVain reports whether this member leads and commits nothing, though the disks of a majority without it could save
 // its entries. Its heartbeats may pass where its entries do not, so its links can look steady for a long time.

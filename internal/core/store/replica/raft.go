@@ -110,7 +110,8 @@ func (r *Replica) tickRaft() {
 	r.role.urgent = r.FailoverWaits()
 	myTurn := r.takeTurn(timeout)
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
-	if myTurn && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
+	yields := r.diskLags() && r.role.quietSince.Within(peers.StallLimit, r.now)
+	if myTurn && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
 		_ = r.node.Campaign()
 	}
 }

@@ -32,3 +32,11 @@ func TestLeaderStaysIfItsDiskIsSlowOnlyBrieflyOrAllAre(t *testing.T) {
 		s.Expect(s.Leader() == leader, "the leader has changed")
 	}
 }
+
+func TestMemberIsRemovedThoughTwoOthersDisksAreSomewhatSlow(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithMembers(6))
+	followers := s.Followers()
+	scene.Each(followers[:2], func(m *sim.Machine) { m.SlowDisk(120 * sim.Milli) })
+	s.Run(10 * time.Second)
+	s.Expect(s.Try(5*time.Second, scene.RemoveMember(followers[2])), "the member was not removed")
+}
