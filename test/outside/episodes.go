@@ -148,6 +148,7 @@ func episodes() []episode {
 		{name: "crowd-readers", about: "200 commands at once keep reading a catalog of 400,000 tenants, and a primary dies", script: crowdReads, shows: readersAreFree, groups: 20_000, noOperator: true, extraSlots: alone},
 
 		{name: "old-membership-forgotten", about: "old-membership, but the server has lost its file", script: oldMembershipForgotten, spares: 3, noOperator: true},
+		{name: "old-membership-unseen", about: "the same, but nothing shows that the disks are copies", script: oldMembershipUnseen, spares: 3, noOperator: true},
 
 		{name: "ahead-failovers", about: "each kind of fault hits a primary whose groups are ahead, and take large ranges", script: failoversAhead, shows: startsAbove, extra: largeRanges},
 		{name: "ahead-forgotten", about: "such a primary stalls, and members that heard it last restart, die or lose their disks", script: witnessesForget, dialled: true, shows: startsAbove, extra: largeRanges},

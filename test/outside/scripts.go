@@ -173,16 +173,16 @@ func (o oldMajority) run(c *cluster) {
 	hold()
 }
 
-func oldMembership(c *cluster) { c.startOldMembership(func(*machine) {}) }
+func oldMembership(c *cluster) { c.startOldMembership(c.copyDisk, func(...*machine) {}) }
 
-// oldMembershipForgotten lets the second store serve, so that only the clients' own memory keeps them from it.
-func oldMembershipForgotten(c *cluster) {
-	c.startOldMembership(func(server *machine) { c.wipeServers(server) })
-}
+func oldMembershipForgotten(c *cluster) { c.startOldMembership(c.copyDisk, c.wipeServers) }
 
-func (c *cluster) startOldMembership(whileStopped func(server *machine)) {
+// oldMembershipUnseen lets the second store serve, so that only the clients' own memory keeps them from it.
+func oldMembershipUnseen(c *cluster) { c.startOldMembership(c.snapshotDisk, c.wipeServers) }
+
+func (c *cluster) startOldMembership(copyDisk func(*machine) image, whileStopped func(servers ...*machine)) {
 	before, old := c.members, c.members[:c.majority()]
-	disks := each(old, c.copyDisk)
+	disks := each(old, copyDisk)
 	for i, m := range old {
 		c.replaceMember(m, c.spares[i], func() {})
 	}
