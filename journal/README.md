@@ -600,7 +600,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 - [A tenant over its limit starved its neighbours at an agent](bugs/limited-tenant-filled-a-stream.md)
 - [A tenant can pass its limit after its primary restarts](bugs/limit-after-a-restart.md) (**limit**)
-- [A tenant within its limit on requests was late after an outage](bugs/request-limit-after-an-outage.md)
+- [A tenant within its limit on requests was late after an outage](bugs/request-limit-after-an-outage.md) (**open** in part)
 - [A limited tenant paid for its cancelled calls](bugs/cancelled-calls-were-charged.md)
 - [A forwarder dropped values that a limited tenant had paid for](bugs/forwarder-dropped-charged-values.md)
 - [Abandoned attempts took a limited tenant's whole allowance](bugs/abandoned-attempts-took-a-limit.md)

@@ -18,3 +18,5 @@ Date: 2027-01-06. Found by an independent tester.
   idle tenant can run above its limit for those seconds, though not on average. If some callers are cut off while others
   go on, there is no silence and no credit. Tests: `TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds`,
   `TestCreditForASilenceKeepsATenantWithinItsLimitOverall`.
+- **Attacked** (XK6). One call that got through early replaced the long credit with a short one. What is left of a credit
+  is now carried over. To mend a partial partition too, every tenant below its limit would need a lasting credit.

@@ -55,7 +55,15 @@ type silenceCredit struct {
 	length, spent time.Duration
 }
 
-func (c silenceCredit) available(now clock.Instant) bool {
+// renew takes in a silence that has just ended. What is left of the last one still counts, since a partition may end in steps.
+func (c *silenceCredit) renew(now clock.Instant, unused time.Duration) {
+	if c.ended.Within(backlogLife+unused, now) {
+		unused += max(c.length-c.spent, 0)
+	}
+	*c = silenceCredit{ended: now, length: min(unused, limitCredit)}
+}
+
+func (c *silenceCredit) available(now clock.Instant) bool {
 	released := min(float64(now.Sub(c.ended))/float64(backlogLife/2), 1)
 	return c.ended.Within(backlogLife, now) && float64(c.spent) < released*float64(c.length)
 }
@@ -111,7 +119,7 @@ func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 		a = usage{requests: rate.EmptyAt(requestsSince), values: rate.EmptyAt(valuesSince)}
 	}
 	if unused := requestsSince.Sub(a.requests.Empty()); unused > limitBurst {
-		a.silence = silenceCredit{ended: s.now, length: min(unused, limitCredit)}
+		a.silence.renew(s.now, unused)
 	}
 	if rates.Requests != 0 && a.requests.Debt(s.now) >= limitBurst {
 		a.silence.spent += rate.Cost(p.ClientRequests(), rates.Requests)

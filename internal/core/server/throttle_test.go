@@ -63,15 +63,32 @@ func TestRequestsThatAnOutageHeldUpAreServedWhenItEnds(t *testing.T) {
 	}
 }
 
-// The callers are cut off for 25 s, while the server keeps its lease. They make ten calls a second throughout, and repeat
-// a refused one after a second.
 func TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds(t *testing.T) {
+	askAfterAPartition(t, func(int) bool { return false })
+	askAfterAPartition(t, func(second int) bool { return second == 22 })
+}
+
+func TestRequestsThatAPartitionHeldUpAreServedThoughOneCallerWasNotCutOff(t *testing.T) {
+	if knownbug.Expect(t, `calls still wait 10 s after`) {
+		return
+	}
+	askAfterAPartition(t, func(int) bool { return true })
+}
+
+// The callers are cut off for 25 s, while the server keeps its lease. In some seconds one call gets through. They make ten calls
+// a second throughout, and repeat a refused one after a second.
+func askAfterAPartition(t *testing.T, getsThrough func(second int) bool) {
 	const perSecond, cutSeconds = 10, 25
 	s := begin(t)
 	s.limit(1, catalog.Rates{Requests: 2 * perSecond})
 	s.run(backlogLife, nil)
 	s.servedOf(1, 1, 1)
-	s.run(cutSeconds*time.Second, nil)
+	for second := range cutSeconds {
+		s.run(time.Second, nil)
+		if getsThrough(second) {
+			s.servedOf(1, 1, 1)
+		}
+	}
 	waiting := cutSeconds * perSecond
 	for range 10 {
 		waiting -= s.servedOf(waiting, 1, 1)
