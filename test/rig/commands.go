@@ -39,6 +39,7 @@ func StartDev(t *testing.T, flags ...string) (dev *exec.Cmd, addresses []string,
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { _ = dev.Wait() }) // A member that still ran would write its files again as the directory is removed.
 	var timestamps []string
 	for lines := bufio.NewScanner(stdout); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
 		if row := processRow.FindStringSubmatch(lines.Text()); row != nil {
