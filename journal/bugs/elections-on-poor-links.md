@@ -31,8 +31,10 @@ Date: 2027-01-09. Found by independent tests of delays and of lossy links (DL1, 
 - **Cost.** Up to 260 KB a second of datagrams on an unsteady link, and a server's proposal may enter the log twice. A
   leader whose own links are thin keeps its place for up to 5.5 s of a large command, and not 0.2 s.
 - **What stays.** No ceiling rises while a large entry crosses the links, so timestamps were up to 5.5 s behind in the last
-  case above, under CUBIC. An entry that needs over 5 s still costs an election (NC1). There are no hedges below
-  cluster version 3. P59 and NC4 stay open.
+  case above, under CUBIC. With BBR they were not behind, and the longest wait was 1.1 s. An entry that needs over 5 s
+  still costs an election (NC1). There are no hedges below cluster version 3. P59 and NC4 stay open.
+- **Not shown.** TC2, a store with no steady leader at round trips of 0.8 s, was not reproduced: the simulator passes that
+  case without the fix too. The constant that its report blames now grows with the distance.
 - **Tests.** `TestStoreKeepsItsLeaderOnSlowLinks`, `TestLargeCommandOnThinLinksCostsNoElection`,
   `TestFailoverIsInTimeThoughALargeCommandCrossesThinLinks`, `TestFailoversAreInTimeThoughTCPIsLateBesidePromptUDP`,
   `TestStoreKeepsItsLeaderThoughItsMembersPathsHaveJitter`, and the episodes `members-jitter` and `members-late-tcp`.
