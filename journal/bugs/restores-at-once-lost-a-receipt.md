@@ -8,5 +8,7 @@ Date: 2027-01-09. Found by an independent test of the operator's tools (BO2).
 - **Fix.** Each command writes a file of its own. Once its restore has taken effect, it links that to the name which
   release 0.2.0 reads. The receipt holds the offsets that are read back from the store, so it is right even if another
   operator's restore won.
+- **Attacked.** Two restores into different clusters could both succeed, since each read the receipts only once (XR1). A
+  restore now reads them throughout its wait: `TestRestoreIsCalledOffIfAnotherBeginsElsewhere`.
 - **Cost.** Every restore now reads a backup of the new cluster. Before, only one with advanced tenants did.
 - **Test.** `TestRestoresAtOnceLeaveTheReceiptOfTheOneThatTookEffect`.

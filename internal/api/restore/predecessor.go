@@ -17,16 +17,13 @@ import (
 // lookInterval is store.SupersedeInterval. To import that would link Raft into every program that uses package admin.
 const lookInterval = 250 * time.Millisecond
 
-// maxSiblings leaves room among a cluster's predecessors for the backup's own.
-const maxSiblings = 2
-
 func membersOf(store report.Store) []ids.Address {
 	return report.List(store.Members, func(m report.Member) ids.Address { return m.Address })
 }
 
-// replaceEarlierRestores adds the latest clusters that only receipts name to those that the restore replaces.
+// replaceEarlierRestores adds the clusters that only receipts name to those that the restore replaces.
 func (a *attempt) replaceEarlierRestores() {
-	known, own, replaced := a.file.Ancestry(), membersOf(a.before.Store), 0
+	known, own := a.file.Ancestry(), membersOf(a.before.Store)
 	var possible, certain []catalog.Predecessor
 	for _, f := range slices.SortedFunc(slices.Values(a.receipts), func(x, y filed) int { return cmp.Compare(y.At, x.At) }) {
 		into, _ := ids.ParseCluster(f.Into)
@@ -44,11 +41,42 @@ func (a *attempt) replaceEarlierRestores() {
 		case f.Pending || into == 0:
 			// Its cluster may be empty, or in other use. Under the name of the backup's cluster, it counts only if it was restored.
 			possible = append(named(f.of), possible...)
-		case replaced < maxSiblings:
-			known, certain, replaced = append(known, into), append(named(into), certain...), replaced+1
+		default:
+			known, certain = append(known, into), append(named(into), certain...)
 		}
 	}
-	a.sent.Predecessors = slices.Concat(possible, a.sent.Predecessors, certain) // The store keeps the last ones.
+	a.sent.Predecessors = repeatsFirst(slices.Concat(possible, a.sent.Predecessors, certain), a.sent.Peers)
+}
+
+// repeatsFirst moves to the front each predecessor whose address comes again, later in the list or among some peers. The store
+// keeps only the end of a long list, and one call to an address is enough.
+func repeatsFirst(all []catalog.Predecessor, peers []ids.Address) []catalog.Predecessor {
+	var repeats, rest []catalog.Predecessor
+	for i, p := range all {
+		if slices.Contains(peers, p.Member) || slices.ContainsFunc(all[i+1:], func(q catalog.Predecessor) bool { return q.Member == p.Member }) {
+			repeats = append(repeats, p)
+		} else {
+			rest = append(rest, p)
+		}
+	}
+	return append(repeats, rest...)
+}
+
+// checkNoOtherRestore returns an error if a receipt has appeared for a cluster that this restore would not replace. Of two
+// restores that overlap, at least one sees the other, since each writes its receipt before its wait.
+func (a *attempt) checkNoOtherRestore() error {
+	known := slices.Concat(membersOf(a.before.Store), a.file.Peers)
+	for _, f := range a.receipts {
+		known = append(known, f.Members...)
+	}
+	now, _ := findReceipts(a.dirs, a.file) // Any damage has come since vet.
+	for _, f := range now {
+		if f.Members != nil && !slices.ContainsFunc(f.Members, func(m ids.Address) bool { return slices.Contains(known, m) }) {
+			return refusal(fmt.Errorf("another restore of these tenants has begun, into %s; two clusters would issue the same timestamps\n"+
+				"agree on one cluster, and repeat the command for that one", report.Abridge(f.Members)))
+		}
+	}
+	return nil
 }
 
 // checkStopped returns an error if a cluster that a restore of b replaces still answers.

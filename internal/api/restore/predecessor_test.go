@@ -2,13 +2,18 @@ package restore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/witness"
@@ -100,6 +105,42 @@ func TestRestoresAtOnceLeaveTheReceiptOfTheOneThatTookEffect(t *testing.T) {
 			l.newCluster().refuses(stopped("none"), l.files[0], "was itself an advance")
 		})
 	}
+}
+
+func TestManyRestoresAtOneSiteLeaveAnotherSitesClusterOnTheList(t *testing.T) {
+	for _, fromTheLastBackup := range []bool{false, true} {
+		l := newLife(t, 0)
+		other := l.newClusterElsewhere()
+		other.restores(stopped("none"), l.files[0])
+		for range 8 {
+			l.testCluster = l.newCluster()
+			l.members = []report.Member{{Address: ids.Address(fmt.Sprint("site:", l.Cluster%4))}}
+			l.restores(stopped("none"), l.files[len(l.files)-1])
+			if fromTheLastBackup {
+				l.backUp()
+			}
+		}
+		if !l.halts(other) {
+			t.Errorf("from the last backup: %t; the other site's cluster is never told to halt", fromTheLastBackup)
+		}
+	}
+}
+
+// The other restore began too late for this one to list its cluster, and may yet end first.
+func TestRestoreIsCalledOffIfAnotherBeginsElsewhere(t *testing.T) {
+	l := newLife(t, 0)
+	waiting := l.newCluster()
+	waiting.meanwhile = func() error {
+		other := receipt{Format: receiptFormat, Into: ids.ClusterID(99).Hex(), Members: []ids.Address{"elsewhere:1"}, Pending: true}
+		assert.NoError(newDraft(l.dir, l.files[0].read()).write(other))
+		time.Sleep(2 * lookInterval)
+		return context.Canceled
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := stopped("none").run(t.Context(), waiting, nil, l.files[0].path); !errors.Is(err, admin.ErrRefused) {
+			t.Errorf("the restore ended with %v", err)
+		}
+	})
 }
 
 func TestADrillsDescendantLeavesProductionAlone(t *testing.T) {

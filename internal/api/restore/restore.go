@@ -65,6 +65,7 @@ type attempt struct {
 	into   cluster
 	before report.Status // Of the new cluster.
 
+	dirs     []string // Where receipts are kept.
 	receipts []filed
 	drafts   []*draft // The first is beside the file itself.
 }
@@ -168,9 +169,9 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 		return capped
 	}
 	if !a.Drill {
-		dirs := receiptDirs(path)
-		a.receipts, err = findReceipts(dirs, a.file)
-		a.drafts = report.List(dirs, func(dir string) *draft { return newDraft(dir, a.file) })
+		a.dirs = receiptDirs(path)
+		a.receipts, err = findReceipts(a.dirs, a.file)
+		a.drafts = report.List(a.dirs, func(dir string) *draft { return newDraft(dir, a.file) })
 	}
 	if err != nil || a.isRepeat() {
 		return err
@@ -224,7 +225,12 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	restore := func(ctx context.Context) error {
 		return a.into.Restore(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead)
 	}
-	stillStopped := func(ctx context.Context) error { return checkStopped(ctx, a.into, a.sent) }
+	stillStopped := func(ctx context.Context) error {
+		if err := a.checkNoOtherRestore(); err != nil {
+			return err
+		}
+		return checkStopped(ctx, a.into, a.sent)
+	}
 	err = whileSafe(ctx, stillStopped, func(ctx context.Context) error { return whileSafe(ctx, a.checkLateServers, restore) })
 	if errors.Is(err, admin.ErrRefused) && !a.mayHaveRestored(ctx) {
 		for _, d := range a.drafts {
