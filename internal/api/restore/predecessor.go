@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/dial"
@@ -92,17 +93,19 @@ func checkStopped(ctx context.Context, client cluster, b *catalog.Backup) error 
 // witnesses against that cluster only when the restore's wait is over, and it could serve before then.
 func whileSafe(ctx context.Context, check, restore func(context.Context) error) error {
 	watching, cancel := context.WithCancelCause(ctx)
+	var looks sync.WaitGroup
+	defer looks.Wait() // The caller goes on to change what the check reads.
 	defer cancel(nil)
 	look := func() {
 		if err := check(watching); err != nil {
 			cancel(err)
 		}
 	}
-	go func() {
+	looks.Go(func() {
 		for dial.Sleep(watching, lookInterval) {
-			go look() // The last look may be stuck on a machine that was off.
+			looks.Go(look) // The last look may be stuck on a machine that was off.
 		}
-	}()
+	})
 	err := restore(watching)
 	if err != nil && ctx.Err() == nil && watching.Err() != nil {
 		return context.Cause(watching)
