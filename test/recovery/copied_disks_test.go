@@ -79,6 +79,24 @@ func TestOldCopiesUndoNoAdvanceThoughNoServerRemembersIt(t *testing.T) {
 	}
 }
 
+func TestEmptyMemberMakesNoOriginalOfAnOldCopy(t *testing.T) {
+	rig.LongTest(t)
+	r := stoppedCluster(t)
+	members := r.Members()
+	putBack := copyDirectories(r, members[:2])
+	r.RestartWithout(members[2:3], 1)
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	before := r.Get(1)
+	rig.KillAll(r.Processes())
+	putBack()
+	r.Must(os.RemoveAll(members[3].DataDir))
+	startWithoutServersFiles(r, members)
+	if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
+		t.Fatalf("tenant 1 had %d, and then %s", before, got)
+	}
+	r.Prints("status", "data directory is a copy")
+}
+
 func TestStoreThatIsMovedByCopyingNeedsNoOperatorIfAServerHasItsFile(t *testing.T) {
 	r := stoppedCluster(t)
 	copyDirectories(r, r.Members())()

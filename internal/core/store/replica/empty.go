@@ -52,10 +52,11 @@ func (r *Replica) emptyBesideHalf() bool {
 }
 
 // disksHoldEveryEntry reports whether the other disks in reach hold every committed entry, though one disk is old. A majority
-// does. So does a half whose members have all been proven since their processes started, since none of their disks is old.
+// does, unless several are copies. So does a half whose members have all been proven since their processes started, since
+// none of their disks is old.
 func (r *Replica) disksHoldEveryEntry() bool {
 	notOld := func(p *peers.Peer) bool { return r.hasDisk(p) && (peers.Proven(p) || p.Heartbeat.WasProven) }
-	return r.peers.Count(r.hasDisk) >= r.peers.Majority() || r.peers.Count(notOld) >= r.peers.Quorum().Half()
+	return r.peers.Count(r.hasDisk) >= r.peers.Majority() && len(r.copiesInDoubt()) == 0 || r.peers.Count(notOld) >= r.peers.Quorum().Half()
 }
 
 // hasDisk reports whether p is another member in reach, whose log counts and is not empty. A member that went down while the
