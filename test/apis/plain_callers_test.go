@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -61,7 +62,7 @@ func TestCallersThatKnewARetiredServerStayInTheirCluster(t *testing.T) {
 
 			python := startExample(ours, "python3", "../../examples/python/tso_client.py", ours.StoreFlag())
 			defer python.Process.Kill()
-			golang, err := tso.Dial(rig.Deadline(t, rig.Patience), ours.Store())
+			golang, err := tso.Dial(dial.Unguarded(rig.Deadline(t, rig.Patience)), ours.Store())
 			ours.Must(err)
 			defer golang.Close()
 			var simplest simplestClient

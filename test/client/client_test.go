@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
+	dialing "github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/built"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
@@ -55,7 +56,7 @@ func runAgainstCluster(m *testing.M) error {
 
 func dial(t *testing.T, addresses []string, options ...tso.Option) *tso.Client {
 	t.Helper()
-	client, err := tso.Dial(t.Context(), addresses, options...)
+	client, err := tso.Dial(dialing.Unguarded(t.Context()), addresses, options...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -106,7 +107,7 @@ func emptyTheFirstDisks(t *testing.T, config cluster.Config) {
 			t.Errorf("%v holds the cluster's data, and has exited: %s", p, p.LogTail(1))
 		}
 	}
-	client, err := tso.Dial(rig.Deadline(t, rig.Promise), r.Store())
+	client, err := tso.Dial(dial.Unguarded(rig.Deadline(t, rig.Promise)), r.Store())
 	r.Must(err)
 	defer client.Close()
 	if _, err := client.Next(rig.Deadline(t, 3*time.Second), 1); errors.Is(err, tso.ErrUnknownTenant) {
