@@ -16,4 +16,6 @@ Date: 2027-01-09. Found by an independent review of the known issues of 0.2.0 (J
   server can keep such a caller safe, and trying would take keep-alive connections from all others.
 - **What was done.** An answer repeats the request's header `X-Request-Id`, so a caller that cannot close its connection
   can tell. That does nothing for one that does not check.
+- **A hole in that,** found by an independent test (XK2). Only answers with timestamps had the header, so late bounds
+  passed for fresh ones. The outermost handler now sets it: `TestHTTPAnswerNamesItsRequestOnEveryRoute`.
 - **Tests.** `TestHTTPAnswerNamesItsRequest`. `TestHTTPCallerThatKeepsAConnectionAfterATimeoutGetsNoStaleValue` fails.

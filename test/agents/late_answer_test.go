@@ -62,3 +62,18 @@ func TestHTTPAnswerNamesItsRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestHTTPAnswerNamesItsRequestOnEveryRoute(t *testing.T) {
+	r := rig.StartBare(t, cluster.Config{})
+	for _, p := range []*cluster.Process{r.RunAgent(), r.Servers()[0], r.Members()[0]} {
+		for _, path := range []string{"/v1/bounds", "/v1/cluster", "/readyz", "/mistyped"} {
+			request := assert.Must(http.NewRequestWithContext(rig.Deadline(t, rig.Patience), http.MethodGet, "http://"+p.Address+path, nil))
+			request.Header.Set("X-Request-Id", "awaited")
+			response := assert.Must(http.DefaultClient.Do(request))
+			response.Body.Close()
+			if got := response.Header.Get("X-Request-Id"); got != "awaited" {
+				t.Errorf("%v names the request for %s %q", p, path, got)
+			}
+		}
+	}
+}
