@@ -11,5 +11,8 @@ Date: 2027-01-09. Found by an independent review of the known issues of 0.2.0 (J
 - **Callers that came before the restore.** A client may have worked out the ID of the empty cluster. So a drill's
   members mark all their answers, and a client without a given ID takes such an answer for a refusal; one of 0.2.0 does
   not. A server that knows of no groups forwards no request that lacks an ID, since its view may be about to change.
-- **Cost.** A rehearsal needs the ID. A drill that release 0.2.0 made has no mark, and serves as before.
+- **Drills by the command of 0.2.0** still served anybody, as an independent test found (XK1). That command zeroes the
+  backup's revision too, which the rule took for no restore at all. The rule now goes by the backup's cluster and term:
+  `TestDrillByAReleasedCommandServesOnlyCallersThatNameIt`.
+- **Cost.** A rehearsal needs the ID, and so does an upgraded drill of 0.2.0.
 - **Tests.** `TestADrillGivesNothingToACallerThatDoesNotNameIt`, and the outside check's `restore-drill`.

@@ -151,7 +151,7 @@ func (id BackupID) Replaced() ids.ClusterID {
 
 // IsDrill reports whether the cluster began with the restore of a detached backup. It then repeats another's timestamps.
 func (c *Catalog) IsDrill() bool {
-	return c.RestoredFrom.At.Term == 0 && c.RestoredFrom.At.Revision != 0
+	return c.RestoredFrom.Cluster != 0 && c.RestoredFrom.Replaced() == 0
 }
 
 // markDrill brings the view's Drill up to date.

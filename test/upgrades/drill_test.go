@@ -1,0 +1,47 @@
+package upgrades
+
+import (
+	"errors"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// releaseWithOpenDrills is the last whose drills served any caller.
+const releaseWithOpenDrills = "../testdata/releases/v0.2.0"
+
+func TestDrillByAReleasedCommandServesOnlyCallersThatNameIt(t *testing.T) {
+	released, _ := rig.BuildRelease(t, releaseWithOpenDrills)
+	live := rig.StartBare(t, cluster.Config{Binary: released})
+	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	restore := rig.Words("restore %s --drill --advanced-to none --store %s", live.TakeBackup(), drill.StoreFlag())
+	if said, err := exec.Command(released, restore...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	drill.Operate("get 1 --cluster %s", drill.OwnCluster().Hex())
+	if got, err := drill.Dial().Next(rig.Deadline(t, 3*time.Second), 1); !errors.Is(err, wire.Drill) {
+		t.Errorf("the drill gave %d, %v", got, err)
+	}
+}
+
+func TestDrillGivesNothingToAReleasedAgentThatStartedBeforeIt(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // Its own process would have to build the release again.
+	released, _ := rig.BuildRelease(t, releaseWithOpenDrills)
+	live := rig.StartBare(t, cluster.Config{})
+	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	agent := assert.Must(drill.NewAgent())
+	agent.Binary, agent.Args = released, rig.Words("agent --listen %s --store %s", agent.Address, drill.Store()[0])
+	drill.Must(agent.Start())
+	time.Sleep(4 * time.Second) // It works out the ID of the empty cluster.
+	drill.Operate("restore %s --drill --advanced-to none", live.TakeBackup())
+	drill.Operate("get 1 --cluster %s", drill.OwnCluster().Hex())
+	if a := rig.PostOnce(rig.Deadline(t, rig.Patience), rig.TimestampsURL(agent.Address, 1)); a.First != 0 {
+		t.Errorf("the drill gave %d", a.First)
+	}
+}
