@@ -14,5 +14,8 @@ Date: 2027-01-09. Found by an independent test of the agent.
   It now fails after a probe that found no primary for 5 s while nothing was served, though one group's trouble looks
   the same to it. And where tenant 1 did not exist, the store's "unknown tenant" counted as service (BL1). It no longer
   does. The probe then tries the last tenant that timed out, and failing that the bounds.
+- **A regression of that,** found by an independent test (XK3). If the last tenant to time out was forbidden, its probe
+  ended the search and changed nothing, so the agent stayed unready. Such a tenant now counts as an unknown one:
+  `TestAgentIsReadyAgainThoughACallForAForbiddenTenantTimedOut`. An agent with nothing to go by is still ready (XK4).
 - **Tests.** `TestAgentIsNotReadyWhileEveryServerIsDead`, `TestLimitedAgentIsNotReadyWhileEveryServerIsDead` and
   `TestUnknownTenantsMakeNoAgentReadyWhileEveryServerIsDead`.
