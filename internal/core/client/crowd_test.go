@@ -226,3 +226,11 @@ func TestFloodOfUnknownTenantsHoldsUpNoFirstCallOnItsOwnConnection(t *testing.T)
 	}
 	expectToOvertakeAFlood(t, &Call{Tenant: 2, Count: 1, Impatient: true})
 }
+
+// An agent knows no backlog for a call by HTTP or gRPC, so the flood's calls look like the quiet caller's.
+func TestFloodOfUnknownTenantsByHTTPHoldsUpNoOtherFirstCallByHTTP(t *testing.T) {
+	if knownbug.Expect(t, `made-up tenants went first`) {
+		return
+	}
+	expectToOvertake(t, Call{Count: 1}, &Call{Tenant: 2, Count: 1})
+}

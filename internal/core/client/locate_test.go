@@ -192,3 +192,51 @@ func TestIdleClientSettlesForNoStrangerWhileItsOwnMembersAreSilent(t *testing.T)
 		t.Errorf("after %d datagrams, the client looks for cluster %d at %v", len(sent), s.core.clusterName(), s.core.Store())
 	}
 }
+
+// The cluster has been restored at the configured address, after it had left it.
+func TestClientThatWasNeverCalledReturnsToItsConfiguredAddresses(t *testing.T) {
+	for _, idleFor := range []time.Duration{0, time.Minute} {
+		s := newFixture(t, Config{})
+		s.idle(5*time.Second, s.membersAt("store", 9, 1, "new"))
+		s.idle(idleFor, silence)
+		call := s.call(1)
+		s.live(5*time.Second, func(to ids.Address, r wire.Request) {
+			switch to {
+			case "store":
+				s.reply(r, wire.Reply{Verdict: wire.Redirected, Cluster: 7, Route: routeTo(10, "primary")})
+			case "primary":
+				s.issue(r, 200)
+			}
+		})
+		s.expect(call, 200)
+	}
+}
+
+func TestClientThatWasNeverCalledDropsFormerMembersAgainAfterAnOutage(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.idle(5*time.Second, s.membersAt("store", 7, 1, "new"))
+	s.idle(time.Minute, silence)
+	s.idle(20*time.Second, s.membersAt("new", 7, 1, "new"))
+	if !slices.Equal(s.core.Store(), []ids.Address{"new"}) {
+		t.Errorf("the client looks for the store at %v", s.core.Store())
+	}
+}
+
+func TestClientThatWasNeverCalledFollowsAliasesThoughOneIsSilent(t *testing.T) {
+	if knownbug.Expect(t, `still looks for the store at`) {
+		return
+	}
+	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c", "dead"}})
+	s.idle(time.Minute, func(to ids.Address, r wire.Request) {
+		switch {
+		case to == "dead":
+		case r.Cluster != 7:
+			s.reply(r, wire.Reply{Verdict: wire.WrongCluster, Cluster: 7})
+		default:
+			s.membersAt(to, 7, 1, "new")(to, r)
+		}
+	})
+	if !slices.Contains(s.core.Store(), "new") {
+		t.Errorf("the client still looks for the store at %v", s.core.Store())
+	}
+}
