@@ -411,6 +411,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Second stores, and clients that follow a change of members
 
+- [A client under TLS stops while DNS lacks the members' new IPs](bugs/client-stops-on-stale-dns.md) (**open**)
 - [A client that had not been served lost its members](bugs/unserved-client-lost-its-members.md)
 - [A running client followed a server to a second store](bugs/client-follows-a-second-store.md)
 - [A client that missed a change went over to a second store](bugs/client-missed-a-change.md) (**limit**)
@@ -431,7 +432,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Telling clusters apart
 
-- [A drill served any caller](bugs/drill-served-any-caller.md)
+- [A drill served any caller](bugs/drill-served-any-caller.md) (**limit**)
 - [One stale address chose the cluster](bugs/stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bugs/foreign-disk.md)
 - [Plain callers followed a retired server's address to another cluster](bugs/retired-server.md)

@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func longTest(t *testing.T) {
@@ -59,6 +62,23 @@ func TestRollingRestartOfTheStoreWithNewIPsCausesNoFailover(t *testing.T) {
 func TestRollingRestartOfTheStoreWithNewIPsCausesNoFailoverWithoutTLS(t *testing.T) {
 	longTest(t)
 	rollStore(start(t, false))
+}
+
+// The cluster works, but the client finds only one member to vouch for its ticket.
+func TestLateAClientIsServedThoughDNSLacksMostMembersNewIPs(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It is slow.
+	r := start(t, true)
+	if r == nil {
+		return
+	}
+	for _, pod := range members[:3] {
+		r.replacePod(pod)
+		r.awaitReady(pod)
+	}
+	time.Sleep(ticket.CheckLife)
+	r.servesAll()
+	r.expireDNS()
+	r.Log("once DNS had caught up, the longest wait was", r.servesAll())
 }
 
 // Each of the two answers at the other's old address, so nobody is silent to the client.
