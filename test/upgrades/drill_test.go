@@ -36,7 +36,7 @@ func TestDrillGivesNothingToAReleasedAgentThatStartedBeforeIt(t *testing.T) {
 	live := rig.StartBare(t, cluster.Config{})
 	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	agent := assert.Must(drill.NewAgent())
-	agent.Binary, agent.Args = released, rig.Words("agent --listen %s --store %s", agent.Address, drill.Store()[0])
+	agent.Binary, agent.Args = released, rig.Words("agent --listen %s --store %s,%s", agent.Address, drill.Store()[0], drill.Store()[1])
 	drill.Must(agent.Start())
 	time.Sleep(4 * time.Second) // It works out the ID of the empty cluster.
 	drill.Operate("restore %s --drill --advanced-to none", live.TakeBackup())

@@ -109,7 +109,7 @@ func (r *crowded) fill(ctx context.Context) error {
 		rows[i] = owners.Row{Tenant: ids.TenantID(r.id(i + 1)), Group: ids.GroupID(1 + rand.IntN(groups))}
 	}
 	b := &catalog.Backup{
-		Cluster: 1, Version: version.Newest, Time: now, Limit: now, Owners: owners.Table{}.With(rows).Encoded(),
+		Cluster: 1, Term: 1, Version: version.Newest, Time: now, Limit: now, Owners: owners.Table{}.With(rows).Encoded(),
 		Initial: catalog.Initial{Groups: uint64(groups)}, LastGroup: ids.GroupID(groups), Groups: make([]catalog.SavedGroup, groups),
 	}
 	for i := range b.Groups {

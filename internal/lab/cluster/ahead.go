@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,7 +18,8 @@ import (
 func (c *Cluster) InitAhead(ctx context.Context, groups, tenants int) error {
 	now := time.Now()
 	b := &catalog.Backup{
-		Cluster: 1, Time: stamp.At(now), Limit: stamp.At(now.Add(time.Hour)), LastGroup: ids.GroupID(groups),
+		Cluster: ids.ClusterID(rand.Uint64() | 1), Term: 1, // Two such clusters must share no ancestor, and term zero would make a drill.
+		Time: stamp.At(now), Limit: stamp.At(now.Add(time.Hour)), LastGroup: ids.GroupID(groups),
 		Initial: catalog.Initial{Groups: uint64(groups), Tenants: uint64(tenants)}, Groups: make([]catalog.SavedGroup, groups),
 	}
 	for i := range b.Groups {

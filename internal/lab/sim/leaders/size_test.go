@@ -120,7 +120,7 @@ func TestARestoreOfAClusterThatHasGroupsPutsNoBackupInTheLog(t *testing.T) {
 
 func TestARestoreThatIsRepeatedWhileUnderWayPutsItsBackupInTheLogOnce(t *testing.T) {
 	s, sent, done := beforeInit(t), 0, 0
-	backup := &catalog.Backup{Cluster: 1, Time: s.Catalog().Time, LastGroup: 1, Initial: catalog.Initial{Groups: 1}, Groups: []catalog.SavedGroup{{ID: 1}}}
+	backup := &catalog.Backup{Cluster: 1, Term: 1, Time: s.Catalog().Time, LastGroup: 1, Initial: catalog.Initial{Groups: 1}, Groups: []catalog.SavedGroup{{ID: 1}}}
 	for tenant := range ids.TenantID(100_000) {
 		backup.Groups[0].Tenants = append(backup.Groups[0].Tenants, 1<<40+tenant) // Nine bytes each.
 	}
@@ -145,7 +145,7 @@ func TestARestoreThatIsRepeatedWhileUnderWayPutsItsBackupInTheLogOnce(t *testing
 func TestALeaderThatDefersARestoreDoesNotGoThroughItsTenants(t *testing.T) {
 	s := scene.Scenario{World: sim.NewWorld(sim.Setup{Size: sim.Size{Servers: 1}, Seed: 1, Members: 4, Zones: 3, Lease: 250 * sim.Milli, Latency: sim.Milli / 4, Sync: sim.Milli}), T: t}
 	s.Until("the server has registered", func() bool { return len(s.Catalog().Servers) == 1 })
-	backup := &catalog.Backup{Cluster: 1, Peers: []ids.Address{"old"}, Time: s.Catalog().Time, LastGroup: 1000, Initial: catalog.Initial{Groups: 1}}
+	backup := &catalog.Backup{Cluster: 1, Term: 1, Peers: []ids.Address{"old"}, Time: s.Catalog().Time, LastGroup: 1000, Initial: catalog.Initial{Groups: 1}}
 	for id := range ids.GroupID(1000) {
 		g := catalog.SavedGroup{ID: id + 1}
 		for i := range ids.TenantID(1000) {
