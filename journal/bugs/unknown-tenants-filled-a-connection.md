@@ -10,6 +10,9 @@ Date: 2027-01-09. Found by an independent test of the agent (BL3, BL4).
   places. Tenants without a route take turns in five classes, by their connection's backlog.
 - **Not chosen.** Keeping that eighth from them always. A new agent would refuse part of a healthy burst of first calls.
 - **Cost.** During such a flood, a real tenant's first call on the full connection can be refused as `unavailable` (J28).
-  Callers by HTTP and gRPC still count as one connection.
+  Callers by HTTP and gRPC still count as one connection (BL4).
+- **A hole in that fix,** found by an independent test (XR4). Once 65,536 calls waited in the agent, every call went into
+  the last class. A frame's class now always follows its own connection:
+  `TestFloodThatFillsAnAgentHoldsUpNoQuietConnectionsFirstCall`.
 - **Tests.** `TestFloodOfUnknownTenantsLeavesTheLastPlacesToTenantsThatAreServed` and
   `TestFloodOnManyConnectionsHoldsUpNoQuietConnectionsFirstCall`.

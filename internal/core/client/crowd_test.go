@@ -104,6 +104,10 @@ func TestFloodOnManyConnectionsHoldsUpNoQuietConnectionsFirstCall(t *testing.T) 
 	expectToOvertake(t, Call{Count: 1, Backlog: 499}, &Call{Tenant: 2, Count: 1, Backlog: 3})
 }
 
+func TestFloodThatFillsAnAgentHoldsUpNoQuietConnectionsFirstCall(t *testing.T) {
+	expectToOvertake(t, Call{Count: 1, Backlog: 3000, Impatient: true}, &Call{Tenant: 2, Count: 1, Backlog: 1, Impatient: true})
+}
+
 func TestFloodOfUnknownTenantsLeavesTheLastPlacesToTenantsThatAreServed(t *testing.T) {
 	for unknown, want := range map[ids.TenantID]error{50: nil, 1000: wire.Overloaded} {
 		s := begin(t)

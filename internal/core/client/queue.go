@@ -28,12 +28,12 @@ type turn struct {
 	number  uint64        // Breaks ties.
 }
 
-// crowdClass is the backlogClass of an Impatient call.
+// crowdClass is the backlogClass of an Impatient call whose backlog is not known, as by HTTP.
 const crowdClass = 4
 
 // backlogClass is 0 for a call that found no other on its connection, and rises by one for each eightfold backlog.
 func backlogClass(call *Call) uint8 {
-	if call.Impatient {
+	if call.Impatient && call.Backlog == 0 {
 		return crowdClass
 	}
 	return uint8(min((bits.Len(uint(call.Backlog))+2)/3, crowdClass))

@@ -122,6 +122,9 @@ func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) 
 	inAgent := int(s.server.waiting.Load())
 	c.call.Impatient = len(s.waiting) >= patience.Crowd || inAgent >= maxWaiting/2
 	c.call.Backlog = len(s.waiting)
+	if c.call.Impatient { // Zero would then mean that the backlog is not known.
+		c.call.Backlog = max(c.call.Backlog, 1)
+	}
 	c.call.Spare = min(patience.Spare(frame.MaxCalls, len(s.waiting)), patience.Spare(maxWaiting, inAgent))
 	s.waiting = append(s.waiting, c)
 	s.sweepBy(now, c.deadline)
