@@ -376,6 +376,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Backups and restores
 
+- [A restore that was repeated while under way was refused](bugs/repeated-restore-trimmed-twice.md)
 - [A restore that waited for clocks held up every other command](bugs/restore-blocked-the-queue.md)
 - [A restore was refused when the list of revoked keys was full](bugs/restore-with-a-full-list.md)
 - [The guide chose between a disk and a backup by their dates](bugs/guide-chose-a-backup-by-date.md)

@@ -296,6 +296,7 @@ func (c *Catalog) Trim(op Operation) Operation {
 		op.Backup = op.Backup.knownAt(c.Version)
 	case c.isRepeatOf(op.Backup):
 		op.Backup = op.Backup.withoutContents()
+		op.Backup.Term = c.RestoredFrom.At.Term // It must still be a repeat if it is trimmed again.
 	default:
 		op.Backup = new(Backup)
 	}
