@@ -584,6 +584,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An overload outlasted its cause](bugs/lasting-overload.md)
 - [A crowd of clients kept the members overloaded](bugs/crowd-at-the-members.md)
 - [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
+- [Quiet clients made an overload, and then fed it](bugs/quiet-clients-fed-an-overload.md) (**open**)
 - [A slow link was borne after trouble that all had shared](bugs/slow-link-after-shared-trouble.md)
 - [A far server was dismissed for a brief stall](bugs/far-server-dismissed-for-a-stall.md)
 - [Short-lived tenants stopped the balancer](bugs/passing-tenants-stopped-the-balancer.md)

@@ -12,3 +12,4 @@ Date: 2027-01-08. Found by a sweep of the simulator: seed 452793063679582, at 35
 - **Not merged.** A timeout passes the standbys' turn on, even if patience has kept the tenant from asking any.
   `experiments/failover/standby-turn.patch` keeps the turn, and by itself also mends this seed. But
   `TestRelaysStreamThatBringsNothingGetsATrickle` then fails under 4 seeds of 12, against none, and we did not find why.
+  A narrower form, for a standby that answers, made `TestFailoversSecondsApartEachCostWhatOneDoes` miss its limit.

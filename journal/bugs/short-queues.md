@@ -52,3 +52,6 @@ of 8 packets, under seeds from 1 on:
 
 So the last row, which is the exact port, shows no regression: about one run in fifty never drains, in either build. It
 is not used, because it would fail CI for that known issue.
+
+[Clients that remember their false alarms](quiet-clients-fed-an-overload.md) do not end the need for the bypass. Without
+it, the ports of 8 packets failed the story of a doubled load under one seed of four.

@@ -118,11 +118,12 @@ func (c *Core) doubtsPrimary(t *tenant) bool {
 
 // blamesOverload reports whether an overload explains a tenant's wait, and its primary has shown no sign of anything worse.
 func (c *Core) blamesOverload(t *tenant) bool {
-	if !c.overloaded() || c.bypassesPrimary(t) {
+	primary := t.Primary()
+	if primary == nil || !c.overloaded() || c.fallenSilent(primary.address) {
 		return false
 	}
-	primary := t.Primary()
-	return !c.missed(primary, primaryTries) && !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
+	allLackLeases := c.outage.since != 0 && !c.outage.since.Within(maxTimeout, c.now)
+	return allLackLeases || !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
 }
 
 // deservesTrial reports whether a trial copy is worth a token. When none is saved, a brief wait does not get one.

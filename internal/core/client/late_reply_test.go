@@ -29,16 +29,24 @@ func TestVeryLateReplyThatALaterOneHasOvertakenShowsNoQueue(t *testing.T) {
 }
 
 func TestClientIsServedThoughEachRoundTripTakesOverTwoSeconds(t *testing.T) {
+	expectServedAtRoundTrip(t, 2200*ms)
+}
+
+func TestClientIsServedThoughEachRoundTripTakesOverFourSeconds(t *testing.T) {
 	if knownbug.Expect(t, `calls still wait`) {
 		return
 	}
+	expectServedAtRoundTrip(t, 4200*ms)
+}
+
+func expectServedAtRoundTrip(t *testing.T, roundTrip time.Duration) {
 	s := newFixture(t, Config{})
 	s.know(1, "primary", "standby")
 	s.call(1)
 	due := map[clock.Instant][]wire.Request{}
 	for range 10 * time.Second / ms {
 		s.live(ms, func(to ids.Address, r wire.Request) {
-			if at := s.at.Add(2200 * ms); to == "primary" {
+			if at := s.at.Add(roundTrip); to == "primary" {
 				due[at] = append(due[at], r)
 			}
 		})
