@@ -39,9 +39,7 @@ func TestLeaderIsElectedThoughOneVoteIsSlowToSave(t *testing.T) {
 
 // An election and a failover take about ten syncs in a row.
 func TestFailoverIsInTimeThoughItNeedsAnElectionAndOneSlowDisk(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
+	knownbug.OnlyOnRequest(t) // It shows the bug under most seeds, but not all.
 	s, _ := withSlowFollower(t, 1900*sim.Milli)
 	s.Primary(2).Kill()
 	s.Leader().Kill()
