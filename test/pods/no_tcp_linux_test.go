@@ -38,9 +38,6 @@ func TestLateAPrimaryDiesWhileTCPIsBlocked(t *testing.T) {
 // Connections are made, so no tunnel is.
 func TestLateAPrimaryDiesWhileTCPConnectsAndCarriesNothing(t *testing.T) {
 	longTest(t)
-	if knownbug.Expect(t, `the primary died: .* error tso: `) {
-		return
-	}
 	killPrimaryWithoutTCP(t, "tcp flags & syn == 0")
 }
 
@@ -93,6 +90,37 @@ func TestLateARevocationWithoutTCPStopsOnlyTheThief(t *testing.T) {
 	time.Sleep(promise)
 	if value, err := thief.Next(r.within(promise), 1); err == nil {
 		t.Errorf("%v after its revocation, the thief got %d", promise, value)
+	}
+}
+
+// Connections are made, so no tunnel is, and no handshake ends.
+func TestLateServersRestartWhileTCPConnectsAndCarriesNothing(t *testing.T) {
+	longTest(t)
+	if knownbug.Expect(t, `the servers restarted: .* error tso: `) {
+		return
+	}
+	if r := start(t, true); r != nil {
+		r.blockTCP("ip saddr { " + r.ipsOf(servers) + " } tcp flags & syn == 0")
+		r.blockTCP("ip daddr { " + r.ipsOf(servers) + " } tcp flags & syn == 0")
+		for _, pod := range servers {
+			r.pods[pod].Kill()
+		}
+		for _, pod := range servers {
+			r.startPod(pod)
+		}
+		r.owes(r.client, "the servers restarted")
+	}
+}
+
+func TestLateARevocationStopsNobodyWhileTCPConnectsAndCarriesNothing(t *testing.T) {
+	longTest(t)
+	if r := start(t, true); r != nil {
+		r.run(r.binary, "cert", "--client", "thief")
+		r.blockTCP("ip saddr { " + r.ipsOf(servers) + " } tcp flags & syn == 0")
+		r.blockTCP("ip daddr { " + r.ipsOf(servers) + " } tcp flags & syn == 0")
+		r.operate("cert", "revoke", "thief")
+		time.Sleep(promise)
+		r.owes(r.client, "a key was revoked")
 	}
 }
 

@@ -86,11 +86,13 @@ func TestMemberWhoseAdvanceASnapshotReplacesHaltsTheStore(t *testing.T) {
 	for range 2000 {
 		s.Perform(catalog.Operation{Kind: catalog.Pause})
 	}
-	s.AddNoise(good, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Detour != nil) }})
+	mayJoin := s.AddNoise(good, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Detour != nil) }})
 	// Heartbeats that came first would tell it to leave Raft.
 	s.After(time.Second, s.Disturb(old, []*sim.Machine{good}, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Heartbeat != nil }}))
 	heal()
 	s.Run(2 * time.Second)
+	mayJoin() // Under some seeds a heartbeat still comes first. The member then objects to the log that it is sent as it joins.
+	s.Run(time.Second)
 	expectHalted(s, proved)
 }
 
