@@ -39,7 +39,12 @@ func TestLeaderIsElectedThoughOneVoteIsSlowToSave(t *testing.T) {
 
 // An election and a failover take about ten syncs in a row.
 func TestFailoverIsInTimeThoughItNeedsAnElectionAndOneSlowDisk(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It shows the bug under most seeds, but not all.
+	if *scene.ScenarioSeed != 1 {
+		knownbug.OnlyOnRequest(t) // It shows the bug under most seeds, but not all.
+	}
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
 	s, _ := withSlowFollower(t, 1900*sim.Milli)
 	s.Primary(2).Kill()
 	s.Leader().Kill()

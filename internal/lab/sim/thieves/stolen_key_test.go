@@ -8,6 +8,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -131,8 +133,17 @@ func TestProposalsOfAServerCannotStopTheStore(t *testing.T) {
 				scene.Say(s.World, thief, s.Leader(), &msg.Message{Proposal: proposal})
 			}
 			s.Run(500 * sim.Milli)
-			entries := int(s.Catalog().Applied.Revision - before)
-			s.Expect(entries <= try.entries+len(s.Servers), "%d proposals made %d entries", try.proposals, entries)
+			after := s.Catalog().Applied.Revision
+			entries := int(after - before)
+			image, _, _ := raftlog.Decode(s.Leader().Backup())
+			for _, e := range image.Entries { // Those that the log no longer has count as the thief's.
+				cmd, _ := storage.CommandOf(e)
+				honest := cmd == nil || cmd.Proposal == nil || cmd.Proposal.Incarnation != proposal.Incarnation
+				if at := storage.PositionOf(e).Revision; honest && before < at && at <= after {
+					entries--
+				}
+			}
+			s.Expect(entries <= try.entries, "%d proposals made %d entries", try.proposals, entries)
 			s.Served()
 		})
 	}
