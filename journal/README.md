@@ -353,6 +353,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A link's new key looked like its server's death](bugs/new-key-looked-like-a-death.md)
 - [A lossy leader kept a group vacant until the 10 s were over](bugs/lossy-leader-kept-a-group-vacant.md)
 - [Clocks that jumped dragged every tenant ahead](bugs/clocks-that-jumped.md) (**limit**)
+- [One member's history defeated the rule against jumps](bugs/jumps-in-turn.md)
 - [A server took an old time from grants](bugs/old-time-from-grants.md) (**open**)
 - [One primary's stall cost the next its lease](bugs/second-stall.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)

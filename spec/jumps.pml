@@ -1,15 +1,19 @@
-/* Wall clocks jump ahead, because their time source is wrong or because their machines thaw. It judges whether timestamps are
- * near real time, and not order.
+/* Wall clocks jump ahead one by one, because their time source is wrong or because their machines thaw. It judges whether
+ * timestamps are near real time, and not order.
  *
  * Four members, of which one may be down, and the servers as one clock. Any of them take a wrong time, or any members are frozen
- * with the primary. A wrong time that every member, or most members and the servers, share ends before the store's wait does. */
+ * with the primary. One member judges, and may restart while another goes on. A wrong time that most members share with the
+ * servers ends within the store's wait. */
 
 #include "judge.pml"
 
 mtype = {
-	disputed,      /* The store keeps to the old time while another clock shows it, and the servers do not show the new one. */
-	wait,          /* It follows any other jump only after a wait. */
-	no_time,       /* It gives no time during that wait. */
+	opposition,    /* The store keeps to the old time while other clocks show it, and the servers do not show the new one. */
+	own_time,      /* The old time is the store's last, and is not worked out from one member's jump. */
+	told,          /* A member that starts learns the old time from the others. */
+	wait,          /* The store follows an unopposed jump only after a wait. */
+	whole_wait,    /* The wait begins when the opposition ends, and not at the first jump. */
+	no_time,       /* The store gives no time during that wait. */
 	timed_majority /* A server issues only once a majority has given it the time. */
 };
 
@@ -17,37 +21,40 @@ mtype = {
 #define OLD  1
 #define NEW  2
 
-byte up, jumped;  /* How many members run, and how many of their clocks have jumped. */
-bool servers_jumped, thawed, waited;
-byte given, highest_time;
+byte up, jumped;    /* How many members run, and how many of their clocks have jumped. */
+bool first_was_off; /* The first clock to jump did not show the store's time before. */
+bool servers_jumped, thawed, waited, forgot;
+byte given;
 
 #define outvoted (!thawed && 2 * jumped <= up)
 #define vouched  (thawed && jumped < up) /* A member that was not frozen shows the new time. */
-#define in_doubt (kept(disputed) && !servers_jumped)
-#define lasted   (waited || !kept(wait))
+#define opposed  (kept(opposition) && !servers_jumped && (kept(own_time) || !first_was_off))
 
 active proctype world() {
 	select(up : 3 .. 4);
 	select(jumped : 1 .. up);
 	if
 	:: thawed = true; servers_jumped = true
-	:: servers_jumped = true
+	:: first_was_off = true
 	:: skip
 	fi;
 	do
-	:: thawed || !servers_jumped -> waited = true
+	:: !thawed && jumped < up -> jumped++
+	:: servers_jumped = true
+	:: thawed -> waited = true
+	:: outvoted || !servers_jumped -> waited = (!kept(whole_wait) || !outvoted && !opposed)
+	:: !outvoted -> forgot = !kept(told); waited = false
 	:: atomic {
 		if
-		:: outvoted -> given = OLD
-		:: vouched -> given = NEW
-		:: !outvoted && !vouched && in_doubt -> given = OLD
-		:: !outvoted && !vouched && !in_doubt && lasted -> given = NEW
-		:: !outvoted && !vouched && !in_doubt && !lasted -> given = (kept(no_time) -> NONE : OLD)
+		:: given = (outvoted -> OLD :
+			(vouched || forgot -> NEW :
+			(opposed -> OLD :
+			(waited || !kept(wait) -> NEW :
+			(kept(no_time) -> NONE : OLD)))))
 		/* Half of the members thaw, and have yet to read any clock. The others have heard no majority, and give no time. */
 		:: thawed && jumped <= 2 -> given = (kept(timed_majority) -> NONE : OLD)
 		fi;
-		highest_time = (thawed -> NEW : OLD);
-		assert(given == NONE || given == highest_time)
+		assert(given == NONE || given == (thawed -> NEW : OLD))
 	}
 	od
 }

@@ -18,3 +18,13 @@ Above 30 days a thaw is not plausible, and the harm is greatest, so there the ol
 
 A first draft took the return of clocks that had been set back by a year for a huge jump, and would have served year-old
 values for 10 minutes. So members remember the highest time that the store has reached.
+
+## Where the old time comes from
+
+At first it was the median, less one member's jump. That [failed in three ways](../bugs/jumps-in-turn.md). Now it is the
+store's own last time, carried forward. The table's objections to that are met as follows. The clocks that still show
+the old time correct it at every tick, so it does not drift. A frozen member believes a clock that has run on steadily
+by its own machine's monotonic clock. A median that moves with no jump, as when a slow clock is outvoted, is followed.
+
+A member that starts is told the old time by the others. It could have asked the servers, but slow servers would then
+hold time back after every restart, with no jump at all.

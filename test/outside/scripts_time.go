@@ -162,4 +162,10 @@ func wrongTimeSource(c *cluster) {
 	jump(time.Hour, 5, c.members...)
 	jump(time.Hour, 1, c.nodes()...)
 	jump(365*24*time.Hour, 5, c.nodes()...)
+
+	c.setWall(time.Hour, c.members[1:]...)
+	sleep(2)
+	c.restart(c.members[0])
+	sleep(4)
+	jump(time.Hour, 1, c.nodes()...)
 }

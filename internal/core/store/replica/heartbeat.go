@@ -18,7 +18,7 @@ func (r *Replica) Origin() msg.Origin { return msg.Origin{Nonce: r.start.nonce, 
 func (r *Replica) tickHeartbeat(judge Judge) {
 	steady := func(p *peers.Peer) bool { return r.peers.HeardSteadily(p, r.patience()) }
 	heartbeat := msg.Heartbeat{
-		Origin: r.Origin(), Wall: r.peers.Self.Heartbeat.Wall,
+		Origin: r.Origin(), Wall: r.peers.Self.Heartbeat.Wall, OldTime: r.config.Clocks.OldTime(r.now),
 		Membership: msg.MembershipReport{Latest: r.latest.Updated, Applied: r.catalog.Membership.Since, Saved: r.savedMembership, Stale: r.stale()},
 		Direct:     r.peers.Addresses(r.peers.HeardDirectly), Steady: r.peers.Addresses(steady),
 		Healthy: r.selfHealthy(), SyncTime: r.log.SyncTime(r.now),
@@ -78,6 +78,7 @@ func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verd
 		return false
 	}
 	r.config.Clocks.NotePeer(r.now, p.Address, walltime.Reading{Wall: heartbeat.Wall, At: heartbeat.Origin.Sent}, echoed, max(r.now.Sub(echoed)-peers.ReachTimeout, 0))
+	r.config.Clocks.NoteOldTime(r.now, heartbeat.OldTime)
 	if r.leadsWithout(heartbeat.Committed) { // A restored leader may have nothing to propose, and so no other way to find out.
 		r.startAfresh("another member has applied an entry that this leader did not write")
 	}

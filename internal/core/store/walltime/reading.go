@@ -20,10 +20,18 @@ type Reading struct {
 
 // Extrapolate returns what that clock reads now, or zero if the reading is missing or too old.
 func (r Reading) Extrapolate(now clock.Instant) stamp.Timestamp {
-	if r.Wall == 0 || !r.At.Within(Timeout, now) {
+	if !r.At.Within(Timeout, now) {
 		return 0
 	}
-	return r.Wall + stamp.Span(now.Sub(r.At))
+	return r.carriedTo(now)
+}
+
+// carriedTo is Extrapolate for a reading of any age.
+func (r Reading) carriedTo(now clock.Instant) stamp.Timestamp {
+	if r.Wall == 0 {
+		return 0
+	}
+	return r.Wall + stamp.Span(max(now.Sub(r.At), 0))
 }
 
 // Surely returns the least true time that can have passed during d on a monotonic clock, which may run fast.

@@ -60,6 +60,63 @@ func TestClocksThatJumpDragNoTimestampsAlong(t *testing.T) {
 	}
 }
 
+func TestClocksThatJumpInTurnDragNoTimestampsAlong(t *testing.T) {
+	set := func(s scene.Story, machines []*sim.Machine, wrongBy, length time.Duration) {
+		scene.Together(machines).SetWall(wrongBy)
+		s.Run(length)
+	}
+	restart := func(s scene.Story, m *sim.Machine) {
+		m.Kill()
+		m.Start()
+		s.Run(5 * time.Second)
+	}
+	for name, jump := range map[string]func(scene.Story){
+		"the first was slow": func(s scene.Story) {
+			set(s, s.Members[:1], -2*time.Second, 2*time.Second)
+			set(s, s.Members[:1], time.Hour, 200*sim.Milli)
+			set(s, s.Members[:4], time.Hour, 5*time.Second)
+		},
+		"the first started wrong": func(s scene.Story) {
+			s.Members[0].PowerOff()
+			set(s, s.Members[:1], time.Hour, time.Second)
+			s.Members[0].Start()
+			s.Run(5 * time.Second)
+			set(s, s.Members[:4], time.Hour, 5*time.Second)
+		},
+		"one member, then all for a second": func(s scene.Story) {
+			set(s, s.Members[:1], time.Hour, 2*time.Second)
+			set(s, everyMachine(s), time.Hour, time.Second)
+		},
+		"most members, then all for a second": func(s scene.Story) {
+			set(s, s.Members[:4], time.Hour, 5*time.Second)
+			set(s, everyMachine(s), time.Hour, time.Second)
+		},
+		"most members, and each member restarts": func(s scene.Story) {
+			set(s, s.Members[2:], time.Hour, 2*time.Second)
+			scene.Each(s.Members, func(m *sim.Machine) { restart(s, m) })
+		},
+		"all members, and each is frozen": func(s scene.Story) {
+			set(s, s.Members, time.Hour, 2*time.Second)
+			for _, m := range s.Members {
+				m.Freeze()
+				s.After(3*time.Second, m.Resume)
+				s.Run(8 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scene.NewStory(t, scene.WithMembers(6))
+			s.Run(sim.MaxLead)
+			jump(s)
+			set(s, everyMachine(s), 0, time.Second)
+			s.Primary(2).PowerOff()
+			distance, _ := distanceAfter(s, 10*time.Second)
+			lead := s.Catalog().Horizon.Limit.Time().Sub(sim.Origin) - s.Now()
+			s.Expect(distance < 100*sim.Milli && lead < time.Minute, "a timestamp is %v from real time, and the horizon %v", distance, lead)
+		})
+	}
+}
+
 func TestTimestampsFollowClocksThatJumpToTheRightTime(t *testing.T) {
 	freeze := func(s scene.Story, machines []*sim.Machine) {
 		scene.Each(machines, (*sim.Machine).Freeze)
@@ -89,6 +146,21 @@ func TestTimestampsFollowClocksThatJumpToTheRightTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A clock that is slow from its start sets the time of a bare majority, and one server cannot outvote it.
+func TestOneSlowClockHoldsNoTimeBackOnceItIsOutvoted(t *testing.T) {
+	s := scene.NewOddStory(t, 3)
+	scene.Together(s.Servers[1:]).PowerOff()
+	scene.Together(s.Members).PowerOff()
+	s.Run(time.Minute)
+	s.Members[0].SetWall(-20 * time.Second)
+	scene.Together(s.Members[:2]).Start()
+	s.Run(15 * time.Second)
+	s.Members[2].Start()
+	s.Run(5 * time.Second)
+	lag := s.Now() - s.Catalog().Time.Time().Sub(sim.Origin)
+	s.Expect(lag < sim.MaxLead, "the store's time is %v behind", lag)
 }
 
 func TestWrongTimeSourceThatAllShareLeavesNoTenantAhead(t *testing.T) {
