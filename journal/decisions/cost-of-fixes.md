@@ -1,4 +1,4 @@
-# What the first fixes after 0.2.0 cost
+# What the fixes after 0.2.0 cost
 
 Date: 2027-01-09
 
@@ -27,3 +27,18 @@ go run ./experiments/libraries -libraries java -rounds 1
 ```
 
 The creations were 100 commands in a row, against `tso dev`.
+
+## With the guard against backward timestamps
+
+The first two commands were timed again in the same way at ed7027f5. By then the agent checked the order of its values,
+and every renewal carried a secret and what had been taken. **A call through the agent is now about 0.3 ms slower than in
+0.2.0, and its p99 about 1.3 ms.** The first table already shows most of that. Direct calls are no slower, but the
+benchmark's own clients skip the guard, so its cost to a Go program is not measured.
+
+| | e7d5cee1 | ed7027f5 |
+|---|---|---|
+| a call, median ms | 0.74, 0.74, 0.76 | 0.72, 0.72, 0.72 |
+| the same, p99 | 1.8, 1.9, 1.8 | 1.6, 1.6, 1.6 |
+| through an agent, median ms | 1.7, 1.8, 1.7 | 2.0, 2.3, 2.0 |
+| the same, p99 | 4.1, 4.4, 4.2 | 5.6, 6.2, 4.9 |
+| the agent's CPU for a call, µs | 13.5, 13.7, 13.5 | 14.3, 14.9, 14.3 |
