@@ -24,7 +24,7 @@ mtype = {
 byte up, jumped;    /* How many members run, and how many of their clocks have jumped. */
 bool first_was_off; /* The first clock to jump did not show the store's time before. */
 bool servers_jumped, thawed, waited, forgot;
-byte given;
+byte received_time; /* The time in the timestamp that a client gets. */
 
 #define outvoted (!thawed && 2 * jumped <= up)
 #define vouched  (thawed && jumped < up) /* A member that was not frozen shows the new time. */
@@ -46,15 +46,15 @@ active proctype world() {
 	:: !outvoted -> forgot = !kept(told); waited = false
 	:: atomic {
 		if
-		:: given = (outvoted -> OLD :
+		:: received_time = (outvoted -> OLD :
 			(vouched || forgot -> NEW :
 			(opposed -> OLD :
 			(waited || !kept(wait) -> NEW :
 			(kept(no_time) -> NONE : OLD)))))
 		/* Half of the members thaw, and have yet to read any clock. The others have heard no majority, and give no time. */
-		:: thawed && jumped <= 2 -> given = (kept(timed_majority) -> NONE : OLD)
+		:: thawed && jumped <= 2 -> received_time = (kept(timed_majority) -> NONE : OLD)
 		fi;
-		assert(given == NONE || given == (thawed -> NEW : OLD))
+		assert(received_time == NONE || received_time == (thawed -> NEW : OLD))
 	}
 	od
 }

@@ -75,7 +75,7 @@ func TestAddressThatAnotherClusterHasTakenLeadsNobodyToThatCluster(t *testing.T)
 			other := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 			other.Operate("init --groups 3 --tenants 60")
 			if taken {
-				gone.Args = []string{"store", "--listen", gone.Address, "--peers", other.StoreFlag() + "," + gone.Address, "--data", t.TempDir()}
+				gone.Args = []string{"store", "--listen", gone.Address, "--peers", other.StoreFlag() + "," + gone.Address, "--data", gone.DataDir + "-taken"}
 				r.Must(gone.Start())
 				other.Operate("member add %s", gone.Address)
 			}

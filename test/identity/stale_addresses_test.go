@@ -136,7 +136,7 @@ func TestOldAddressesLeadToTheirOwnClusterWhileOneOfThemAnswersAndNeverToAnother
 	n.allAreServed("one address that still answers", oldLine, 0)
 
 	take := func(p *cluster.Process) {
-		p.Args = []string{"store", "--listen", p.Address, "--peers", n.other.StoreFlag() + "," + p.Address, "--data", t.TempDir()}
+		p.Args = []string{"store", "--listen", p.Address, "--peers", n.other.StoreFlag() + "," + p.Address, "--data", p.DataDir + "-taken"}
 		n.Must(p.Start())
 		n.other.Operate("member add %s", p.Address)
 	}

@@ -137,13 +137,15 @@ func TestProposalsOfAServerCannotStopTheStore(t *testing.T) {
 			entries := int(after - before)
 			image, _, _ := raftlog.Decode(s.Leader().Backup())
 			for _, e := range image.Entries { // Those that the log no longer has count as the thief's.
-				cmd, _ := storage.CommandOf(e)
-				honest := cmd == nil || cmd.Proposal == nil || cmd.Proposal.Incarnation != proposal.Incarnation
+				cmd, err := storage.CommandOf(e)
+				honest := err == nil && (cmd == nil || cmd.Proposal == nil || cmd.Proposal.Incarnation != proposal.Incarnation)
 				if at := storage.PositionOf(e).Revision; honest && before < at && at <= after {
 					entries--
 				}
 			}
 			s.Expect(entries <= try.entries, "%d proposals made %d entries", try.proposals, entries)
+			others := int(after-before) - entries
+			s.Expect(others <= len(s.Servers)+1, "the servers and the leader made %d entries meanwhile", others)
 			s.Served()
 		})
 	}
