@@ -94,7 +94,7 @@ func TestEmptyMemberMakesNoOriginalOfAnOldCopy(t *testing.T) {
 	if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
 		t.Fatalf("tenant 1 had %d, and then %s", before, got)
 	}
-	r.Prints("status", "data directory is a copy")
+	rig.AwaitLog(t, members[3], "are copies")
 }
 
 func TestStoreThatIsMovedByCopyingNeedsNoOperatorIfAServerHasItsFile(t *testing.T) {

@@ -66,10 +66,7 @@ func repeatsFirst(all []catalog.Predecessor, peers []ids.Address) []catalog.Pred
 // checkNoOtherRestore returns an error if a receipt has appeared for a cluster that this restore would not replace. Of two
 // restores that overlap, at least one sees the other, since each writes its receipt before its wait.
 func (a *attempt) checkNoOtherRestore() error {
-	known := slices.Concat(membersOf(a.before.Store), a.file.Peers)
-	for _, f := range a.receipts {
-		known = append(known, f.Members...)
-	}
+	known := slices.Concat(membersOf(a.before.Store), a.file.Peers, a.known)
 	now, _ := findReceipts(a.dirs, a.file) // Any damage has come since vet.
 	for _, f := range now {
 		if f.Members != nil && !slices.ContainsFunc(f.Members, func(m ids.Address) bool { return slices.Contains(known, m) }) {

@@ -67,7 +67,8 @@ type attempt struct {
 
 	dirs     []string // Where receipts are kept.
 	receipts []filed
-	drafts   []*draft // The first is beside the file itself.
+	known    []ids.Address // The members that they named at the start.
+	drafts   []*draft      // The first is beside the file itself.
 }
 
 func (r Request) run(ctx context.Context, into cluster, credentials *trust.Credentials, path string) (Outcome, error) {
@@ -175,6 +176,9 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 	}
 	if err != nil || a.isRepeat() {
 		return err
+	}
+	for _, f := range a.receipts {
+		a.known = append(a.known, f.Members...)
 	}
 	a.receipts = withoutCalledOff(a.receipts, a.before)
 	if err := checkKeys(ctx, credentials, a.sent.RevokedKeys, a.before.Store.Members); err != nil {
