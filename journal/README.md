@@ -545,6 +545,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Thousands of tenants are late when all servers grow far at once](bugs/many-tenants-at-far-servers.md)
 - [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
 - [A client whose round trips all take over 2 s is never served](bugs/round-trips-over-two-seconds.md) (**open**)
+- [A client dialled a second stream while its first was opening](bugs/second-dial-on-a-stale-reading.md)
 
 ### Transports and names
 
