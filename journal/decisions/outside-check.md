@@ -966,3 +966,27 @@ the balancer acted nearly every second. The record keeps no events, so this is n
 The last five episodes then held, seven at a time. So did `old-store-one-disk`, `upgrade-crashes` and `busy-agent`. The
 other new episodes had held in the first run: `files-lost`, `disk-overrun`, `commands-interrupted`, `restore-untold` and
 `small-datagrams`.
+
+## The check with seed 59
+
+Date: 2027-01-09
+
+Commit 95b6995f ran the whole check, with release 0.2.0 as `-older`: 485 runs, 39 million answers and 60,157 confirmed
+commands, in 31 minutes. 472 runs held, two of them once repeated for lack of CPU. Eleven broke a promise. Both runs of
+`follow-clients` were invalid, since the judge missed the breach planted for promise 18 (OC2).
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership-unseen` | 4+tls, 6, 6+lease | 1, 2 and what follows | Old disks that pass for originals start a second store (R5). No other run had a duplicate or a step back. |
+| `strict-restart` | 4, 6+tls | 4: to 17 s | M66. |
+| `clock-one-wrong` | 6+tls | 4d: one call, 12.4 s | As before, a caller with timeouts of 3 s (C77). |
+| `thin-link` | 4+tls | 110: a server | O270. |
+| `clock-wrong-source` | all three with TLS | 3, and twice 4a: to 11.1 s | See below. |
+| `replace-returns` | 4+tls | 9, 10, 62 | The balancer, which the judge does not allow for. See below. |
+
+**`clock-wrong-source`** sets every clock a year ahead for 5 s, which is past the certificates' expiry (K69). In the run
+that was read, agents said that their certificates were rejected. Some Go clients were served only 6 s after the clocks
+were right again, and that wait is not traced. No timestamp followed the jump.
+
+**`replace-returns`** was starved again. Its tenant left its group between 34.2 and 35.2 s, for a third group and not its
+former one. The leader logged one operation of the balancer at 34.6 s. The judge should read the events.
