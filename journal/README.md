@@ -685,6 +685,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A test assumed that its machine never stalls](bugs/test-assumed-no-stall.md)
 - [Scenarios that still fail under some seeds](decisions/scenarios-that-fail-by-chance.md) (**open**)
 - [CI filled the disk](bugs/ci-filled-the-disk.md)
+- [CI caught an early report of a save only by chance](bugs/early-save-caught-by-chance.md)
 
 ## Words that have changed
 

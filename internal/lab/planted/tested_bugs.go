@@ -40,7 +40,7 @@ var testedBugs = []bug{
 	plant("a member's shell reports a save before it makes it", "node/member.go",
 		"\t\t}\n\t\tn.do(n.member.Saved)\n\t}\n", "\t\t}\n\t}\n").
 		and("node/member.go", "\t\tfor err := d.Save(", "\t\tn.do(n.member.Saved)\n\t\tfor err := d.Save(").
-		caughtBy("test/disks", "TestNothingIsAcknowledgedWhileMostDisksHang"),
+		caughtBy("internal/node", "TestCoreHearsOfASaveOnlyOnceItIsInTheLog"),
 
 	// Leases and clocks.
 	plant("a restart of a bare majority takes the slower clock", "core/store/walltime/median.go",
