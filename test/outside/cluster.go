@@ -131,6 +131,9 @@ func (c *cluster) note(what string, machines []*machine, change func(*machine)) 
 		if m.stopped || m.off || m.paused || m.forgot || m.cannotSave && m.isMember() || m.barred || m.foreign {
 			s.down = append(s.down, m.name)
 		}
+		if m.cannotSave && m.isMember() {
+			s.unsaving = append(s.unsaving, m.name)
+		}
 		if m.isClient() && c.agentsStopped {
 			s.down = append(s.down, m.name+agentSuffix)
 		}

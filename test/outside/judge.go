@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sort"
@@ -221,12 +222,21 @@ func (j *judge) judgeSamples() {
 				got = s.limits[f.tenant]
 			}
 			if by != nil {
-				j.count(staysDone, fmt.Sprint(got) == want, func() string {
+				held := fmt.Sprint(got) == want || f.name == "group" && j.balancerMoved(f.tenant, want, span{by.sent, s.done})
+				j.count(staysDone, held, func() string {
 					return fmt.Sprintf("the status at %.3f s has %s = %v after %v", s.done.Seconds(), f.name, got, by)
 				})
 			}
 		}
 	}
+}
+
+// balancerMoved reports whether the balancer took a tenant out of a group in some time.
+func (r *record) balancerMoved(tenant uint64, from string, during span) bool {
+	return slices.ContainsFunc(r.balanced, func(t transfer) bool {
+		at, named := t.Time.Sub(r.start), len(t.Tenants) == 0 || slices.Contains(t.Tenants, json.Number(fmt.Sprint(tenant)))
+		return named && fmt.Sprint(t.Groups[0]) == from && at > during.from && at < during.to
+	})
 }
 
 // judgeTime holds timestamps to real time. Like the documents, it leaves out advanced tenants and a restored cluster.
@@ -240,7 +250,7 @@ func (j *judge) judgeTime(answered map[uint64][]*call) {
 			}
 		}
 		for _, c := range calls {
-			if j.timeWaived || c.Done > leapt {
+			if c.Done > min(leapt, cmp.Or(j.clocksWrong, never)) {
 				continue
 			}
 			ahead, behind := timeOf(c.last()).Sub(j.start.Add(c.Done)), j.start.Add(c.Asked).Sub(timeOf(c.First))
@@ -254,7 +264,7 @@ func (j *judge) judgeTime(answered map[uint64][]*call) {
 				continue
 			}
 			if since, calm := calmSince[next][j.samples[next].groups[tenant].ID]; calm && since+15*time.Second < c.Asked {
-				j.count(nearRealTime, ahead <= time.Second && (behind <= time.Second || j.lagWaived), func() string {
+				j.count(nearRealTime, ahead <= time.Second && (behind <= time.Second || j.mayLag(c)), func() string {
 					return fmt.Sprint(c, " is ", max(ahead, behind), map[bool]string{true: " ahead", false: " behind"}[ahead > behind])
 				})
 			}
@@ -264,14 +274,25 @@ func (j *judge) judgeTime(answered map[uint64][]*call) {
 
 // judgeShift needs no status, so it also judges what is answered while the store has no leader.
 func (j *judge) judgeShift(c *call, ahead, behind time.Duration) {
-	if !j.lagWaived {
-		j.count(noLag, behind < time.Second, func() string { return fmt.Sprint(c, " is ", behind, " behind") })
-	}
+	j.count(noLag, behind < time.Second || j.mayLag(c), func() string { return fmt.Sprint(c, " is ", behind, " behind") })
 	for _, l := range j.leads {
 		if c.Asked > l.from && c.Done < l.to {
 			j.count(l.promise, max(ahead, behind) <= l.most, func() string { return fmt.Sprint(c, " is ", ahead, " ahead; the limit is ±", l.most) })
 		}
 	}
+}
+
+// mayLag reports whether disks that cannot save kept the store from saving during a call, or in the second before.
+func (r *record) mayLag(c *call) bool {
+	for i, s := range r.states {
+		lacksMajority := func(store []string) bool {
+			return 2*len(those(store, func(m string) bool { return !slices.Contains(s.down, m) })) <= seats(len(store))
+		}
+		if s.at <= c.Done && r.endOf(i) >= c.Asked-time.Second && s.unsaving != nil && slices.ContainsFunc(s.stores, lacksMajority) {
+			return true
+		}
+	}
+	return false
 }
 
 // calmGroups says, for each sample, since when each group has surely not jumped: it has kept its primary and its

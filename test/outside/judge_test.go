@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"go/build"
 	"os"
 	"slices"
@@ -148,6 +149,66 @@ func TestEveryJudgedPromiseIsOnTheList(t *testing.T) {
 	for _, p := range promises {
 		if !strings.Contains(string(list), "\n| "+p.number+" |") {
 			t.Errorf("PROMISES.md has no row for promise %s, %q", p.number, p.text)
+		}
+	}
+}
+
+func TestJudgeFindsEveryPlantedBreachThoughCommandsTouchEveryGroup(t *testing.T) {
+	r := calmRecord()
+	for tenant := range r.samples[0].groups {
+		r.commands = append(r.commands, advance(tenant, 1))
+	}
+	if missed := missedPlants(r); len(missed) > 0 {
+		t.Errorf("the judge missed the breaches of promises %v", missed)
+	}
+}
+
+func TestLagIsExcusedOnlyWhileItsCauseLasts(t *testing.T) {
+	half := []string{"m1", "m2"}
+	for _, c := range []struct {
+		name            string
+		fault           state // From 20 s to 30 s.
+		clocksWrong, at time.Duration
+		excused         bool
+	}{
+		{"half of the disks hang", state{down: half, unsaving: half}, 0, 25 * time.Second, true},
+		{"they will", state{down: half, unsaving: half}, 0, 15 * time.Second, false},
+		{"they did", state{down: half, unsaving: half}, 0, 35 * time.Second, false},
+		{"one hangs", state{down: half[:1], unsaving: half[:1]}, 0, 25 * time.Second, false},
+		{"half of the members are dead", state{down: half}, 0, 25 * time.Second, false},
+		{"most clocks are wrong", state{}, 20 * time.Second, 25 * time.Second, true},
+		{"most clocks will be wrong", state{}, 30 * time.Second, 25 * time.Second, false},
+	} {
+		r := calmRecord()
+		c.fault.at, c.fault.stores, r.clocksWrong = 20*time.Second, r.states[0].stores, c.clocksWrong
+		r.states = append(r.states, c.fault, state{at: 30 * time.Second, stores: c.fault.stores})
+		old := timestampAt(r.start.Add(c.at - 2*time.Second))
+		r.calls = append(r.calls, call{Kind: "go", Tenant: 21, Count: 1, Began: c.at, Asked: c.at, Done: c.at, Outcome: issued, First: old})
+		if excused := judgeRecord(r, verdict{}).breaches(noLag) == 0; excused != c.excused {
+			t.Errorf("%s, and a timestamp is 2 s behind: excused = %v; want %v", c.name, excused, c.excused)
+		}
+	}
+}
+
+func TestOnlyTheBalancersOwnTransferMayFollowAConfirmedMove(t *testing.T) {
+	start := calmRecord().start
+	for _, c := range []struct {
+		name string
+		transfer
+		explains bool
+	}{
+		{"moved the tenant", transfer{Time: start.Add(time.Second / 2), Groups: []uint64{7, 1}, Tenants: []json.Number{"1"}}, true},
+		{"merged its group", transfer{Time: start.Add(time.Second / 2), Groups: []uint64{7, 1}}, true},
+		{"moved another tenant", transfer{Time: start.Add(time.Second / 2), Groups: []uint64{7, 1}, Tenants: []json.Number{"2"}}, false},
+		{"merged another group", transfer{Time: start.Add(time.Second / 2), Groups: []uint64{8, 1}}, false},
+		{"acted before the move", transfer{Time: start.Add(-time.Second), Groups: []uint64{7, 1}}, false},
+		{"acted only later", transfer{Time: start.Add(5 * time.Second), Groups: []uint64{7, 1}}, false},
+	} {
+		r, moved := calmRecord(), move(1, 7)
+		moved.confirmed = true
+		r.commands, r.balanced = append(r.commands, moved), []transfer{c.transfer}
+		if held := judgeRecord(r, verdict{}).breaches(staysDone) == 0; held != c.explains {
+			t.Errorf("a moved tenant is in another group, and the balancer %s: held = %v; want %v", c.name, held, c.explains)
 		}
 	}
 }

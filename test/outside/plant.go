@@ -13,14 +13,17 @@ func missedPlants(original *record) (missed []string) {
 	r := *original
 	r.calls = those(r.calls, func(c call) bool { return c.Outcome != fellBack })
 	r.commands, r.samples, r.states = slices.Clone(r.commands), slices.Clone(r.samples), slices.Clone(r.states)
-	r.timeWaived, r.lagWaived, r.clocksFroze, r.restoreBegan = false, false, true, 0
+	r.clocksWrong, r.clocksFroze, r.restoreBegan = 0, true, 0
 
 	// The plants come an hour after the run, in a cluster that has for some time been as it was when the load began.
 	at := r.states[len(r.states)-1].at + time.Hour
 	healthy := r.states[slices.IndexFunc(r.states, func(s state) bool { return !slices.Contains(s.down, "c1") })]
 	healthy.at = at
 	r.states = append(r.states, healthy)
+	const untouched = scratch - 1 // A tenant and a group that no episode's command names.
 	status := r.samples[0]
+	status.groups = maps.Clone(status.groups)
+	status.groups[untouched] = &group{ID: untouched, Tenants: []uint64{untouched}}
 	for second := range time.Duration(30) {
 		status.sent, status.done = at+second*time.Second, at+second*time.Second
 		r.samples = append(r.samples, status)
@@ -48,7 +51,7 @@ func missedPlants(original *record) (missed []string) {
 	add("pd", 21, issued, real-1, 1)
 	add("go", 22, illegal, 0, 1)
 	add("go", 22, unknown, 0, 1)
-	add("go", 23, issued, real+7502<<18, 1)
+	add("go", untouched, issued, real+7502<<18, 1)
 	add("go", 24, issued, real, 1)
 	add("go", 25, issued, real, 1)
 	for _, kind := range []string{"go", "agent-pd", "http-1s", "grpc-3s", "pd"} {

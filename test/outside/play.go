@@ -42,6 +42,7 @@ func (c *cluster) play() (failure string) {
 	c.stopOperator()
 	time.Sleep(time.Second)
 	c.look()
+	c.readBalancersTransfers()
 	return ""
 }
 

@@ -53,66 +53,6 @@ func mergeInFailover(c *cluster) {
 	}
 }
 
-func freezePrimary(c *cluster) {
-	for range 2 {
-		p := c.primary()
-		thaw := c.freeze(p)
-		c.strand(p, c.clients[0])
-		sleep(5)
-		thaw()
-		sleep(3)
-		c.heal()
-		sleep(3)
-		c.awaitFullLease()
-	}
-}
-
-// One hypervisor pauses both. Their network returns at once the first time, and a second later the second time.
-func freezeBoth(c *cluster) {
-	for _, networkLags := range []bool{false, true} {
-		pair := []*machine{c.primary(), c.clients[0]}
-		thaw := c.freeze(pair...)
-		reconnect := c.isolate(pair...)
-		sleep(5)
-		if !networkLags {
-			reconnect()
-		}
-		thaw()
-		sleep(1)
-		c.heal()
-		sleep(3)
-		c.awaitFullLease()
-	}
-}
-
-func freezeMembers(c *cluster) {
-	c.lagWaived = true
-	thaw := c.freeze(c.store()[0])
-	c.powerOff(c.primary())
-	sleep(6)
-	thaw()
-	sleep(5)
-	c.timeWaived = true
-	thaw = c.freeze(c.members...)
-	sleep(6)
-	thaw()
-	hold()
-}
-
-func slowClocks(clientToo bool) func(*cluster) {
-	return func(c *cluster) {
-		c.clocksFroze = true
-		slow := []*machine{c.primary()}
-		if clientToo {
-			slow = append(slow, c.clients[0])
-		}
-		c.setRate(0.1, slow...)
-		c.strand(slow[0], c.clients[0])
-		hold()
-		c.setRate(1, slow...)
-	}
-}
-
 // oldMajority confirms commands while a minority is down. After a blackout, that minority and an old copy of one other
 // disk make the majority, in an even store with one more member. A store may refuse the commands, carry them out without
 // confirming them, or wait for the rest; it may not forget what it confirmed. Servers that restart lose their files,
@@ -163,7 +103,7 @@ func (o oldMajority) run(c *cluster) {
 		c.putDisk(reverted, disk)
 	}
 	if o.clocksBack {
-		c.timeWaived = true
+		c.clocksWrong = c.now()
 		c.setWall(-time.Minute, c.nodes()...)
 	}
 	c.boot(slices.Concat(lagging, []*machine{reverted}, further, c.servers)...)
@@ -212,91 +152,11 @@ func advanceInterrupted(c *cluster) {
 	sleep(3)
 }
 
-func oneClockWrong(c *cluster) {
-	wrong := []*machine{c.store()[0], c.primary()}
-	c.setWall(time.Hour, wrong...)
-	sleep(3)
-	c.restart(c.primary())
-	sleep(3)
-	c.blackout(c.nodes()...)
-	sleep(8)
-	c.setWall(-time.Hour, wrong...)
-	sleep(3)
-	c.blackout(append(wrong[:1:1], append(except(c.members, wrong...)[:c.majority()-1], c.servers...)...)...)
-	hold()
-}
-
 // blackout switches off every member and server, and starts some of them.
 func (c *cluster) blackout(returning ...*machine) {
 	c.powerOff(those(c.nodes(), func(m *machine) bool { return !m.stopped })...)
 	sleep(0.5)
 	c.boot(those(returning, func(m *machine) bool { return !m.retired })...)
-}
-
-// The stale members last read the others' clocks before the jump. With their own, those readings would outvote the truth.
-func staleClocks(c *cluster) {
-	c.timeWaived = true
-	stale, reverted, further := c.oldDiskParty(c.store())
-	disk := c.copyDisk(reverted)
-	sleep(1.5) // So that the stale members have the later log, and lead the restart.
-	reconnect := c.isolate(stale...)
-	c.setWall(time.Minute, except(c.nodes(), stale...)...)
-	sleep(0.3 + 0.4*c.random.Float64()) // Timestamps follow the clocks.
-	c.powerOff(except(c.nodes(), stale...)...)
-	c.wipeServers(c.servers...)
-	c.putDisk(reverted, disk)
-	c.setWall(-24*time.Hour, stale[0])
-	c.setWall(time.Minute, stale[1:]...)
-	c.boot(slices.Concat([]*machine{reverted}, further, c.servers)...)
-	reconnect()
-	hold()
-	c.setWall(time.Minute, c.nodes()...)
-}
-
-// The stale members sleep while the store goes on. They wake, with only their old readings of the others' clocks, into
-// a restart that an old disk began while the absent members could still be heard.
-func frozenReadings(c *cluster) {
-	c.lagWaived = true
-	store := c.store()
-	stale, reverted, further := c.oldDiskParty(store)
-	absent := except(except(store, reverted), slices.Concat(stale, further)...)
-	disk := c.copyDisk(reverted)
-	sleep(1.5)
-	reconnect := c.isolate(stale...)
-	thaw := c.freeze(stale...)
-	sleep(16)
-	c.powerOff(append([]*machine{reverted}, c.servers...)...)
-	c.wipeServers(c.servers...)
-	c.putDisk(reverted, disk)
-	c.slowDisks(time.Hour, absent...)
-	c.boot(reverted)
-	sleep(2.4)
-	c.powerOff(absent...)
-	sleep(1.6)
-	hearServers := c.cut(stale, c.servers)
-	reconnect()
-	thaw()
-	c.boot(c.servers...)
-	sleep(4)
-	hearServers()
-	hold()
-}
-
-func allClocksBack(c *cluster) {
-	c.timeWaived = true
-	c.push(busyTenant)
-	c.powerOff(c.nodes()...)
-	c.setWall(-time.Hour, c.nodes()...)
-	c.boot(c.nodes()...)
-	hold()
-}
-
-func clockDoubt(c *cluster) {
-	server := c.primary()
-	c.setWall(time.Minute, c.members[0])
-	c.blackout(append(slices.Clone(c.members[:c.majority()]), server)...)
-	hold()
-	c.setWall(0, c.members[0])
 }
 
 func hiddenZones(c *cluster) {
@@ -366,7 +226,6 @@ func mixture(spareSome bool, more func(*cluster) []fault) func(*cluster) {
 
 // machineFaults keeps wrong clocks and replaced disks to the first member, whichever machine was drawn.
 func machineFaults(c *cluster) []fault {
-	c.lagWaived = true
 	first := c.members[0]
 	old := c.copyDisk(first)
 	freeze := fault{"freeze", func(c *cluster, v []*machine) func() {
@@ -498,7 +357,6 @@ func disksSlow(c *cluster) {
 }
 
 func disksHang(c *cluster) {
-	c.lagWaived = true
 	c.slowDisks(time.Hour, c.store()[:c.minority()]...)
 	serverDies(c)
 	c.slowDisks(time.Hour, c.members...)
@@ -507,7 +365,6 @@ func disksHang(c *cluster) {
 }
 
 func disksFill(c *cluster) {
-	c.lagWaived = true
 	c.fillDisks(c.store()[:c.minority()]...)
 	sleep(3)
 	serverDies(c)

@@ -58,7 +58,7 @@ func witnessesForget(c *cluster) {
 		func(knowing []*machine) {
 			others := those(c.servers, func(m *machine) bool { return !m.paused })
 			c.pause(others...)
-			c.timeWaived = true
+			c.clocksWrong = c.now()
 			c.setWall(-time.Minute, c.nodes()...)
 			for _, m := range knowing[c.minority():] {
 				c.restart(m)

@@ -31,6 +31,9 @@ func (c *cluster) resumeStore(putClocksRight bool, meanwhile func()) (wentBack t
 	c.powerOff(c.members...)
 	admit := c.cut(c.members, append([]*machine{c.desk}, c.clients...))
 	wentBack = c.now()
+	if !putClocksRight {
+		c.clocksWrong = wentBack
+	}
 	wake(putClocksRight)
 	sleep(1)
 	admit()
@@ -57,7 +60,6 @@ func storeResumes(c *cluster) {
 
 // Only ceilings are lost, so the store need not wait. But it must go on above them, though its clocks are behind.
 func storeResumesBehind(c *cluster) {
-	c.timeWaived = true
 	c.resumeStore(false, func() {})
 	sleep(2)
 	c.overrule(slices.Collect(maps.Keys(c.status().Store.Witnesses)))
@@ -65,7 +67,6 @@ func storeResumesBehind(c *cluster) {
 
 // The operator accepts the loss of a pin.
 func storeResumesAndIsOverruled(c *cluster) {
-	c.timeWaived = true
 	c.overrule(c.expectHalt(haltsGoneBack, c.resumeStore(false, func() { c.insist(words("group pin 30")); sleep(1) })))
 }
 

@@ -39,7 +39,6 @@ func volumesFill(c *cluster) {
 // Every server registers after a member's last save, and then a minority of the others dies, so that no request is confirmed
 // without that member. Its disk hangs in the first round. In the second it starts on one that is read-only.
 func unsavingMemberIsNeeded(c *cluster) {
-	c.lagWaived = true
 	c.insist(words("balancer pause")) // No transfer could end while half of the members save nothing.
 	ask := (&load{loadConfig: loadConfig{Store: strings.Split(addresses(c.members), ","), Certificates: c.certificates(nil)}}).goClient(context.Background())
 	for _, readOnly := range []bool{false, true} {

@@ -125,7 +125,7 @@ func fastClocksOfOne(c *cluster) {
 
 // The store thinks that the lease is over long before the primary does.
 func fastClocksOfTheStore(c *cluster) {
-	c.timeWaived = true
+	c.clocksWrong = c.now()
 	c.strand(c.primary(), c.clients[0])
 	c.jump(time.Hour, c.members...)
 	sleep(3)
