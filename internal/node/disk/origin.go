@@ -1,39 +1,61 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"syscall"
 )
 
-// The file "origin" holds its own inode number and time of birth. Those outlast a rename, a change of owner and a mount on another
-// machine, but not a copy into new files. A snapshot of the whole volume keeps them too, and so goes unseen.
-const originName = "origin"
+// The file "origin" holds the inode numbers and times of birth of the directory's files. Those outlast a rename, a change of owner
+// and a mount on another machine, but not a copy into new files. A snapshot of the whole volume keeps them too, and so goes unseen.
+const (
+	originName = "origin"
+	// linkName is a symbolic link. A recursive `cp` overwrites regular files in place, but has to make a link anew.
+	linkName = "origin.link"
+)
 
-// IsCopy reports whether the directory has been copied since MarkOriginal. It reports false if it cannot tell.
+// IsCopy reports whether the directory, or its log, has been copied since MarkOriginal. It reports false if it cannot tell.
 func (d *Disk) IsCopy() bool {
-	recorded, _ := os.ReadFile(d.path(originName))
-	actual, err := fileIdentity(d.path(originName))
-	return err == nil && strings.HasSuffix(string(recorded), "\n") && string(recorded) != actual
+	recorded := d.recordedOrigin()
+	return recorded != "" && !(strings.Contains(recorded, d.identities(linkName)) && strings.Contains(recorded, d.identities(logName)))
 }
 
 // MarkOriginal records that the directory is its member's present one. A failure costs only IsCopy's accuracy, so none is reported.
 func (d *Disk) MarkOriginal() {
-	file, err := os.OpenFile(d.path(originName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
+	d.original = true
+	_ = os.Symlink(lockName, d.path(linkName))
+	actual := d.identities(linkName, logName, spareName)
+	if recorded := d.recordedOrigin(); recorded == actual || recorded == d.identities(linkName, spareName, logName) {
 		return
 	}
-	defer file.Close()
-	if identity, err := fileIdentity(file.Name()); err == nil {
-		_, _ = file.WriteString(identity) // It has a fixed length, and is not synced, since saves would wait for that.
+	file, err := os.OpenFile(d.path(originName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = file.WriteString(actual) // It has a fixed length, so it needs no new room.
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	if err != nil {
+		_ = os.Remove(d.path(originName)) // An outdated record would make a copy of the original.
 	}
 }
 
-func fileIdentity(path string) (string, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return "", err
+// recordedOrigin returns "" unless a whole record can be read.
+func (d *Disk) recordedOrigin() string {
+	if recorded, _ := os.ReadFile(d.path(originName)); strings.HasSuffix(string(recorded), "\n") {
+		return string(recorded)
 	}
-	return fmt.Sprintf("%016x %016x\n", info.Sys().(*syscall.Stat_t).Ino, birthNanos(path)), nil
+	return ""
+}
+
+// identities returns a line for each of some files, with zeros for one that is missing.
+func (d *Disk) identities(names ...string) (lines string) {
+	for _, name := range names {
+		var inode uint64
+		if info, err := os.Lstat(d.path(name)); err == nil {
+			inode = info.Sys().(*syscall.Stat_t).Ino
+		}
+		lines += fmt.Sprintf("%016x %016x\n", inode, birthNanos(d.path(name)))
+	}
+	return lines
 }

@@ -103,6 +103,9 @@ func (d *Disk) dropSpare(spare *logFile, had int64) {
 
 // swap makes the spare file the log, and the log the spare. The file must be synced.
 func (d *Disk) swap(spare *logFile) error {
+	if d.original {
+		d.MarkOriginal() // The spare may be a new file.
+	}
 	_ = os.Remove(d.path(formerName))
 	_ = os.Link(d.path(logName), d.path(formerName)) // Without this name, the log's room is freed and must be taken again.
 	if err := os.Rename(d.path(spareName), d.path(logName)); err != nil {
