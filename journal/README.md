@@ -266,6 +266,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [After small commands on large groups, a blackout lasted 19 s](bugs/replay-was-estimated.md)
 - [One old disk undid commands and sent timestamps back](bugs/old-disk-lost-entries.md) (**limit**)
 - [Old copies of directories were trusted if no server had its file](bugs/copies-without-a-witness.md) (**limit** in part)
+- [An old copy passed for the original if it was put back over it](bugs/copy-over-its-original.md)
+- [A server that had been down vouched for old copies](bugs/stale-server-vouched-for-copies.md)
 - [Removing a member declared its disk destroyed](bugs/removal-assumed-a-disk-destroyed.md)
 - [A restart counted members whose logs it had not compared](bugs/restart-compared-too-little.md)
 - [A late call for votes added up two forgotten votes](bugs/vote-from-an-earlier-life.md)
@@ -407,6 +409,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A replaced cluster served on within its successor's reach](bugs/replaced-cluster-served-on.md)
 - [A drill kept calling the live cluster's drained servers](bugs/drill-called-live-servers.md)
 - [A replaced cluster served on, if it was called under another generation's name](bugs/restore-halted-only-two-generations.md)
+- [A restore went ahead beside a cluster that 0.2.0 had restored](bugs/restore-missed-a-released-cluster.md) (**limit** in part)
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
 - [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)

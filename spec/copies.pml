@@ -1,35 +1,45 @@
-/* An advance is confirmed on a majority of four members. After a blackout, any of their directories are copies, of any age. Any members
- * start. A server that remembers the advance may be in reach, and so may one that has lost its file.
+/* An advance is confirmed on a majority of four members, while most of three servers run. After a blackout, any of the members'
+ * directories are copies, of any age, and one may be empty. Any members start, and any servers, with or without their files.
  *
  * This model shows that the store does not restart without the advance. It assumes that every old disk is seen to be a copy. */
 
 #include "judge.pml"
 
 mtype = {
-	one_copy, /* Without a server's mark, only one copy counts toward the majority of a restart. */
-	marked,   /* A server without a mark vouches for nothing. */
-	lasting   /* A directory counts as a copy until its member is proven, however often that starts. */
+	one_copy,    /* Until servers vouch for them, only one copy counts toward the majority of a restart. */
+	marked,      /* A server without a mark vouches for nothing. */
+	most_marks,  /* It takes the marks of most of the servers. */
+	empty_waits, /* An empty member copies no log while copies are in doubt, since it would then count as an original. */
+	lasting      /* A directory counts as a copy until its member is proven, however often that starts. */
 };
 
 #define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3))
+#define EMPTY 3
+#define vouched (count(files) >= (kept(most_marks) -> 2 : 1) || !kept(marked))
+#define in_doubt (kept(one_copy) && !vouched && count(present & ~copied) + 1 < 3)
 
-byte advanced, copied, old, present;
-bool remembered;
+byte advanced, copied, old, present; /* Members. */
+byte remember, files;                /* Servers. The latter start with their files. */
 
 init {
 	select(advanced : 0 .. 15);
-	select(copied : 0 .. 15);
-	select(old : 0 .. 15);
 	select(present : 0 .. 15);
-	if :: remembered = true :: skip fi;
+	select(remember : 0 .. 7);
 	if
-	:: count(advanced) >= 3 && count(present) >= 3 ->
+	:: count(advanced) >= 3 && count(present) >= 3 && count(remember) >= 2 ->
+		select(copied : 0 .. 15);
+		select(old : 0 .. 15);
+		select(files : 0 .. 7);
 		highest = 1;
 		advanced = advanced & ~(old & copied) & present;
 		if :: !kept(lasting) -> copied = 0 :: skip fi;
 		if
-		:: remembered && advanced == 0 /* The server is a witness. */
-		:: !remembered && kept(marked) && kept(one_copy) && count(present & ~copied) + 1 < 3
+		:: !has(present | copied, EMPTY) && !(kept(empty_waits) && in_doubt) -> present = present | 1 << EMPTY
+		:: skip
+		fi;
+		if
+		:: (remember & files) != 0 && advanced == 0 /* A server is a witness. */
+		:: in_doubt
 		:: else -> assert((advanced != 0) >= highest)
 		fi
 	:: else

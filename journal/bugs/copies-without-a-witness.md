@@ -14,8 +14,7 @@ Date: 2027-01-09. Found by the outside check's `old-membership-forgotten`. A rev
   Its member sees just what it would after a blackout, and must then serve. A server's file that went back with the
   copies looks like one that was moved with them.
 - **Attacked.** An empty member copied an old copy's log, and then counted as an original (XS3). It now waits too:
-  `TestEmptyMemberMakesNoOriginalOfAnOldCopy`. Two gaps remain. `rsync` over the original directory leaves `origin` alone
-  (XS1); to record the log's identity too has not been tried. And the mark of a server that was down vouches for any
-  later copy (XS2); to demand a recent mark would need an operator whenever the servers were stopped first.
+  `TestEmptyMemberMakesNoOriginalOfAnOldCopy`. Two more gaps have entries of their own:
+  [a copy over its original](copy-over-its-original.md), and [a stale mark](stale-server-vouched-for-copies.md).
 - **Test.** `TestOldCopiesUndoNoAdvanceThoughNoServerRemembersIt`, the three tests of plain use beside it, and
   `spec/copies.pml`.

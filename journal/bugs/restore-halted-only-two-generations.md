@@ -14,8 +14,8 @@ Date: 2027-01-09. Found by an independent test of the operator's tools (BO1, BO3
 - **Far away** (BO6). The check asked for a cluster's ancestry on a second connection, and ran out of time at a round
   trip of 1.2 s. It now asks on the first.
 - **Attacked.** Several restores at one site pushed another site's cluster off the list (XR2). Repeated addresses now go
-  first: `TestManyRestoresAtOneSiteLeaveAnotherSitesClusterOnTheList`. A cluster that 0.2.0 restored is still missed if
-  it does not say its ancestry, or only a receipt knows of it (XR3). Its backup would show the former, and was not tried.
+  first: `TestManyRestoresAtOneSiteLeaveAnotherSitesClusterOnTheList`.
+  [A cluster that 0.2.0 restored](restore-missed-a-released-cluster.md) was missed too (XR3).
 - **Cost.** A restore asks up to 18 addresses. A backup, the catalog and the call each have a new field.
 - **Tests.** `TestRestoreHaltsAnyLaterGenerationAtTheOldAddresses`,
   `TestRestoreIntoAStoreThatHasYetToFormHaltsAnEarlierOne`,

@@ -11,3 +11,8 @@ Date: 2027-01-09. Found by an independent test of the operator's tools (BO7).
 - **Cost.** In that day, a tenant that is named in `--advanced-to` starts further ahead than it must, by up to the age
   of the earlier file.
 - **Test.** `TestAnAdvanceIsCoveredThoughTheBackupIsOfARestoreThatMissedIt`.
+- **Attacked.** A restore below cluster version 4 recorded no date, and that counted as no gap (XR5). But it did record
+  the file's term, and eras are numbered by the clock. So the gap now counts from the beginning of that era, which is
+  the earlier store's last restart. That can be months too early, and a named tenant then starts as much further
+  ahead; `--dry-run` prints the date. A drill records no term, so its gap stays unknown.
+  `TestAnAdvanceIsCoveredThoughTheRestoreThatMissedItRecordedNoDate`.

@@ -126,3 +126,37 @@ func TestOperatorCanVouchForCopies(t *testing.T) {
 	r.Operate("member overrule %s", r.Store()[0])
 	r.Get(1)
 }
+
+func TestServerThatWasDownVouchesForNoOldCopy(t *testing.T) {
+	rig.LongTest(t)
+	r := stoppedCluster(t)
+	putBack := copyDirectories(r, r.Members())
+	r.RestartWithout(r.Servers()[:1], 1)
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	before := r.Get(1)
+	rig.KillAll(r.Processes())
+	putBack()
+	for _, p := range r.Servers()[1:] {
+		r.Must(os.RemoveAll(rig.StateDirOf(p)))
+	}
+	for _, p := range r.Processes() {
+		r.Must(p.Start())
+	}
+	if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
+		t.Fatalf("tenant 1 had %d, and then %s", before, got)
+	}
+	r.Prints("status", "data directory is a copy")
+}
+
+func TestMovedStoreNeedsNoOperatorThoughItsServersLeftFirstAndOneIsLost(t *testing.T) {
+	r := stoppedCluster(t)
+	before := r.RestartWithout(nil, 1)
+	for _, p := range r.Servers() {
+		_, err := p.Terminate(rig.Deadline(t, rig.Patience))
+		r.Must(err)
+	}
+	rig.KillAll(r.Members())
+	copyDirectories(r, r.Members())()
+	r.RestartWithout(r.Servers()[:1], 1)
+	r.GetsAbove(before)
+}

@@ -260,7 +260,7 @@ func TestRestoreFindsAnOldClusterThatIsFarAway(t *testing.T) {
 	for cluster, want := range map[ids.ClusterID][]string{1: {old}, 3: nil} {
 		t.Run(cluster.Hex(), func(t *testing.T) {
 			t.Parallel()
-			if got := client().Survivors(t.Context(), &catalog.Backup{Cluster: cluster, Peers: []ids.Address{dead, ids.Address(old)}}); !reflect.DeepEqual(got, want) {
+			if got := (&admin.Lookout{Client: client()}).Survivors(t.Context(), &catalog.Backup{Cluster: cluster, Peers: []ids.Address{dead, ids.Address(old)}}); !reflect.DeepEqual(got, want) {
 				t.Errorf("Survivors = %v; want %v", got, want)
 			}
 		})

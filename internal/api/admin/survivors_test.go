@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -28,7 +29,7 @@ func TestRestoreFindsAnotherClusterThatHasTakenTheOldOnesPlace(t *testing.T) {
 	}
 	own, ownUnlisted, rival, unrelated := serve(2, 1), serve(2, 1), serve(3, 1), serve(4, 9)
 	b := &catalog.Backup{Cluster: 1, Peers: []ids.Address{ids.Address(ownUnlisted), ids.Address(rival), ids.Address(unrelated)}}
-	if got := client(own).Survivors(t.Context(), b); len(got) != 1 || got[0] != rival {
+	if got := (&admin.Lookout{Client: client(own)}).Survivors(t.Context(), b); len(got) != 1 || got[0] != rival {
 		t.Errorf("Survivors = %v; want %s", got, rival)
 	}
 }

@@ -253,6 +253,24 @@ func TestAnAdvanceIsCoveredThoughTheBackupIsOfARestoreThatMissedIt(t *testing.T)
 	}
 }
 
+func TestAnAdvanceIsCoveredThoughTheRestoreThatMissedItRecordedNoDate(t *testing.T) {
+	l := newLife(t, 0)
+	l.Era = ids.Era(l.now/catalog.EraGrain) << catalog.EraSpareBits
+	l.restart()
+	l.backUp()
+	advanced, target := l.now, l.now+100*hour
+	l.now += hour
+	l.testCluster = l.newCluster()
+	l.restores(stopped("none"), l.files[1])
+	l.RestoredUntil = 0 // As below version 4.
+	l.backUp()
+	last := l.newCluster()
+	last.restores(stopped("2=%d", target), l.files[2])
+	if offset, _ := last.OffsetOf(2); offset < target-advanced || offset > target-advanced+minute {
+		t.Errorf("the tenant's offset is %d s; want %d s, or a little more", offset/stamp.Second, (target-advanced)/stamp.Second)
+	}
+}
+
 func TestADryRunRefusesWhatTheStoreWould(t *testing.T) {
 	l := newLife(t, 0)
 	next, r := l.newCluster(), stopped("%d", l.now-minute)

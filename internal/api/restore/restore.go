@@ -43,7 +43,7 @@ type Outcome struct {
 	Unrecorded error
 }
 
-// cluster is the new cluster, as admin.Client reaches it.
+// cluster is the new cluster, as admin.Lookout reaches it.
 type cluster interface {
 	Summary(context.Context, ids.Address) (report.Status, error)
 	Survivors(context.Context, *catalog.Backup) []string
@@ -55,7 +55,7 @@ type cluster interface {
 // Run restores the backup in a file into a new cluster. An error that would come again is an admin.ErrRefused.
 func (r Request) Run(ctx context.Context, client admin.Client, path string) (Outcome, error) {
 	client.OnUnconfirmed = nil // The status is polled during the wait.
-	return r.run(ctx, client, client.Credentials, path)
+	return r.run(ctx, &admin.Lookout{Client: client, Overrule: r.Overrule}, client.Credentials, path)
 }
 
 // attempt is one run of the command.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 )
@@ -19,6 +20,10 @@ const (
 	// doubtTime is how long a store must have run after an outage, before its backups vouch that it lost nothing in it.
 	// A server with a mark halts such a store in a second. This leaves time for people to notice it if there is none.
 	doubtTime = 24 * 3600 * stamp.Second
+
+	// An era's number lies above its EraSpareBits, and counts the wall clock in units of EraGrain: see store/replica/eras.go.
+	EraSpareBits = 7
+	EraGrain     = 10 * stamp.Millisecond
 
 	storeRestarted = "the store restarted, and dismissed every server" // The words of that event.
 )
@@ -39,6 +44,21 @@ func (c *Catalog) noteOutage(next stamp.Timestamp) {
 	if c.IsOutAt(next) {
 		c.Outages = slices.Concat(c.Outages[max(0, len(c.Outages)+1-maxOutages):], []Outage{{From: c.Time, To: next}})
 	}
+}
+
+// LastServers returns the servers that are running or, if none is, that ran last. Those that stopped just before them count too.
+func (c *Catalog) LastServers() []*Server {
+	ranUntil := func(s *Server) stamp.Timestamp {
+		if s.State == Dismissed {
+			return min(s.Since, c.Time)
+		}
+		return c.Time
+	}
+	var end stamp.Timestamp
+	for _, s := range c.Servers {
+		end = max(end, ranUntil(s))
+	}
+	return c.ServersWhere(func(s *Server) bool { return end.Past(ranUntil(s)) < shortestOutage })
 }
 
 // EndsBeforeRestore reports whether the last entry may be older than a restore that began at some time, by another cluster's clocks.
@@ -83,8 +103,10 @@ func (c *Catalog) inDoubtSince() (since stamp.Timestamp) {
 // outagesOfAnyLength adds to the outages the gap before a restore, and each restart whose gap was too short to be recorded.
 func (c *Catalog) outagesOfAnyLength() []Outage {
 	all := slices.Clone(c.Outages)
-	if c.RestoredUntil != 0 {
-		all = append(all, Outage{From: min(c.RestoredUntil, c.Horizon.RestoredAt), To: c.Horizon.RestoredAt})
+	// A restore below version 4 has not recorded its backup's date. That was after the backup's era began.
+	eraBegan := stamp.Timestamp(ids.EraOf(c.RestoredFrom.At.Term)>>EraSpareBits) * EraGrain
+	if from := cmp.Or(c.RestoredUntil, eraBegan.Past(RestoreSlack)); from != 0 {
+		all = append(all, Outage{From: min(from, c.Horizon.RestoredAt), To: c.Horizon.RestoredAt})
 	}
 	for _, e := range c.History.ByKind[FailoverEvent] {
 		if e.What == storeRestarted {

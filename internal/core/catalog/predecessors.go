@@ -48,6 +48,18 @@ func (a Ancestry) HasAny(clusters ...ids.ClusterID) bool {
 	return slices.ContainsFunc(clusters, func(id ids.ClusterID) bool { return slices.Contains(a, id) })
 }
 
+// HasTenantsOf says whether b's cluster has had the same tenants as another backup's. A restore below version 4 records no founder,
+// and drops the ancestors whose addresses it takes over.
+func (b *Backup) HasTenantsOf(other *Backup) Containment {
+	if b.Ancestry().HasAny(other.Ancestry()...) {
+		return Contained
+	}
+	if b.Founder != 0 || b.RestoredFrom.Replaced() == 0 {
+		return Lacking
+	}
+	return Undecided
+}
+
 // Replaced returns the members that a restore of b replaces: its cluster's, and the latest of those which that had replaced in
 // turn. The restore checks that they have stopped, and the new members call them.
 func (b *Backup) Replaced(stopped stamp.Timestamp) []Predecessor {

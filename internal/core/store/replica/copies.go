@@ -5,23 +5,38 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // A restart is safe with one old disk. With more it rests on witnesses, and cannot tell an absent witness from none. But a shell can
-// tell that a data directory has been copied, which is how most disks come to be old. So a restart that needs two copies waits until a
-// server shows a mark, and so would object if they were old, or until an operator vouches for them. spec/copies.pml models this.
+// tell that a data directory has been copied, which is how most disks come to be old. So a restart that needs two copies waits for the
+// servers that would object if they were old, or until an operator vouches for them. spec/copies.pml models this.
 
 // copiedDisk is what a member knows of where its disk came from.
 type copiedDisk struct {
 	copied  bool
-	vouched bool // By a server's mark, or an operator. That goes for the other members' copies too.
+	vouched bool          // By servers' marks, or an operator. That goes for the other members' copies too.
+	marked  []ids.Address // Those of the catalog's last servers that have shown a mark.
 }
 
 // NoteCopiedDisk says that this member has started on a copy of a data directory.
 func (r *Replica) NoteCopiedDisk() {
 	r.hearsay.disk.copied = len(r.catalog.Groups) > 0 && r.catalog.Version >= version.Witnesses
+}
+
+// countMarkForCopies takes the word of most of the servers that ran when this member's log ended. If the store went on after that,
+// they remember it. A single mark is too little, since its server may have been down ever since the copies were made.
+func (r *Replica) countMarkForCopies(from ids.Address, mark catalog.Mark) {
+	disk := &r.hearsay.disk
+	if r.Serving() || disk.vouched || slices.Contains(disk.marked, from) || !r.catalog.Signed(mark) {
+		return
+	}
+	if last := r.catalog.LastServers(); slices.Contains(last, r.catalog.Servers[from]) {
+		disk.marked = append(disk.marked, from)
+		disk.vouched = 2*len(disk.marked) > len(last)
+	}
 }
 
 func (r *Replica) hasUnvouchedCopy() bool {

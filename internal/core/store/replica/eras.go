@@ -13,13 +13,13 @@ import (
 // share two members, of which one remembers the earlier era, and the later restart takes a higher one.
 
 // spareBits is how many of an era's lowest bits lie below its number. Release 0.1.0 could set them.
-const spareBits = 7
+const spareBits = catalog.EraSpareBits
 
 const (
 	// eraGrain is the span of wall-clock time that one era number stands for. Members that restart one after another
 	// each take the next number. The span must be short, or era numbers would outrun the clock, and a lost era would
 	// outrank the next.
-	eraGrain = 10 * stamp.Millisecond
+	eraGrain = catalog.EraGrain
 	// maxEraStep bounds the random step between the numbers of eras that are ahead of the clock.
 	maxEraStep = 1 << 16
 )

@@ -57,7 +57,7 @@ func (r *Replica) tickHalt() {
 
 // HandleMark answers a server's mark with a later one, if this member's history has it. Otherwise it keeps the mark as a proof.
 func (r *Replica) HandleMark(from ids.Address, mark catalog.Mark) {
-	r.hearsay.disk.vouched = r.hearsay.disk.vouched || r.catalog.Signed(mark)
+	r.countMarkForCopies(from, mark)
 	switch {
 	case !r.catalog.Admits(mark):
 		r.hearsay.NoteMark(r.now, from, mark)
