@@ -410,6 +410,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A drill kept calling the live cluster's drained servers](bugs/drill-called-live-servers.md)
 - [A replaced cluster served on, if it was called under another generation's name](bugs/restore-halted-only-two-generations.md)
 - [A restore went ahead beside a cluster that 0.2.0 had restored](bugs/restore-missed-a-released-cluster.md) (**limit** in part)
+- [A restore did not look at a site that its backup had forgotten](bugs/restore-skipped-a-forgotten-site.md)
+- [A repeated restore took an old receipt for another restore](bugs/repeated-restore-saw-another.md)
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
 - [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)

@@ -41,7 +41,8 @@ type Lookout struct {
 func (c *Lookout) Survivors(ctx context.Context, b *catalog.Backup) []string {
 	ctx, cancel := context.WithTimeout(ctx, survivorTimeout)
 	defer cancel()
-	addresses := report.List(b.Replaced(0), func(p catalog.Predecessor) string { return string(p.Member) })
+	// Replaced has only as many as the new members can keep calling.
+	addresses := report.List(append(b.Replaced(0), b.Predecessors...), func(p catalog.Predecessor) string { return string(p.Member) })
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	var asking sync.WaitGroup

@@ -38,7 +38,8 @@ func (a *attempt) replaceEarlierRestores() {
 			})
 		}
 		switch {
-		case known.HasAny(into) || len(members) == 0:
+		case known.HasAny(into):
+			possible = append(named(into), possible...) // The file may have forgotten these addresses, where a later cluster can run.
 		case f.Pending || into == 0:
 			// Its cluster may be empty, or in other use. Under the name of the backup's cluster, it counts only if it was restored.
 			possible = append(named(f.of), possible...)

@@ -188,3 +188,38 @@ func TestARestoreThatTookEffectUnseenIsReplaced(t *testing.T) {
 		t.Error("the first cluster is never told to halt")
 	}
 }
+
+// The other site has restored its own copy of the file, at addresses that the file's cluster no longer calls.
+func TestRestoreReplacesAClusterAtTheAddressesOfAForgottenAncestor(t *testing.T) {
+	l := newLife(t, 0)
+	for generation, next := range []*testCluster{l.newClusterElsewhere(), l.newCluster()} {
+		l.testCluster = next
+		l.restores(stopped("none"), l.files[generation])
+		l.must(catalog.Operation{Kind: catalog.ForgetReplaced})
+		l.backUp()
+	}
+	copied := savedFile{path: filepath.Join(t.TempDir(), "copy")}
+	assert.NoError(os.Link(l.files[2].path, copied.path))
+	first, second := l.newClusterElsewhere(), l.newCluster()
+	first.restores(stopped("none"), copied)
+	second.restores(stopped("none"), l.files[2])
+	if !second.halts(first) {
+		t.Error("the other site's cluster is neither sought nor told to halt")
+	}
+}
+
+func TestSlowRepeatTakesNoOldReceiptForAnotherRestore(t *testing.T) {
+	l := newLife(t, 0)
+	l.newClusterElsewhere().restores(stopped("none"), l.files[0])
+	live := l.newCluster()
+	live.restores(stopped("none"), l.files[0])
+	live.meanwhile = func() error {
+		time.Sleep(2 * lookInterval)
+		return context.DeadlineExceeded
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := stopped("none").run(t.Context(), live, nil, l.files[0].path); errors.Is(err, admin.ErrRefused) {
+			t.Error(err)
+		}
+	})
+}

@@ -174,11 +174,11 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 		a.receipts, err = findReceipts(a.dirs, a.file)
 		a.drafts = report.List(a.dirs, func(dir string) *draft { return newDraft(dir, a.file) })
 	}
-	if err != nil || a.isRepeat() {
-		return err
-	}
 	for _, f := range a.receipts {
 		a.known = append(a.known, f.Members...)
+	}
+	if err != nil || a.isRepeat() {
+		return err
 	}
 	a.receipts = withoutCalledOff(a.receipts, a.before)
 	if err := checkKeys(ctx, credentials, a.sent.RevokedKeys, a.before.Store.Members); err != nil {
