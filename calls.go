@@ -135,7 +135,9 @@ func (c *Client) findMembersIfUnchecked(tenant ids.TenantID) {
 	if !c.closed && c.conn.LacksCheck(now) {
 		c.core.FindMembers(now, tenant)
 	}
+	member := c.core.Store()[0]
 	c.endEvent(now)
+	c.conn.AskForIP(member)
 }
 
 // mayReturn reports whether the outcome of a call, whose sender is believed, may go to the caller.

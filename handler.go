@@ -23,6 +23,9 @@ func (h handler) ReceiveDatagram(from trust.Role, under *ticket.Held, replies []
 	now := h.beginEvent()
 	h.source.Ticket = under
 	for i := range replies {
+		if h.conn.ReceiveIP(&replies[i]) {
+			continue
+		}
 		asked := h.core.Asked(replies[i].ID)
 		if from.In(clientconn.RoleOf(h.core.AskedStore(replies[i].ID))) {
 			clear(h.failures)
@@ -44,6 +47,7 @@ func (h handler) ReceiveStreamed(from ids.Address, who *trust.Identity, reply wi
 		h.source.Member = who
 		h.conn.NoteStreamed(from)
 	}
+	h.conn.ReceiveIP(&reply)
 	if h.core.Asked(reply.ID) == from {
 		clear(h.failures)
 		h.receive(now, from, &reply, true)
@@ -56,6 +60,9 @@ func (h handler) receive(now clock.Instant, from ids.Address, reply *wire.Reply,
 	byStore, putOff := h.core.AskedStore(reply.ID), reply.Verdict == wire.Parked || reply.Verdict == wire.Refused
 	if byStore && reply.Verdict == wire.Issued { // Members give this client no values, so only a thief would.
 		return
+	}
+	if from != "" && !putOff && reply.Verdict != wire.WrongCluster {
+		h.contact = clientconn.Contact{Address: from, Member: byStore, Streamed: streamed, Heard: now}
 	}
 	if byStore && !putOff && !h.core.Unchanged(reply) {
 		h.conn.NoteWord(h.source, from)
@@ -104,4 +111,11 @@ func (h handler) Unreachable(address ids.Address, why error) {
 	now := h.beginEvent()
 	h.core.Unreachable(now, address)
 	h.endEvent(now)
+	h.conn.AskForIP(address)
+}
+
+func (h handler) Contact() clientconn.Contact {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.contact
 }

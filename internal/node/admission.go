@@ -73,6 +73,10 @@ func (s *shell) doForClient(event func(now clock.Instant)) {
 // Ask implements api.Oracle. Under overload, a request that would be dropped if it were a datagram is refused
 // instead, because every request on a connection must have a reply.
 func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
+	if request.Mode == wire.Resolve {
+		reply(s.endpoint.Resolve(&request))
+		return
+	}
 	s.doForClient(func(now clock.Instant) {
 		if s.admission.shedder.Admit(request.Tenant) {
 			s.core.Ask(now, request, reply)

@@ -13,4 +13,4 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Attacked.** An independent check killed a primary while DNS was down. A client that had used only that server was
   not served, since it had never looked up the standbys. A client now looks up every server of a route that the store
   gives it, which costs up to two more lookups for a new route: `TestLateAClientOutlivesItsPrimaryWhileDNSIsDown`. A
-  server that joins a group during the outage is still out of reach, if the client has never had its IP.
+  server that joins a group during the outage was [mended later](client-stops-on-stale-dns.md).

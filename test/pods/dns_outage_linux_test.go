@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/faulty"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // owes fails the test unless a client is served within the promise, counted from now.
@@ -122,7 +121,7 @@ func TestCommandsWorkThoughOneNameServerIsSilent(t *testing.T) {
 
 // The group's servers are replaced by one that the client has never looked up. The cluster's processes know its IP.
 func TestLateAClientReachesANewServerWhileDNSIsDown(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	longTest(t)
 	r := start(t, false)
 	if r == nil {
 		return

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/ticket"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/base/assert"
 )
 
 func longTest(t *testing.T) {
@@ -64,9 +65,9 @@ func TestRollingRestartOfTheStoreWithNewIPsCausesNoFailoverWithoutTLS(t *testing
 	rollStore(start(t, false))
 }
 
-// The cluster works, but the client finds only one member to vouch for its ticket.
+// The cluster works, but DNS leads the client to only one member to vouch for its ticket.
 func TestLateAClientIsServedThoughDNSLacksMostMembersNewIPs(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	longTest(t)
 	r := start(t, true)
 	if r == nil {
 		return
@@ -79,6 +80,24 @@ func TestLateAClientIsServedThoughDNSLacksMostMembersNewIPs(t *testing.T) {
 	r.servesAll()
 	r.expireDNS()
 	r.Log("once DNS had caught up, the longest wait was", r.servesAll())
+}
+
+// The client has no datagrams, and so notices the moves only as its streams fail.
+func TestClientOfStreamsIsServedThoughDNSLacksMostMembersNewIPs(t *testing.T) {
+	longTest(t)
+	r := start(t, true)
+	if r == nil {
+		return
+	}
+	client := assert.Must(tso.Dial(t.Context(), addresses(members), tso.WithCertificates("certs/operator-alice"), tso.WithStreamsOnly()))
+	defer client.Close()
+	r.owes(client, "its start")
+	for _, pod := range members[:3] {
+		r.replacePod(pod)
+		r.awaitReady(pod)
+	}
+	time.Sleep(ticket.CheckLife)
+	r.owes(client, "three members moved")
 }
 
 // Each of the two answers at the other's old address, so nobody is silent to the client.

@@ -313,7 +313,7 @@ func (c *Conn) checkByDatagram(member ids.Address, now clock.Instant, silence ti
 		c.doubtTicket(now)
 	}
 	if silence >= doubtAfter {
-		c.names.Doubt(string(member))
+		c.doubt(member)
 	}
 	packet := c.tickets.Seal(nil, ticket.EncodeCheck(now), true)
 	if peer, resolved := c.names.Address(string(member)); resolved && packet != nil {

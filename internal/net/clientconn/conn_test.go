@@ -27,6 +27,7 @@ func (s streamedReplies) ReceiveStreamed(_ ids.Address, _ *trust.Identity, reply
 func (streamedReplies) Unreachable(ids.Address, error) {}
 func (streamedReplies) NoteAnswering([]ids.Address)    {}
 func (streamedReplies) StartOver([]ids.Address)        {}
+func (streamedReplies) Contact() Contact               { return Contact{} }
 func (streamedReplies) Failed(ids.Address, error)      {}
 
 func newConn(t *testing.T) (*Conn, streamedReplies) {

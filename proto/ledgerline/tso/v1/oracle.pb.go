@@ -33,6 +33,8 @@ const (
 	Mode_MODE_DIRECT Mode = 2
 	// Issue nothing, but redirect with a route that lists some of the store's members.
 	Mode_MODE_LOCATE Mode = 3
+	// Issue nothing, but say at which IP this process reaches a peer. See docs/protocol.md.
+	Mode_MODE_RESOLVE Mode = 4
 )
 
 // Enum value maps for Mode.
@@ -42,12 +44,14 @@ var (
 		1: "MODE_STANDBY",
 		2: "MODE_DIRECT",
 		3: "MODE_LOCATE",
+		4: "MODE_RESOLVE",
 	}
 	Mode_value = map[string]int32{
 		"MODE_UNSPECIFIED": 0,
 		"MODE_STANDBY":     1,
 		"MODE_DIRECT":      2,
 		"MODE_LOCATE":      3,
+		"MODE_RESOLVE":     4,
 	}
 )
 
@@ -1146,12 +1150,13 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\tR\amembers\":\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision*P\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*b\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fMODE_STANDBY\x10\x01\x12\x0f\n" +
 	"\vMODE_DIRECT\x10\x02\x12\x0f\n" +
-	"\vMODE_LOCATE\x10\x03*\xf1\x01\n" +
+	"\vMODE_LOCATE\x10\x03\x12\x10\n" +
+	"\fMODE_RESOLVE\x10\x04*\xf1\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_ISSUED\x10\x01\x12\x16\n" +
