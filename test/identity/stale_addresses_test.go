@@ -175,7 +175,8 @@ func TestListsWithMistakesOrAliasesLeadToTheirOwnCluster(t *testing.T) {
 	n.allAreServed("a mistyped address", slices.Concat(ours[:3], silent[:1]), 0)
 	n.allAreServed("two of the other cluster's, among six", slices.Concat(ours[:4], theirs[:2]), 0)
 	n.allAreServed("aliases, of which one is the other cluster's", aliases(ours[0], ours[1], theirs[0]), 0)
-	n.allAreServed("aliases, of which one answers", aliases(slices.Concat(ours[:1], silent[:4])...), 0)
+	n.allAreServed("three aliases, of which one answers", aliases(slices.Concat(ours[:1], silent[:2])...), 0)
+	n.allAreServed("six aliases, of which three answer", aliases(slices.Concat(ours[:3], silent[:3])...), 0)
 	n.allAreServed("an ID, and mostly the other cluster's addresses", slices.Concat(ours[:1], theirs), id)
 }
 
@@ -186,6 +187,13 @@ func TestTieOrAnotherClustersIDChoosesNoCluster(t *testing.T) {
 	_, id := n.ClusterID()
 	n.noneGoesOver("two addresses of each cluster", slices.Concat(n.Store()[:2], n.other.Store()[:2]), 0)
 	n.noneGoesOver("our ID, and only the other cluster's addresses", n.other.Store(), id)
+}
+
+func TestOneStrayAliasChoosesNoClusterWhileTheOtherThreeAreSilent(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	n := startNeighbours(t)
+	n.noneGoesOver("four aliases, of which only the other cluster's answers", aliases(slices.Concat(n.other.Store()[:1], silent[:3])...), 0)
 }
 
 // A member of the other cluster gives a client a ticket, with which the client's datagrams are of no use in its own.
@@ -289,7 +297,7 @@ func TestCallersWithNoIDStayOutOfAClusterThatLooksLikeTheirOwn(t *testing.T) {
 			goClientStays(t, func(theirs []string) []string { return slices.Concat(theirs[:3], silent[:1]) })
 		},
 		"an alias taken": func(t *testing.T) {
-			goClientStays(t, func(theirs []string) []string { return aliases(slices.Concat(theirs[:1], silent[:3])...) })
+			goClientStays(t, func(theirs []string) []string { return aliases(slices.Concat(theirs[:1], silent[:2])...) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -54,9 +54,11 @@ func TestChoice(t *testing.T) {
 		"an address is mistyped":             {"abcd", []said{{"a", ours, "abc"}}, none, ours},
 		"all answer, one for a stranger":     {"abc", []said{{"a", ours, "ab"}, {"b", ours, "ab"}, {"c", theirs, "c"}}, ours, ours},
 		"a tie":                              {"abcd", []said{{"a", ours, "abc"}, {"d", theirs, "bcd"}}, none, none},
-		"one alias answers":                  {"abcd", []said{{"a", ours, ""}}, none, ours},
+		"one alias answers":                  {"abc", []said{{"a", ours, ""}}, none, ours},
+		"a stranger has one alias of four":   {"abcd", []said{{"a", theirs, ""}}, none, none},
+		"a stranger has two aliases of six":  {"abcdef", []said{{"a", theirs, ""}, {"b", theirs, ""}}, none, none},
 		"a tie of aliases":                   {"abcd", []said{{"a", ours, ""}, {"d", theirs, ""}}, none, none},
-		"more aliases than a stranger":       {"abcdef", []said{{"a", ours, ""}, {"b", ours, ""}, {"d", theirs, ""}}, none, ours},
+		"more aliases than a stranger":       {"abcdef", []said{{"a", ours, ""}, {"b", ours, ""}, {"c", ours, ""}, {"d", theirs, ""}}, none, ours},
 		"a process of no cluster has no say": {"abc", []said{{"a", none, "abc"}}, none, none},
 	} {
 		c := chooserFor(test.list, test.answers...)
