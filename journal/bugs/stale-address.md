@@ -36,8 +36,19 @@ are meant for the cluster that answers, and the caller must be served. So no rul
 |---|---|
 | has had every address | Nothing is wrong, or the cluster has been restored at the same addresses. |
 | has had most, and the caller's own is silent | The other addresses are mistyped. |
-| advertises one address by another name, and the caller's own is silent | An old list of aliases has one left. |
+| advertises half, or one of three, by other names, and the caller's own is silent | The list has aliases, and the other members are down. |
 | answers a plain request, or a balancer, that names no cluster | Nothing is wrong. |
 
 TiKV's client is in the last row as it starts, since it sends nothing of its list.
 `TestCallersWithNoIDStayOutOfAClusterThatLooksLikeTheirOwn` shows the last three rows, and is expected to fail.
+
+## A second attempt (I4, 2027-01-09)
+
+- **Mended.** One stray alias decided for a list of any length, so a partition and one reused address sent a tenant back
+  by an hour. A store serves with two members down at most. So a cluster must now answer at all but two of the aliases,
+  or at half. Test: `TestOneStrayAliasChoosesNoClusterWhileTheOtherThreeAreSilent`.
+- **Cost.** A list of four or more aliases, most of which are dead, needs the ID. The error says so.
+- **Why no more.** In the first, third and fourth rows, the second run has true settings and a majority in reach, so it is
+  owed service within 10 s. Only the second row is a choice. To refuse there would stop every restarted server of a
+  fleet whose list has one mistake, in order to guard against a stranger that has had most of a store's addresses and
+  not all. A caller cannot remember its cluster instead, since it keeps no file, and follows a restore by starting anew.

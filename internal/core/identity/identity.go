@@ -22,6 +22,8 @@ const (
 	aliasWait    = 2 * time.Second
 	// maxStep is the most waiting that one round of questions counts for. A process that was paused or idle has asked nobody.
 	maxStep = 250 * time.Millisecond
+	// maxDown is how many members the largest store can serve without.
+	maxDown = 2
 	// maxUnlisted bounds the processes that are heard though the list does not name them.
 	maxUnlisted = 16
 )
@@ -131,7 +133,8 @@ func (c *Chooser) NoteAsked(now clock.Instant) {
 // the choice is the cluster that has had, or answers at, more addresses than any other, if that is over half of them.
 //
 // Fewer will do only for a cluster that has had none of them. The list then holds aliases, such as DNS names for members
-// that advertise IP addresses, and the cluster's memory tells nothing.
+// that advertise IP addresses, and the cluster's memory tells nothing. It must still answer at half of them, or at all but
+// maxDown, so that one stray address does not decide for a long list.
 func (c *Chooser) Choice() (cluster ids.ClusterID, certain bool) {
 	best, tied := support{}, false
 	for _, a := range slices.Backward(c.answers) {
@@ -146,7 +149,7 @@ func (c *Chooser) Choice() (cluster ids.ClusterID, certain bool) {
 	}
 	allAnswered := !slices.ContainsFunc(c.addresses, func(a ids.Address) bool { return !c.complete(c.answerOf(a)) })
 	majority := 2*best.total > len(c.addresses) && (allAnswered || c.waited >= majorityWait)
-	aliases := best.had == 0 && c.waited >= aliasWait
+	aliases := best.had == 0 && len(c.addresses)-best.total <= max(maxDown, len(c.addresses)/2) && c.waited >= aliasWait
 	if tied || !majority && !aliases {
 		return 0, false
 	}
