@@ -14,5 +14,5 @@ Date: 2027-01-09. Found by an independent check of a record against every promis
   silence. The protocol has a new reason, 15.
 - **Tests.** `TestTenantAtHalfOfItsLimitIsServedSoonAfterAOneWayCut`,
   `TestLimitedTenantPaysNothingForRequestsWhoseRepliesMayBeLost`.
-- **Still open.** The repeats of the first 5 s are charged. So a large call of a tenant that has no credit can still be
+- **What remains.** The repeats of the first 5 s are charged. So a large call of a tenant that has no credit can still be
   late (L49).

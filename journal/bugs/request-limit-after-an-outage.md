@@ -16,7 +16,7 @@ Date: 2027-01-06. Found by an independent tester.
   were a burst like any other. A tenant that has made no request for over a second may now use the requests that it left
   unused, in the next 10 s. They are released over 5 s, so the burst at one instant is what it was. The cost is that an
   idle tenant can run above its limit for those seconds, though not on average. If some callers are cut off while others
-  go on, there is no silence and no credit. Tests: `TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds`,
-  `TestCreditForASilenceKeepsATenantWithinItsLimitOverall`.
+  go on, there is no silence and no credit. Tests: `TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds`.
 - **Attacked** (XK6). One call that got through early replaced the long credit with a short one. What is left of a credit
   is now carried over. To mend a partial partition too, every tenant below its limit would need a lasting credit.
+- **Superseded.** That credit [let an idle tenant run far ahead of its limit](idle-tenant-passed-its-limit.md).

@@ -17,8 +17,7 @@ Date: 2027-01-06. Found by an independent tester.
   deadline gains nothing, and nor does one whose attempts are hardly longer than a pause and a round trip.
 - **Tests.** `TestLimitedTenantDoesNotPayForValuesThatArriveAfterItsCallerHasLeft`,
   `TestThrottledCallThatHasTimeLeftAsksAgain`.
-- **Still open.** The client cannot foresee the end of a Go call that has no deadline. If its caller cancels it after 1
-  s and calls again, as above, a debt of 5 s can cost a wait of over 10 s.
-  `TestLimitedTenantDoesNotPayForValuesThatArriveAfterACallWithNoDeadlineIsCancelled` is expected to fail. Left to try:
-  learn such callers' patience, as members and agents do. But one cancelled call would then end the tenant's other calls
-  early, and a Go call may fail in that way only once its context has ended.
+- **Calls without a deadline** (L47, mended on 2027-01-09). The client now learns such callers' patience too. It may not
+  end their calls, so it only puts off asking while they are near that age. A call that stays can lose 2 s. Test:
+  `TestLimitedTenantDoesNotPayForValuesThatArriveAfterACallWithNoDeadlineIsCancelled`. Nothing foretells a cancellation
+  at random, which is [like a lost reply](large-call-paid-twice.md).

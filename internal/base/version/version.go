@@ -103,6 +103,9 @@ const (
 	// SecretRenewals puts the incarnation's secret in each renewal, so that no thief can tell a member that it has missed nothing.
 	SecretRenewals = Fourth
 
+	// HeldUpRequests lets a forwarder pass on that a request was held up.
+	HeldUpRequests = Fourth
+
 	// CarriedCommands makes the catalog carry a command to its end once it has accepted it, and tell a retry only how it went.
 	CarriedCommands = Fourth
 

@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The primary has charged the first request, and waits for the store to confirm it. So the repeat is over the limit.
@@ -119,9 +118,6 @@ func TestLimitedTenantDoesNotPayForValuesThatArriveAfterItsCallerHasLeft(t *test
 
 // The caller cancels each attempt itself, so the client cannot tell that it is about to leave.
 func TestLimitedTenantDoesNotPayForValuesThatArriveAfterACallWithNoDeadlineIsCancelled(t *testing.T) {
-	if knownbug.Expect(t, `has cost a wait of`) {
-		return
-	}
 	askBeyondLimit(t, "with no deadline", Call{})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func TestThrottledTenantAsksOnlyItsPrimaryAndOnlyAfterAPause(t *testing.T) {
@@ -97,11 +96,8 @@ func TestThrottledTenantReturnsToDatagramsIfItsStreamIsDead(t *testing.T) {
 	s.expect(call, 200)
 }
 
-// The tenant has not been throttled, so its request goes both ways. The datagram is served whole, and its reply is lost.
+// The tenant has not been throttled, so the client cannot know of its limit. A datagram is served whole, and its reply is lost.
 func TestLargeCallOfALimitedTenantIsInTimeThoughUDPIsBlockedOnlyOnTheWayBack(t *testing.T) {
-	if knownbug.Expect(t, `a call for 15000 values has waited for 10 s`) {
-		return
-	}
 	s := begin(t)
 	usedUntil := s.at
 	primary := func(r wire.Request) *wire.Reply { // It allows 500 values a second.
@@ -128,5 +124,42 @@ func TestLargeCallOfALimitedTenantIsInTimeThoughUDPIsBlockedOnlyOnTheWayBack(t *
 				t.Fatalf("a call for %d values has waited for 10 s", call.Count)
 			}
 		}
+	}
+}
+
+func TestLargeCallTestsAPathThatHasNotBeenHeardLately(t *testing.T) {
+	s := begin(t)
+	s.pass(time.Minute)
+	s.start(&Call{Tenant: 1, Count: 15_000})
+	if !s.sentTo("primary").Unheard {
+		t.Error("a limited tenant would pay for the request, though its reply may be lost")
+	}
+}
+
+func TestClientWithOnlyLargeCallsReturnsToDatagrams(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	s.core.Receive(s.at, &wire.Reply{ID: s.sentTo("primary").ID, Verdict: wire.Issued, First: 200}, true)
+	s.start(&Call{Tenant: 1, Count: 100})
+	s.live(time.Second, s.serveAll)
+	s.start(&Call{Tenant: 1, Count: 100})
+	if send := s.take()[0]; !send.Datagram || send.Stream {
+		t.Errorf("UDP works again, and the client sent %+v", send)
+	}
+}
+
+func TestOnlyACallThatHasHadNoAnswerIsHeldUp(t *testing.T) {
+	s := begin(t)
+	s.pass(time.Minute)
+	s.call(1)
+	s.live(5*time.Second, func(_ ids.Address, r wire.Request) {
+		if r.HeldUp {
+			t.Fatal("a call that is only throttled counts as held up")
+		}
+		s.refuse(r, wire.OverLimit)
+	})
+	sent := s.record(5*time.Second, silence)
+	if !slices.ContainsFunc(sent, func(send Send) bool { return send.To == "primary" && send.Requests[0].HeldUp }) {
+		t.Error("a call that was cut off for 5 s does not count as held up")
 	}
 }

@@ -44,28 +44,14 @@ type revocation struct {
 // A server that has no record of a tenant gives it the whole credit, since the server may have started after an outage.
 type usage struct {
 	requests, values rate.Bucket
-	silence          silenceCredit
+	// allRequests also counts the requests that were held up, and keeps limitCredit. Only those may use the credit: their calls
+	// began at the tenant's usual pace, and a partition has made them arrive together.
+	allRequests rate.Bucket
 }
 
-// silenceCredit is the requests that a tenant left unused when it last made none for over limitBurst. Its callers may have been
-// cut off meanwhile, and their calls then come together. The credit is released evenly over half of backlogLife, so that a
-// tenant which was merely idle gets no larger burst.
-type silenceCredit struct {
-	ended         clock.Instant
-	length, spent time.Duration
-}
-
-// renew takes in a silence that has just ended. What is left of the last one still counts, since a partition may end in steps.
-func (c *silenceCredit) renew(now clock.Instant, unused time.Duration) {
-	if c.ended.Within(backlogLife+unused, now) {
-		unused += max(c.length-c.spent, 0)
-	}
-	*c = silenceCredit{ended: now, length: min(unused, limitCredit)}
-}
-
-func (c *silenceCredit) available(now clock.Instant) bool {
-	released := min(float64(now.Sub(c.ended))/float64(backlogLife/2), 1)
-	return c.ended.Within(backlogLife, now) && float64(c.spent) < released*float64(c.length)
+// hasSavedFor reports whether a request was held up, and its tenant has left one unused.
+func (a *usage) hasSavedFor(p *pending, now clock.Instant) bool {
+	return p.HeldUp && a.allRequests.Debt(now) == 0
 }
 
 // interruptions follows the times of over limitBurst in which the server has no lease. The time before it started is one.
@@ -81,7 +67,8 @@ func (s *Server) creditRequestsAfterOutage(lapsed bool) {
 	if lapsed && !i.confirmed.Within(limitBurst, s.now) {
 		i.ended = s.now
 		for tenant, a := range s.usage {
-			s.usage[tenant] = usage{requests: rate.EmptyAt(s.now.Add(-limitCredit)), values: a.values}
+			a.requests = rate.EmptyAt(s.now.Add(-limitCredit))
+			s.usage[tenant] = a
 		}
 	}
 	i.confirmed = s.now
@@ -96,10 +83,10 @@ func fill(b rate.Bucket, since clock.Instant, amount, perSecond uint32) rate.Buc
 	return b
 }
 
-// overLimit reports whether a tenant has used up what its limit allows.
-func (s *Server) overLimit(tenant ids.TenantID) bool {
-	a := s.usage[tenant]
-	return a.values.Debt(s.now) >= limitBurst || a.requests.Debt(s.now) >= limitBurst && !a.silence.available(s.now)
+// overLimit reports whether a request's tenant has used up what its limit allows.
+func (s *Server) overLimit(p *pending) bool {
+	a := s.usage[p.Tenant]
+	return a.values.Debt(s.now) >= limitBurst || a.requests.Debt(s.now) >= limitBurst && !a.hasSavedFor(p, s.now)
 }
 
 // mightWasteLimit reports whether a request is for a limited tenant, and its sender has heard nothing from this server lately. If
@@ -116,16 +103,12 @@ func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 		requestsSince = valuesSince
 	}
 	if !known {
-		a = usage{requests: rate.EmptyAt(requestsSince), values: rate.EmptyAt(valuesSince)}
+		a = usage{requests: rate.EmptyAt(requestsSince), values: rate.EmptyAt(valuesSince), allRequests: rate.EmptyAt(valuesSince)}
 	}
-	if unused := requestsSince.Sub(a.requests.Empty()); unused > limitBurst {
-		a.silence.renew(s.now, unused)
-	}
-	if rates.Requests != 0 && a.requests.Debt(s.now) >= limitBurst {
-		a.silence.spent += rate.Cost(p.ClientRequests(), rates.Requests)
-	} else {
+	if !a.hasSavedFor(p, s.now) {
 		a.requests = fill(a.requests, requestsSince, p.ClientRequests(), rates.Requests)
 	}
+	a.allRequests = fill(a.allRequests, valuesSince, p.ClientRequests(), rates.Requests)
 	a.values = fill(a.values, valuesSince, p.Count, rates.Values)
 	s.usage[p.Tenant] = a
 }
@@ -142,7 +125,7 @@ func (s *Server) resetUsage(d *catalog.Delta) {
 		return
 	}
 	for tenant, rates := range d.Limits {
-		s.usage[tenant] = usage{requests: rate.EmptyAt(s.now), values: rate.EmptyAt(s.now)}
+		s.usage[tenant] = usage{requests: rate.EmptyAt(s.now), values: rate.EmptyAt(s.now), allRequests: rate.EmptyAt(s.now)}
 		if rates == (catalog.Rates{}) {
 			delete(s.usage, tenant)
 		}
@@ -160,6 +143,7 @@ func (s *Server) pardonIfDue() {
 	for tenant, a := range s.usage {
 		a.requests.Forgive(full)
 		a.values.Forgive(full)
+		a.allRequests.Forgive(full)
 		s.usage[tenant] = a
 	}
 }

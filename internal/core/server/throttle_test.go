@@ -18,8 +18,13 @@ func (s *fixture) limit(tenant ids.TenantID, rates catalog.Rates) {
 // servedOf makes some requests at once, and counts those that get values. The others must be refused for the limit.
 func (s *fixture) servedOf(requests int, tenant ids.TenantID, count uint32) (served int) {
 	s.Helper()
+	return s.servedLike(requests, wire.Request{Tenant: tenant, Count: count})
+}
+
+func (s *fixture) servedLike(requests int, each wire.Request) (served int) {
+	s.Helper()
 	for range requests {
-		s.Ask(s.at, wire.Request{Tenant: tenant, Count: count}, nil)
+		s.Ask(s.at, each, nil)
 		s.confirm()
 		switch replies := s.takeAnswers(); {
 		case len(replies) == 1 && replies[0].Verdict == wire.Issued:
@@ -64,20 +69,24 @@ func TestRequestsThatAnOutageHeldUpAreServedWhenItEnds(t *testing.T) {
 }
 
 func TestRequestsThatAPartitionOfTheCallersHeldUpAreServedWhenItEnds(t *testing.T) {
-	askAfterAPartition(t, func(int) bool { return false })
-	askAfterAPartition(t, func(second int) bool { return second == 22 })
+	askAfterAPartition(t, true, func(int) bool { return false })
+	askAfterAPartition(t, true, func(second int) bool { return second == 22 })
 }
 
 func TestRequestsThatAPartitionHeldUpAreServedThoughOneCallerWasNotCutOff(t *testing.T) {
+	askAfterAPartition(t, true, func(int) bool { return true })
+}
+
+func TestRequestsThatAPartitionHeldUpAreServedThoughTheyDoNotSaySo(t *testing.T) {
 	if knownbug.Expect(t, `calls still wait 10 s after`) {
 		return
 	}
-	askAfterAPartition(t, func(int) bool { return true })
+	askAfterAPartition(t, false, func(int) bool { return false })
 }
 
 // The callers are cut off for 25 s, while the server keeps its lease. In some seconds one call gets through. They make ten calls
 // a second throughout, and repeat a refused one after a second.
-func askAfterAPartition(t *testing.T, getsThrough func(second int) bool) {
+func askAfterAPartition(t *testing.T, saysHeldUp bool, getsThrough func(second int) bool) {
 	const perSecond, cutSeconds = 10, 25
 	s := begin(t)
 	s.limit(1, catalog.Rates{Requests: 2 * perSecond})
@@ -90,6 +99,7 @@ func askAfterAPartition(t *testing.T, getsThrough func(second int) bool) {
 		}
 	}
 	waiting := cutSeconds * perSecond
+	waiting -= s.servedLike(waiting, wire.Request{Tenant: 1, Count: 1, HeldUp: saysHeldUp})
 	for range 10 {
 		waiting -= s.servedOf(waiting, 1, 1)
 		s.run(time.Second, nil)
@@ -100,7 +110,33 @@ func askAfterAPartition(t *testing.T, getsThrough func(second int) bool) {
 	}
 }
 
-func TestCreditForASilenceKeepsATenantWithinItsLimitOverall(t *testing.T) {
+func TestIdleTenantRunsOnlyOneSecondAheadOfItsLimitOnRequests(t *testing.T) {
+	const limit = 20
+	s := begin(t)
+	s.limit(1, catalog.Rates{Requests: limit})
+	s.run(time.Minute, nil)
+	for second := range 10 {
+		if served := s.servedOf(300, 1, 1); served > limit+1 {
+			t.Errorf("%d were served in second %d, under a limit of %d", served, second, limit)
+		}
+		s.run(time.Second, nil)
+	}
+}
+
+func TestLargeRequestIsServedAgainInTimeIfItsReplyWasLost(t *testing.T) {
+	if knownbug.Expect(t, `is still refused`) {
+		return
+	}
+	s := begin(t)
+	s.limit(1, catalog.Rates{Values: 500})
+	s.servedOf(1, 1, 15_000)
+	s.run(10*time.Second, nil)
+	if s.servedOf(1, 1, 15_000) == 0 {
+		t.Error("after 10 s, the repeat is still refused")
+	}
+}
+
+func TestCreditForHeldUpRequestsKeepsATenantWithinItsLimitOverall(t *testing.T) {
 	const limit, silent, busy = 20, 25, 15
 	s := begin(t)
 	s.run(backlogLife, nil)
@@ -108,7 +144,7 @@ func TestCreditForASilenceKeepsATenantWithinItsLimitOverall(t *testing.T) {
 	s.run(silent*time.Second, nil)
 	total, last := 0, 0
 	for range busy {
-		last = s.servedOf(300, 1, 1)
+		last = s.servedLike(300, wire.Request{Tenant: 1, Count: 1, HeldUp: true})
 		total += last
 		s.run(time.Second, nil)
 	}

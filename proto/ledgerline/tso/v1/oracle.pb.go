@@ -537,6 +537,9 @@ type ReserveStreamRequest struct {
 	// Says that for some seconds this tenant's values have come too slowly for some of the client's
 	// callers. A standby that could answer much sooner than the primary then takes over the group.
 	Impatient bool `protobuf:"varint,19,opt,name=impatient,proto3" json:"impatient,omitempty"`
+	// Says that the request is for a call that has had no answer for over a second, as in a partition.
+	// It may then use a request that its tenant's limit allowed earlier.
+	HeldUp bool `protobuf:"varint,31,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	// Optional 16-bit tags, by which the primary of a very busy tenant picks a forwarder for this client.
 	// The first is random, and fixed for the client's life. The second is 1 plus the CRC-32C of the
 	// name of the client's zone, modulo 65,535; or zero for no zone.
@@ -653,6 +656,13 @@ func (x *ReserveStreamRequest) GetUnheard() bool {
 func (x *ReserveStreamRequest) GetImpatient() bool {
 	if x != nil {
 		return x.Impatient
+	}
+	return false
+}
+
+func (x *ReserveStreamRequest) GetHeldUp() bool {
+	if x != nil {
+		return x.HeldUp
 	}
 	return false
 }
@@ -1100,7 +1110,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\xc0\x04\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xd9\x04\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -1112,7 +1122,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x04mode\x18\v \x01(\x0e2\x17.ledgerline.tso.v1.ModeR\x04mode\x12 \n" +
 	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x18\n" +
 	"\aunheard\x18\x11 \x01(\bR\aunheard\x12\x1c\n" +
-	"\timpatient\x18\x13 \x01(\bR\timpatient\x12\x1d\n" +
+	"\timpatient\x18\x13 \x01(\bR\timpatient\x12\x17\n" +
+	"\aheld_up\x18\x1f \x01(\bR\x06heldUp\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
 	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12\x16\n" +
