@@ -616,7 +616,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A forwarder dropped values that a limited tenant had paid for](bugs/forwarder-dropped-charged-values.md)
 - [Abandoned attempts took a limited tenant's whole allowance](bugs/abandoned-attempts-took-a-limit.md)
 - [A limited tenant paid for values that arrived just after its caller had left](bugs/values-after-the-caller-left.md)
-- [A limited tenant pays for HTTP requests that were abandoned during a pause](bugs/requests-abandoned-in-a-pause.md) (**open**)
+- [A limited tenant pays for HTTP requests that were abandoned during a pause](bugs/requests-abandoned-in-a-pause.md)
 - [A limited tenant's large call waits until its lost copy is paid for](bugs/large-call-paid-twice.md) (**limit**)
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
 - [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)

@@ -10,16 +10,16 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/base/assert"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
 
 // The kernel takes connections for a process that is paused, as it does here for one that has not begun to serve. A limited
 // tenant pays for each request that the oracle serves.
 func TestHTTPRequestThatWasAbandonedDuringAPauseIsNotServed(t *testing.T) {
-	if knownbug.Expect(t, `the oracle was asked for 150 values`) {
-		return
+	if testing.Short() {
+		t.Skip("a long test; ./test.sh --long runs it")
 	}
+	t.Parallel()
 	log, oracle := slog.New(slog.DiscardHandler), apitest.NewOracle()
 	endpoint := assert.Must(transport.Listen(transport.Config{Listen: apitest.AnyPort, Receive: func([]transport.Arrival) {}, Log: log}))
 	defer endpoint.Close()

@@ -137,3 +137,4 @@ type localConn struct{ opened }
 func (*localConn) Identity() trust.Identity { return trust.Unchecked }
 func (*localConn) Charge(int) (open bool)   { return true }
 func (c *localConn) CloseWrite() error      { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
+func (c *localConn) Abandoned() bool        { return abandoned(c.Conn) }
