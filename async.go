@@ -38,6 +38,12 @@ func (c asyncClient) Cancel(why error, calls ...*async.Call) {
 	ended.Flush()
 }
 
+func (c asyncClient) Serverless() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.Serverless()
+}
+
 // concludeFor stands in for the goroutine that an asynchronous call lacks, when its outcome is not final.
 func (c *Client) concludeFor(owner async.Receiver, from clientconn.Source, known bool) {
 	ctx, cancel := owner.Context()

@@ -16,6 +16,8 @@ Date: 2027-01-09. Found by an independent test of the agent.
   does. The probe then tries the last tenant that timed out, and failing that the bounds.
 - **A regression of that,** found by an independent test (XK3). If the last tenant to time out was forbidden, its probe
   ended the search and changed nothing, so the agent stayed unready. Such a tenant now counts as an unknown one:
-  `TestAgentIsReadyAgainThoughACallForAForbiddenTenantTimedOut`. An agent with nothing to go by is still ready (XK4).
+  `TestAgentIsReadyAgainThoughACallForAForbiddenTenantTimedOut`.
+- **The last hole** (XK4). A new agent that may not ask for bounds had nothing to go by. A member that hears no server
+  now says so with its "unknown tenant": `TestNewLimitedAgentIsNotReadyWhileEveryServerIsDead`. One of 0.2.0 does not.
 - **Tests.** `TestAgentIsNotReadyWhileEveryServerIsDead`, `TestLimitedAgentIsNotReadyWhileEveryServerIsDead` and
   `TestUnknownTenantsMakeNoAgentReadyWhileEveryServerIsDead`.

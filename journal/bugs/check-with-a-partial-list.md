@@ -12,6 +12,6 @@ Date: 2027-01-05. Found by an independent check of another fix.
 - **Cost.** Such a client waits about 2 s once, and on streams 1 s more for each silent member that it tries. While no
   member answers checks, a client that servers answer sends them up to two more requests a second.
 - **Test.** `TestClientThatKnowsOnlyADeadMemberFindsAnotherToCheckWith`.
-- **Attacked.** By reading only. A server's key cannot answer a check, and the addresses that a server names are never
-  kept as verified. A thief that is the last server to have answered is asked each time, so its list may displace an
-  honest server's and delay a client that knows no live member. That was not tried.
+- **A thief's list** (J33), found by reading. A thief that is the last server to have answered is asked each time. By
+  answering last, it displaced every honest server's list. The client now keeps the lists of the last two servers, which
+  is three more addresses to try: `TestThiefsListOfMembersDisplacesNoHonestServers`.

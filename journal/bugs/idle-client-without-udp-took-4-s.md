@@ -9,3 +9,5 @@ Date: 2027-01-09. Found by a review of the documents against the tests.
   once.
 - **Cost.** When the store falls silent, such a client opens its streams to the members within 0.7 s, and not 1.5 s.
 - **Test.** `TestIdleClientWithoutUDPFollowsAChangeWheneverItsMemberGoes`, which now allows 3 s.
+- **That test was still too kind,** since its client polled at the very moment of the change. With the true schedule, the
+  client took up to 3.2 s. Polls now come every 2 to 2.25 s, and not 2 to 2.5 s, which is 6% more of them.

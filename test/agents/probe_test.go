@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/test/rig"
 )
 
@@ -32,9 +31,7 @@ func TestAgentIsReadyAgainThoughACallForAForbiddenTenantTimedOut(t *testing.T) {
 }
 
 func TestNewLimitedAgentIsNotReadyWhileEveryServerIsDead(t *testing.T) {
-	if knownbug.Expect(t, `the agent is ready`) {
-		return
-	}
+	rig.LongTest(t)
 	r, certificates := startWithoutProbedTenant(t)
 	rig.KillAll(r.Servers())
 	agent := r.StartAgent("--tls", certificates)
@@ -43,4 +40,6 @@ func TestNewLimitedAgentIsNotReadyWhileEveryServerIsDead(t *testing.T) {
 			t.Fatal("the agent is ready")
 		}
 	}
+	r.Restart(r.Servers()...)
+	r.Must(agent.WaitReady(rig.Deadline(t, rig.Promise)))
 }

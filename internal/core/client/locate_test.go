@@ -79,8 +79,9 @@ func TestClientAsksEveryMemberThoughRemovedOnesRefuse(t *testing.T) {
 	}
 }
 
-// idleWithoutUDP is idle, where only what goes on a stream is answered, and only by one member.
-func (s *fixture) idleWithoutUDP(d time.Duration, member ids.Address, changes uint8, members ...ids.Address) {
+// idleWithoutUDP is idle, where only what goes on a stream is answered, and only by one member. It returns the
+// time that is left until the next poll.
+func (s *fixture) idleWithoutUDP(d time.Duration, member ids.Address, changes uint8, members ...ids.Address) (untilPoll time.Duration) {
 	for end := s.at.Add(d); s.at < end; {
 		wait := s.core.Poll(s.at, 1)
 		s.flush()
@@ -90,8 +91,10 @@ func (s *fixture) idleWithoutUDP(d time.Duration, member ids.Address, changes ui
 				s.core.Receive(s.at, &reply, true)
 			}
 		}
-		s.pass(min(wait, end.Sub(s.at)))
+		untilPoll = max(wait-end.Sub(s.at), 0)
+		s.pass(wait - untilPoll)
 	}
+	return untilPoll
 }
 
 func TestIdleClientWithoutUDPFollowsAChangeThoughItsMemberIsGone(t *testing.T) {
@@ -115,12 +118,13 @@ func TestIdleClientWithoutUDPFollowsAChangeThoughItsMemberIsGone(t *testing.T) {
 }
 
 func TestIdleClientWithoutUDPFollowsAChangeWheneverItsMemberGoes(t *testing.T) {
-	for phase := time.Duration(0); phase < 2*pollInterval; phase += pollInterval / 20 {
+	for phase := time.Duration(0); phase < time.Minute; phase += 100 * ms {
 		for _, left := range []ids.Address{"b", "c", "d"} {
 			s := newFixture(t, Config{Cluster: 7, Store: []ids.Address{"a", "b", "c", "d"}})
-			s.idleWithoutUDP(5*time.Minute+phase, "a", 0, "a")
+			untilPoll := s.idleWithoutUDP(5*time.Minute+phase, "a", 0, "a")
 			s.core.Unreachable(s.at, "a")
-			s.idleWithoutUDP(3*time.Second, left, 1, "new")
+			s.pass(untilPoll)
+			s.idleWithoutUDP(3*time.Second-untilPoll, left, 1, "new")
 			if !slices.Equal(s.core.Store(), []ids.Address{"new"}) {
 				t.Errorf("at %v, with %s left, the client looks for the store at %v", phase, left, s.core.Store())
 			}
@@ -223,9 +227,6 @@ func TestClientThatWasNeverCalledDropsFormerMembersAgainAfterAnOutage(t *testing
 }
 
 func TestClientThatWasNeverCalledFollowsAliasesThoughOneIsSilent(t *testing.T) {
-	if knownbug.Expect(t, `still looks for the store at`) {
-		return
-	}
 	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c", "dead"}})
 	s.idle(time.Minute, func(to ids.Address, r wire.Request) {
 		switch {
@@ -238,5 +239,55 @@ func TestClientThatWasNeverCalledFollowsAliasesThoughOneIsSilent(t *testing.T) {
 	})
 	if !slices.Contains(s.core.Store(), "new") {
 		t.Errorf("the client still looks for the store at %v", s.core.Store())
+	}
+}
+
+// A stranger answers at three of the four addresses for a minute. The client's own cluster returns just before the first call.
+func TestFirstCallChoosesAfreshThoughAnIdleClientHasFollowedAStranger(t *testing.T) {
+	const ours, theirs = 7, 9
+	for _, want := range []ids.ClusterID{ours, theirs} { // In the second case nobody returns, and only the new member is left.
+		s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c", "own"}})
+		stranger := func(to ids.Address, r wire.Request) {
+			switch {
+			case to == "own":
+			case r.Cluster != theirs:
+				s.reply(r, wire.Reply{Verdict: wire.WrongCluster, Cluster: theirs})
+			case r.Mode == wire.Locate:
+				s.membersAt(to, theirs, 1, "new")(to, r)
+			default:
+				s.reply(r, wire.Reply{Verdict: wire.UnknownTenant, Cluster: theirs, Membership: 1})
+			}
+		}
+		s.idle(time.Minute, stranger)
+		s.call(1)
+		s.live(5*time.Second, func(to ids.Address, r wire.Request) {
+			switch {
+			case want == ours && to == "own":
+				s.reply(r, wire.Reply{Verdict: wire.Redirected, Cluster: ours, Route: routeTo(10, "own")})
+			case want == ours || to == "new":
+				stranger(to, r)
+			}
+		})
+		if s.core.Cluster() != want {
+			t.Errorf("the client has chosen cluster %d; want %d", s.core.Cluster(), want)
+		}
+	}
+}
+
+// The client knows no live member. Its last server is a thief, which takes care to answer after the honest one.
+func TestThiefsListOfMembersDisplacesNoHonestServers(t *testing.T) {
+	s := begin(t)
+	for range 5 {
+		s.pass(2 * time.Second)
+		s.take()
+		s.core.FindMembers(s.at, 1)
+		s.flush()
+		for _, send := range s.take() {
+			member := map[ids.Address]ids.Address{"standby": "live", "primary": "invented"}[send.To]
+			s.reply(send.Requests[0], wire.Reply{Verdict: wire.Redirected, Route: routeTo(1, member)})
+		}
+		if !slices.Contains(s.core.Store(), "live") {
+			t.Fatalf("the client looks for the store at %v", s.core.Store())
+		}
 	}
 }

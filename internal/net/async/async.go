@@ -74,6 +74,8 @@ type Client interface {
 	Begin(calls ...*Call)
 	// Cancel ends those of some calls that are waiting in the core, with an error that wraps why.
 	Cancel(why error, calls ...*Call)
+	// Serverless reports whether the last answer that a tenant is unknown came from a member that heard no server.
+	Serverless() bool
 }
 
 // Of returns the Client of a *tso.Client. Package tso sets it, and so keeps these types out of its public API.

@@ -37,6 +37,8 @@ type fakeClient struct {
 	kept map[*async.Call]bool
 }
 
+func (*fakeClient) Serverless() bool { return false }
+
 func (c *fakeClient) Begin(calls ...*async.Call) {
 	c.mu.Lock()
 	for _, call := range calls {
