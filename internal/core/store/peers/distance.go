@@ -66,6 +66,9 @@ func DistanceOf(roundTrip time.Duration) time.Duration {
 // Distance returns the time by which this member's round trip to a majority exceeds nearRoundTrip.
 func (t *Table) Distance() time.Duration { return t.distance }
 
+// Far reports whether word that a link has broken takes longer to travel than the break takes to show.
+func (t *Table) Far() bool { return t.distance > DirectTimeout }
+
 func (t *Table) measureDistance() time.Duration {
 	if t.Every(func(p *Peer) bool { return p.roundTrip.length <= nearRoundTrip }) {
 		return 0

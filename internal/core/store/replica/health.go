@@ -52,12 +52,19 @@ func (r *Replica) Ailing() bool {
 // needs no successor to be named and no message to reach p.
 func (r *Replica) barredFromLeading(p *peers.Peer) bool {
 	// A message can overtake the heartbeat that ends a brief stall, and to ignore it can cost an election.
-	if p.Heartbeat.Healthy && p.Heard.Within(peers.DirectTimeout+r.peers.Distance()/2+r.patience(), r.now) || !r.peers.HealthyMajority(peers.InRaft) {
+	fit := p.Heartbeat.Healthy || r.commitsFromAfar(p)
+	if fit && p.Heard.Within(peers.DirectTimeout+r.peers.Distance()/2+r.patience(), r.now) || !r.peers.HealthyMajority(peers.InRaft) {
 		return false
 	}
 	return r.peers.Count(func(q *peers.Peer) bool {
 		return r.peers.Healthy(q) && peers.InRaft(q) && r.electable(r.log.Term(), q.Heartbeat.Last)
 	}) > 0
+}
+
+// commitsFromAfar reports whether only p's links are poor, p commits all the same, and every majority is far away.
+// An election would then take seconds. With jitter, each member's links look poor in turn, so it would gain nothing.
+func (r *Replica) commitsFromAfar(p *peers.Peer) bool {
+	return r.peers.Far() && p.Heartbeat.CanCommit && p.Heartbeat.SyncTime < peers.SlowSync
 }
 
 // stalled reports whether entries have been waiting in this member's log for peers.StallLimit, with none applied.

@@ -27,9 +27,9 @@ const (
 )
 
 // linkLags reports whether much is still on its way to p, or p has lately missed this member's probes. A link with jitter often looks
-// well for a moment, so it must do so for some round trips.
+// well for a moment, so it must do so for some round trips. A far member would learn of a stall too late to prevent an election.
 func (r *Replica) linkLags(p *peers.Peer) bool {
-	return r.linkLagsNow(p) || p.Lagged.Within(settleRoundTrips*r.peers.Distance(), r.now)
+	return r.linkLagsNow(p) || p != r.peers.Self && r.peers.Far() || p.Lagged.Within(settleRoundTrips*r.peers.Distance(), r.now)
 }
 
 func (r *Replica) linkLagsNow(p *peers.Peer) bool {

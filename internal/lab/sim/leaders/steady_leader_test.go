@@ -65,3 +65,13 @@ func TestFailoverIsInTimeThoughALargeCommandMeetsALeaderWithThinLinks(t *testing
 	s.Primary(2).PowerOff()
 	s.Get(s.Clients[0], 2)
 }
+
+// Jitter reorders segments, so now and then TCP stalls on some connections. Here those are the leader's.
+func TestFarMembersKeepALeaderThatCommitsThoughItsConnectionsStall(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithLease(lease.Max))
+	s.Disturb(s.Members, s.Members, sim.Noise{Lag: 300 * sim.Milli})
+	s.Run(10 * time.Second)
+	s.Expect(s.Leader() != nil, "the store has no leader")
+	s.Disturb([]*sim.Machine{s.Leader()}, s.Members, sim.Noise{Lag: 1200 * sim.Milli, Only: onALink})
+	expectSteadyLeader(s, 10*time.Second)
+}
