@@ -10,8 +10,8 @@ import (
 
 // No process fails, and nothing is lost.
 func TestStoreKeepsItsLeaderThoughItsMembersPathsHaveJitter(t *testing.T) {
-	if !*lossy {
-		t.Skip("takes a minute, and delays packets at random; -lossy runs it")
+	if testing.Short() {
+		t.Skip("takes a minute")
 	}
 	r := start(t, shape{groups: 60, tenants: 60})
 	if r == nil {

@@ -3,7 +3,6 @@ package pdclient
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"net"
 	"os/exec"
@@ -117,14 +116,10 @@ func TestLateClientsAreServedSoonAfterALongCutHeals(t *testing.T) {
 	longCut{length: cutLength}.run(t)
 }
 
-// -verylong tests a cut that outlasts gRPC's own patience, after which callers once waited 115 s. It is off because of
-// its length. Turn it on after a change to how connections are probed or reset. See journal/bugs/healed-cut.md.
-var veryLong = flag.Bool("verylong", false, "run the test of a cut of four minutes")
-
 // By then gRPC's server has given the connections up.
 func TestLateClientsAreServedSoonAfterAVeryLongCutHeals(t *testing.T) {
-	if !*veryLong {
-		t.Skip("takes four minutes; -verylong runs it")
+	if testing.Short() {
+		t.Skip("takes four minutes")
 	}
 	longCut{length: 225 * time.Second}.run(t)
 }

@@ -21,7 +21,9 @@ import (
 // returns. That takes 3 tries here, and 100 by default. The constructor may fail, but a client that it returns must work.
 // The client is not closed, because Close panics in a broken one.
 func TestClientOutlivesAnOutageInTheMiddleOfItsConstructor(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	if knownbug.ExpectSlow(t, `the client has still not been served`) {
+		return
+	}
 	r := startIdle(t, cluster.Config{})
 	var once sync.Once
 	stop := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
@@ -61,7 +63,9 @@ func (r *rig) killOwnMember() opt.ClientOption {
 
 // The constructor asks only the member that it chose first.
 func TestClientOutlivesItsMemberInTheMiddleOfItsConstructor(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	if knownbug.ExpectSlow(t, `the client has still not been served`) {
+		return
+	}
 	r := startIdle(t, cluster.Config{})
 	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(3), r.killOwnMember())
 	if err == nil {
@@ -110,7 +114,9 @@ func TestRemovedMemberSendsNoNewClientToADeadMember(t *testing.T) {
 
 // The client looks for members every 3 s. Holding back its calls stands for a partition that outlasts the replacement.
 func TestClientOutlivesEveryMemberThatItKnew(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	if knownbug.ExpectSlow(t, `the client has still not been served`) {
+		return
+	}
 	r := startIdle(t, cluster.Config{})
 	var held atomic.Bool
 	hold := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {

@@ -11,7 +11,9 @@ import (
 )
 
 func TestConstructorWithDefaultOptionsSoonRefusesAnUnknownKeyspace(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	if knownbug.ExpectSlow(t, `the constructor returned .* after \d\d\.`) {
+		return
+	}
 	r := startIdle(t, cluster.Config{Lease: time.Second})
 	began := time.Now()
 	_, err := pd.NewClientWithAPIContext(r.within(2*promise), pd.NewAPIContextV2("999999"), r.Store(), pd.SecurityOption{})

@@ -54,6 +54,15 @@ func Expect(t *testing.T, failure string) (done bool) {
 	return true
 }
 
+// ExpectSlow is Expect for a test that `go test -short` leaves out.
+func ExpectSlow(t *testing.T, failure string) (done bool) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a long test")
+	}
+	return Expect(t, failure)
+}
+
 // OnlyOnRequest skips a test unless -knownbugs is given. It is for one that shows its bug only at times, or takes minutes.
 func OnlyOnRequest(t *testing.T) {
 	t.Helper()

@@ -44,6 +44,7 @@ func (s *suite) furtherChecks() []queue.Job {
 		s.shell("lint the outside check's builds", 2, "test/outside/run -list"),
 		fillers(s.shell("seeds full size", 1, "go run ./cmd/tso-lab sim --seed 3 --servers 60 --groups 2000 --tenants 40000 --clients 200")),
 		s.shell("seeds 1 to 2000", queue.AllCores, "go run ./cmd/tso-lab sim --seed 1 --count 2000"),
+		s.shell("seeds of thorough scenarios", queue.AllCores, "go test -count=1 ./internal/lab/sim/leaders -run Always -sim.thorough"),
 		s.models(),
 		s.plantedBugs(),
 	)

@@ -20,7 +20,7 @@ var (
 	// Turn it on for one scenario. See journal/decisions/simulator.md.
 	Tracing = flag.Bool("sim.trace", false, "print all that happens in each scenario")
 	// -sim.thorough finds what goes wrong in one run of thousands; there is no gain to measure. It is off because of its
-	// length. Turn it on after a change to claims or to restarts. See journal/bugs/late-claims.md.
+	// length. Turn it on after a change to claims or to restarts, as CI does. See journal/bugs/late-claims.md.
 	Thorough     = flag.Bool("sim.thorough", false, "also run the scenarios that take thousands of seeds")
 	ScenarioSeed = flag.Uint64("sim.seed", 1, "the seed of each scenario, which should hold under any")
 )
