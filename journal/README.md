@@ -195,6 +195,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Loosened tests, and what the judges excuse](decisions/excuses.md)
 - [Independent checks, build by build](decisions/audit.md) †
 - [The promises, checked from outside](decisions/outside-check.md) †
+- [What the outside check excuses, and what CI leaves out](decisions/strict-judges.md)
 
 ### The code and its tests
 
