@@ -1,7 +1,9 @@
 package revocation
 
 import (
+	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -192,7 +195,12 @@ func TestRevocationOutlivesEveryDiskAndEveryProcess(t *testing.T) {
 	r := &rig.Rig{Cluster: rig.StartCluster(t, rig.Secure), T: t}
 	thief := r.Steal(assert.Must(r.Certify(trust.Identity{Role: trust.Operator, Name: "thief"})))
 	r.Operate("cert revoke %s", rig.CertificateIn(thief.Dir()))
-	time.Sleep(2 * time.Second) // A server takes a new mark, and saves it, about once a second.
+	certificate := assert.Must(tls.LoadX509KeyPair(rig.CertificateIn(thief.Dir()), filepath.Join(thief.Dir(), "tls.key")))
+	key := binary.BigEndian.AppendUint64(nil, uint64(trust.KeyOf(certificate.Leaf)))
+	for _, p := range r.Servers() {
+		file := r.AwaitFile(rig.StateDirOf(p))
+		rig.Eventually(t, "a server's file has the key", func() bool { return bytes.Contains(assert.Must(os.ReadFile(file)), key) })
+	}
 	rig.WithholdRevokedFiles(r.Cluster)
 	for _, p := range r.Processes() {
 		p.Kill()

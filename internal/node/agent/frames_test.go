@@ -380,15 +380,19 @@ func TestEveryFailureOfTheClientHasItsStatus(t *testing.T) {
 // Whatever follows a hello, each whole frame gets one answer, and only a valid call gets a value.
 func FuzzSession(fuzz *testing.F) {
 	fuzz.Add(burst(3, 1), uint8(5))
+	for cut := range uint8(2) {
+		fuzz.Add(frame.Call{Kind: frame.Bounds, ID: 9}.Append(burst(1, 1)), cut)
+	}
 	fuzz.Add([]byte("POST /v1/tenants/1/timestamps HTTP/1.1\r\nHost: localhost\r\n\r\n"), uint8(255))
 	fuzz.Fuzz(func(t *testing.T, stream []byte, cut uint8) {
 		f := newFixture(t)
-		conn, want := f.open(testCluster), map[frame.Answer]int{}
+		named := cut%2 == 0 // Whether the hello names the cluster.
+		conn, want := f.open(map[bool]ids.ClusterID{true: testCluster}[named]), map[frame.Answer]int{}
 		for i := 0; i+frame.Size <= len(stream); i += frame.Size {
 			call, status := frame.ParseCall((*frame.Frame)(stream[i:]))
 			answer := frame.Answer{Kind: call.Kind, Status: status, Count: call.Count, ID: call.ID}
 			switch {
-			case status != frame.OK:
+			case status != frame.OK, call.Kind == frame.Bounds:
 			case call.Tenant >= firstKept:
 				return
 			case call.Tenant == 0:
@@ -404,7 +408,11 @@ func FuzzSession(fuzz *testing.F) {
 			}
 		}()
 		for range len(stream) / frame.Size {
-			got := frame.ParseAnswer(f.next(conn))
+			in := f.next(conn)
+			if notice := (frame.Notice{Cluster: testCluster}); !named && slices.Equal(in[:], notice.Append(nil)) {
+				named, in = true, f.next(conn)
+			}
+			got := frame.ParseAnswer(in)
 			if want[got] == 0 {
 				t.Fatalf("no frame should have got %+v", got)
 			}

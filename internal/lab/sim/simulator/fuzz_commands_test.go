@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,6 +42,7 @@ func FuzzSequencesOfCommands(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		choices := distort.New(data[:min(len(data), 2000)])
 		c := &careless{World: smallWorld(), draw: rand.New(choices)}
+		c.overhearSecrets()
 		address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: leaderAPI{World: c.World}})
 		conn := assert.Must(grpcstream.Connect(address, nil, trust.Store))
 		defer conn.Close()
@@ -74,7 +74,8 @@ func FuzzSequencesOfCommands(f *testing.F) {
 // careless draws commands that name what exists, and then distorts them.
 type careless struct {
 	*sim.World
-	draw *rand.Rand
+	draw    *rand.Rand
+	secrets map[ids.Incarnation]ids.Secret
 }
 
 func (c *careless) distort(pointer any) {
@@ -147,16 +148,20 @@ func (c *careless) propose() {
 		p.Server, p.Incarnation = sim.Pick(c.draw, p.Server, "newcomer:1"), ids.Incarnation(c.number())
 	}
 	c.distort(&p)
-	to, message := sim.Pick(c.draw, c.Members...), &msg.Message{Cluster: c.Catalog().Cluster, Proposal: &p}
-	from := p.Server
-	if p.Leave || p.Fenced != 0 || p.Passed != 0 { // Without the server's secret, only a member gets these into the log.
-		from, message = c.Members[0].Address, &msg.Message{Cluster: message.Cluster, Forward: &catalog.Command{Proposal: &p}}
-		to = cmp.Or(c.Leader(), to)
-		if to == c.Members[0] {
-			from = c.Members[1].Address
+	to, message := sim.Pick(c.draw, c.Members...), &msg.Message{Cluster: c.Catalog().Cluster, Proposal: &p, Secret: c.secrets[p.Incarnation]}
+	to.Perform(func(now clock.Instant) { to.Member().Step(now, p.Server, message) })
+}
+
+// overhearSecrets learns those of the servers, without which members would drop some kinds of proposal unread.
+func (c *careless) overhearSecrets() {
+	c.secrets = map[ids.Incarnation]ids.Secret{}
+	c.Disturb(c.Servers, c.Members, sim.Noise{Only: func(m *msg.Message) bool {
+		if m != nil && m.Secret != 0 {
+			c.secrets[m.Secret.Incarnation()] = m.Secret
 		}
-	}
-	to.Perform(func(now clock.Instant) { to.Member().Step(now, from, message) })
+		return false
+	}})
+	assert.That(c.Await(5*time.Second, func() bool { return len(c.secrets) == len(c.Servers) }), "a server has proposed nothing")
 }
 
 // look demands that `tso status` and `tso events` would still work.
