@@ -8,7 +8,7 @@ Date: 2027-01-09. Found by repeated runs of DL1's test, which CI had left out.
   that had looked well.
 - **Fix.** Members whose distance is over 200 ms always hedge, and follow a leader that commits and has a quick disk.
   Either rule alone fails the scenario.
-  With the second rule, 36 runs of 36 passed on real processes, about half of them with the first too.
+  With the second rule, 36 runs of 36 passed on real processes, 12 of them with the first too.
 - **Why order is safe.** Both rules only deliver messages that Raft could have received anyway.
 - **Cost.** Such members send Raft's small messages twice. They bear a leader with poor links until it stalls.
 - **Tests.** `TestFarMembersKeepALeaderThatCommitsThoughItsConnectionsStall`, and
