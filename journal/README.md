@@ -366,6 +366,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
 - [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
 - [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md)
+- [A member that restarted followed a wrong jump, or doubted a right one](bugs/jump-forgotten-by-a-restart.md)
 
 ### Copied memory
 

@@ -11,6 +11,7 @@ mtype = {
 	opposition,    /* The store keeps to the old time while other clocks show it, and the servers do not show the new one. */
 	own_time,      /* The old time is the store's last, and is not worked out from one member's jump. */
 	told,          /* A member that starts learns the old time from the others. */
+	told_early,    /* They tell it also while the clocks that have jumped are outvoted. */
 	wait,          /* The store follows an unopposed jump only after a wait. */
 	whole_wait,    /* The wait begins when the opposition ends, and not at the first jump. */
 	no_time,       /* The store gives no time during that wait. */
@@ -44,6 +45,7 @@ active proctype world() {
 	:: thawed -> waited = true
 	:: outvoted || !servers_jumped -> waited = (!kept(whole_wait) || !outvoted && !opposed)
 	:: !outvoted -> forgot = !kept(told); waited = false
+	:: outvoted -> forgot = !kept(told_early); jumped++ /* Its own clock has jumped meanwhile. */
 	:: atomic {
 		if
 		:: received_time = (outvoted -> OLD :

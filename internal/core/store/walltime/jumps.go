@@ -70,7 +70,7 @@ func (c *Clocks) Time(now clock.Instant) stamp.Timestamp {
 		return 0
 	}
 	old, opposed := c.judgeJump(now, median)
-	size, age := median.Past(old), now.Sub(cmp.Or(c.unopposed, now))
+	size, age := median.Past(max(old, c.logged)), now.Sub(cmp.Or(c.unopposed, now))
 	switch {
 	case opposed, size > hugeJump && age < hugeJumpWait:
 		return old
@@ -120,9 +120,15 @@ func (c *Clocks) hasReached(now clock.Instant, wall stamp.Timestamp) bool {
 	return c.highest.Wall != 0 && Surely(wall.Time().Sub((c.highest.Wall+catalog.ClockSkew).Time())) <= now.Sub(c.highest.At)
 }
 
-// OldTime returns the old time while this member doubts a jump, and otherwise zero. Heartbeats carry it.
+// hearsAJump reports whether the clock of a member that is heard has jumped ahead of the store's time.
+func (c *Clocks) hearsAJump(now clock.Instant) bool {
+	return slices.ContainsFunc(c.members, func(p *peerClock) bool { return p.course == jumped && p.latest.Extrapolate(now) != 0 })
+}
+
+// OldTime returns the old time while this member has not followed a jump, and otherwise zero. Heartbeats carry it. A jump that
+// is outvoted counts too, since a member that starts may complete its majority.
 func (c *Clocks) OldTime(now clock.Instant) stamp.Timestamp {
-	if !c.doubts {
+	if !c.doubts && !c.hearsAJump(now) {
 		return 0
 	}
 	return c.last.carriedTo(now)
@@ -141,8 +147,9 @@ func (c *Clocks) NoteOldTime(now clock.Instant, old stamp.Timestamp) {
 	}
 }
 
-// Tick notes where the store's time stands, and which clocks show it.
-func (c *Clocks) Tick(now clock.Instant) {
+// Tick notes where the store's time stands, and which clocks show it. Logged is the highest time in the store's log.
+func (c *Clocks) Tick(now clock.Instant, logged stamp.Timestamp) {
+	c.logged = logged
 	median := c.median(now)
 	if median == 0 {
 		if c.highest.Wall != 0 {

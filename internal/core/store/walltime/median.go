@@ -38,8 +38,7 @@ func disagree(least, most stamp.Timestamp) bool { return most-least > catalog.Cl
 // a third member settles the matter, so that their answers are at hand if that member is lost.
 func (c *Clocks) Disagree(now clock.Instant) bool {
 	walls := c.memberClocks(now)
-	hasJumped := slices.ContainsFunc(c.members, func(p *peerClock) bool { return p.course == jumped && p.latest.Extrapolate(now) != 0 })
-	return hasJumped || len(walls) > 0 && disagree(slices.Min(walls), slices.Max(walls))
+	return c.hearsAJump(now) || len(walls) > 0 && disagree(slices.Min(walls), slices.Max(walls))
 }
 
 // median returns the median of the members' clocks, erring early. It is zero if too few members have been heard.

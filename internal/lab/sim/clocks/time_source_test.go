@@ -148,6 +148,40 @@ func TestTimestampsFollowClocksThatJumpToTheRightTime(t *testing.T) {
 	}
 }
 
+// While one wrong clock is unheard, the rest are outvoted, and nobody has a jump to doubt.
+func TestMemberThatRestartsWhileAJumpIsOutvotedDoesNotFollowIt(t *testing.T) {
+	s := scene.NewStory(t)
+	s.Run(sim.MaxLead)
+	scene.Together(s.Members[1:]).SetWall(time.Hour)
+	s.Run(3 * time.Second)
+	for _, m := range s.Members[1:] {
+		m.Kill()
+		s.Run(5 * time.Second)
+		m.Start()
+		s.Run(5 * time.Second)
+	}
+	s.Members[0].Kill()
+	s.Run(5 * time.Second)
+	scene.Together(s.Members).SetWall(0)
+	s.Primary(2).PowerOff()
+	distance, _ := distanceAfter(s, 10*time.Second)
+	s.Expect(distance < 100*sim.Milli, "a timestamp is %v from real time", distance)
+}
+
+func TestTimestampsFollowClocksThatStartedMonthsSlowOnceThoseArePutRight(t *testing.T) {
+	s := scene.NewStory(t)
+	s.Run(sim.MaxLead)
+	members := scene.Together(s.Members)
+	members.PowerOff()
+	s.Run(time.Minute)
+	members.SetWall(-60 * sim.Day)
+	members.Start()
+	distanceAfter(s, 15*time.Second)
+	members.SetWall(0)
+	distance, _ := distanceAfter(s, 4*time.Second)
+	s.Expect(distance < sim.NearRealTime, "a timestamp is %v from real time", distance)
+}
+
 // A clock that is slow from its start sets the time of a bare majority, and one server cannot outvote it.
 func TestOneSlowClockHoldsNoTimeBackOnceItIsOutvoted(t *testing.T) {
 	s := scene.NewOddStory(t, 3)
