@@ -3,9 +3,12 @@ package members
 import (
 	"errors"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -55,6 +58,39 @@ func TestIdleClientOutlivesEveryMemberAndServerThatItKnew(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A reply names only three members, and a client under TLS needs two that are up. Chance decides which three each client has.
+func TestClientsUnderTLSOutliveAZoneAfterEveryMemberWasReplaced(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	config := rig.Secure
+	config.Members = 6
+	r, _ := startWithClient(t, config, (*rig.Rig).Dial)
+	clients := make([]*tso.Client, 40)
+	for i := range clients {
+		clients[i] = r.Dial(tso.WithCertificates(r.Credentials().Dir()))
+	}
+	serveAll := func() {
+		var calls sync.WaitGroup
+		ctx := rig.Deadline(t, rig.Promise)
+		for i, client := range clients {
+			calls.Go(func() {
+				if _, err := client.Next(ctx, 1); err != nil {
+					t.Errorf("client %d: %v", i, err)
+				}
+			})
+		}
+		calls.Wait()
+	}
+	serveAll()
+	for _, p := range r.Members() {
+		r.Must(r.ReplaceMember(rig.Deadline(t, rig.Patience), p))
+		serveAll()
+	}
+	rig.KillAll(r.Members()[:2])
+	time.Sleep(ticket.CheckLife)
+	serveAll()
 }
 
 func TestIdleClientFollowsTheMembersThoughItsLastCallWasForbidden(t *testing.T) {
