@@ -1,6 +1,6 @@
 # A busy agent stayed ready while the whole store was down
 
-Date: 2027-01-09. Found by an independent test of the agent.
+Date: 2027-01-09. Found by an independent test of the agent (CL8).
 
 - **How it showed.** Every call had failed for 20 s, and `/readyz` gave 200.
 - **Cause.** The agent took every reason that a server gave, `NoLease` too, for one tenant's trouble. Conversely, one

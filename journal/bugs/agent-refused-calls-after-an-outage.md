@@ -1,6 +1,6 @@
 # An agent refused calls as a long outage ended
 
-Date: 2027-01-09. Found by an independent test of the agent.
+Date: 2027-01-09. Found by an independent test of the agent (AA1).
 
 - **How it showed.** After all members were paused for 11 s, hundreds of waiting calls failed as `unavailable`. The rest
   were served within that second.

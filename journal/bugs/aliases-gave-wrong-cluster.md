@@ -1,6 +1,6 @@
 # With aliases and one member down, the only cluster was "another cluster"
 
-Date: 2027-01-09. Found by an independent test of the clients.
+Date: 2027-01-09. Found by an independent test of the clients (CL7).
 
 - **How it showed.** A new Go client with DNS names for the members, and deadlines of 40 ms, was never served. Its error
   was `ErrWrongCluster`. A new agent gave `wrong_cluster`, which is not retryable, for its first second.

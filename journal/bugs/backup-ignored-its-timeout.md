@@ -1,6 +1,6 @@
 # A backup waited for a disk past its timeout
 
-Date: 2027-01-09. Found by an independent test of faults that other systems have reported, at e7d5cee1.
+Date: 2027-01-09. Found by an independent test of faults that other systems have reported, at e7d5cee1 (FD4).
 
 - **How it showed.** Behind a backup that was stuck in its sync, another with `--timeout 2s` still ran after 16 s, and
   ignored SIGTERM.

@@ -1,6 +1,6 @@
 # A library's client that asked only for bounds changed cluster unawares
 
-Date: 2027-01-09. Found by an independent test of the libraries.
+Date: 2027-01-09. Found by an independent test of the libraries (CL9).
 
 - **How it showed.** A backup's client asked only for bounds. After its agent was restarted with another `--store`, it
   got `ok`, with a maximum an hour below a timestamp that had been received.

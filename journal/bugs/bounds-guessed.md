@@ -1,6 +1,6 @@
 # The store gave bounds that it did not know
 
-Date: 2027-01-09. Found by a review of the known issues, and an independent test of upgrades, at e7d5cee1.
+Date: 2027-01-09. Found by a review of the known issues, and an independent test of upgrades, at e7d5cee1 (R84, UP2).
 
 - **How it showed.** A store that had gone back gave too low a `max` if no server answered it in 0.25 s. For half a
   second after a finalize, `min` was 0.

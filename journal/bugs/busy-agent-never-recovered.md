@@ -1,6 +1,6 @@
 # A busy agent never recovered from a short cut
 
-Date: 2027-01-09. Found by an independent test of the agent.
+Date: 2027-01-09. Found by an independent test of the agent (CL11).
 
 - **How it showed.** An agent served 20,000 calls a second for 40,000 tenants, on 32 connections. After a cut of 3 s it
   served none, for as long as anyone watched.

@@ -1,6 +1,6 @@
 # A restart left a tenant both unknown and existing
 
-Date: 2027-01-09. Found by independent tests of the store and of the servers.
+Date: 2027-01-09. Found by independent tests of the store and of the servers (ST9, SV1).
 
 - **How it showed.** After a blackout during `create --above`, `tso get` denied the tenant, and `--must-be-new` found
   it.

@@ -1,6 +1,6 @@
 # A drain succeeded, and had moved nothing
 
-Date: 2027-01-09. Found by an independent test of the store.
+Date: 2027-01-09. Found by an independent test of the store (ST10).
 
 - **How it showed.** The store restarted during `tso server drain`. It printed "drained", and the server led all its
   groups.

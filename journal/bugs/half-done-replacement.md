@@ -1,6 +1,6 @@
 # A replacement that was half done removed a confirmed member, or never ended
 
-Date: 2027-01-09. Found by an independent test of the fixes to commands.
+Date: 2027-01-09. Found by an independent test of the fixes to commands (AC2, AC6).
 
 - **How it showed.** While both counted, `member add A` succeeded and `replace A E` failed as called off. The leader then
   removed `A`. And it did not finish an interrupted `replace A E --destroyed B`.

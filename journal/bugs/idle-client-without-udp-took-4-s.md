@@ -1,6 +1,6 @@
 # An idle client without UDP took 4 s to follow new members
 
-Date: 2027-01-09. Found by a review of the documents against the tests.
+Date: 2027-01-09. Found by a review of the documents against the tests (J31).
 
 - **How it showed.** The documents promise 3 s, and the test allowed 4.
 - **Cause.** A poll that was skipped, since an answer had just come, put the next off by a whole interval. Members were

@@ -1,6 +1,6 @@
 # Keeping and mending logs took a member's room, and displaced a true log
 
-Date: 2027-01-09. Found by an independent test of [the fix for lost logs](saves-into-deleted-files.md).
+Date: 2027-01-09. Found by an independent test of [the fix for lost logs](saves-into-deleted-files.md) (AS1, AS2, AS4).
 
 - **How it showed.** On a full volume, a member stopped saving after one byte of its log went bad, or after it missed a
   restart below cluster version 4. Members that started before their volumes were mounted formed an empty cluster, and

@@ -1,6 +1,7 @@
 # Commands that came at once stopped every member of the last release
 
-Date: 2027-01-09. Found by an independent test of [carried commands](../decisions/carried-commands.md), before release.
+Date: 2027-01-09. Found by an independent test of [carried commands](../decisions/carried-commands.md), before release
+(AC1).
 
 - **How it showed.** During an upgrade from 0.2.0, several creates at once made the old members panic at every start.
 - **Cause.** The leader took a field of version 4 out of an entry's first command, but not out of those that shared it.

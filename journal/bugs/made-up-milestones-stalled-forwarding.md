@@ -1,6 +1,6 @@
 # One tenant's made-up milestones stalled other tenants' forwarded calls
 
-Date: 2027-01-09. Found by an independent stress test.
+Date: 2027-01-09. Found by an independent stress test (SX1).
 
 - **How it showed.** A client that was limited to one tenant sent each server 300 requests a second, each with another
   milestone. The p99 of other tenants' HTTP calls went from 10 ms to 1.9 s, and standbys took the group from its healthy

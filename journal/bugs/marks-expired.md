@@ -1,6 +1,7 @@
 # A mark of a lost command expired
 
-Date: 2027-01-09. Found by an independent test of the store, and a review of the known issues, at e7d5cee1.
+Date: 2027-01-09. Found by an independent test of the store, and a review of the known issues, at e7d5cee1 (ST2, J4,
+J5).
 
 - **How it showed.** Servers without files used a store that had gone back. A server returned with signed proof of a
   lost advance, nothing halted, and that server gave a timestamp an hour back. With 60 servers, 5 s late was enough.

@@ -1,6 +1,6 @@
 # A server's new pod had no file, and so was no witness
 
-Date: 2027-01-09. Found by a review of the known issues.
+Date: 2027-01-09. Found by a review of the known issues (J9).
 
 - **How it showed.** By reading. Whatever brings back most members' volumes from snapshots is likely to replace every
   pod too. No server would then have had the file by which it halts such a store.

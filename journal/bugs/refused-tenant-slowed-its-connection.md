@@ -1,6 +1,6 @@
 # A tenant that was limited or deleted stopped the others on its connection
 
-Date: 2027-01-09. Found by an independent test of the libraries.
+Date: 2027-01-09. Found by an independent test of the libraries (CL2).
 
 - **How it showed.** One tenant made 30,000 calls a second through a library. Once it was limited or deleted, a quiet
   tenant of the same client got nothing.

@@ -1,6 +1,6 @@
 # A replaced cluster served on within its successor's reach
 
-Date: 2027-01-09. Found by independent tests of the operator's tools.
+Date: 2027-01-09. Found by independent tests of the operator's tools (OP8, NO4, NO5).
 
 - **How it showed.** Two clusters served one tenant for good, in one case an hour apart.
 - **Cause.** Each of three conditions could set the successor's call aside. The old log had to show an outage at the

@@ -1,6 +1,6 @@
 # A replacement of a member undid a removal, or was left half done
 
-Date: 2027-01-09. Found by independent tests of the store and of upgrades.
+Date: 2027-01-09. Found by independent tests of the store and of upgrades (ST3, ST6, UP1).
 
 - **How it showed.** A late `member replace A E` undid `member remove E`. A leader of 0.1.0 removed `A` at once. Two
   replacements by one newcomer left three members. A repeat was refused in an odd store. An `add` outlived a `remove`.

@@ -1,6 +1,6 @@
 # After small commands on large groups, a blackout lasted 19 s
 
-Date: 2027-01-09. Found by an independent test of the servers.
+Date: 2027-01-09. Found by an independent test of the servers (SV6).
 
 - **How it showed.** Five groups had 230,000 tenants each, and 12,000 more were created one by one. After a blackout,
   each member spent 11 to 15 s replaying its log, and nobody was served for 16 to 19 s.

@@ -1,6 +1,6 @@
 # A restart misjudged its witnesses' marks
 
-Date: 2027-01-09. Found by an independent test of the store, at e7d5cee1.
+Date: 2027-01-09. Found by an independent test of the store, at e7d5cee1 (ST7, ST8).
 
 - **How it showed.** Whenever a halted store's members started again, it answered for up to 90 ms, and denied a
   confirmed tenant. And a store whose old disks ended with the last command waited for an operator.

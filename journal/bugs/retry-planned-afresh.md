@@ -1,6 +1,6 @@
 # A create ran twice, and undid a confirmed delete
 
-Date: 2027-01-09. Found by independent tests of the operator's tools and of the servers.
+Date: 2027-01-09. Found by independent tests of the operator's tools and of the servers (OP5, SV4).
 
 - **How it showed.** With no fault, a fifth of the deletes that met a `create --above` were undone by it. A create that
   met a merge was refused, and had made its tenant. A retry after many other commands took its own work for another's

@@ -1,6 +1,6 @@
 # A refused revocation had revoked a key
 
-Date: 2027-01-09. Found by an independent test of the fixes to commands.
+Date: 2027-01-09. Found by an independent test of the fixes to commands (AC8).
 
 - **How it showed.** `tso cert revoke A` was refused for want of a majority, after it had revoked `A`'s new key.
 - **Cause.** The command took the newest key for the one in use.

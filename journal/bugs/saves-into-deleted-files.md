@@ -1,6 +1,6 @@
 # Members confirmed commands into deleted files
 
-Date: 2027-01-09. Found by an independent test that tried faults from other systems' public reports.
+Date: 2027-01-09. Found by an independent test that tried faults from other systems' public reports (FD1).
 
 - **How it showed.** Each member's directory was deleted in turn, while `tso status` said "All is well". Commands still
   exited 0. An orderly restart of the store then lost them, with the whole catalog.

@@ -1,6 +1,6 @@
 # A server at a member's address trapped a Go client
 
-Date: 2027-01-09. Found by an independent test of the clients.
+Date: 2027-01-09. Found by an independent test of the clients (NL4).
 
 - **How it showed.** Without TLS, a replaced member's address passed to a timestamp server. A quarter of new clients got
   nothing for 11 s, though three of their four addresses were healthy members. Calls for bounds fared the same.

@@ -1,6 +1,6 @@
 # A server never tried a failed save of its file again
 
-Date: 2027-01-09. Found by a review.
+Date: 2027-01-09. Found by a review (V6).
 
 - **How it showed.** A server's directory was mended while the store was down, and its file stayed missing. After a
   restart, that server was no witness against old disks.

@@ -1,6 +1,6 @@
 # A restore and a second init disregarded their own servers' files
 
-Date: 2027-01-09. Found by an independent review of the known issues.
+Date: 2027-01-09. Found by an independent review of the known issues (J1).
 
 - **How it showed.** A tenant was advanced by an hour after the backup, and the members' disks were lost. A restore with
   `none`, or an init, sent it back 3,580 s, though every server had the offset in its file.

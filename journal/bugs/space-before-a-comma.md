@@ -1,6 +1,6 @@
 # A space before a comma gave a command more to act on
 
-Date: 2027-01-09. Found by an independent test of the fixes to commands.
+Date: 2027-01-09. Found by an independent test of the fixes to commands (AC5).
 
 - **How it showed.** `member remove F --store A , B , C` removed `B` and `C` too.
 - **Cause.** The check of cut lists looked only for a comma at the end of the flag's value.

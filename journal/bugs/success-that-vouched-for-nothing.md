@@ -1,6 +1,6 @@
 # A create advanced another's tenant, and a delete of nothing succeeded
 
-Date: 2027-01-09. Found by a review of the documents.
+Date: 2027-01-09. Found by a review of the documents (J7, J8, J10).
 
 - **How it showed.** `create --above` with an ID in use advanced that database for good. A delete in the wrong cluster
   exited 0, and below version 3 printed a bound, so a script could start a second oracle for the tenant.

@@ -1,6 +1,6 @@
 # Two agents ran at one socket, and one deleted the other's
 
-Date: 2027-01-09. Found by an independent test of the agent.
+Date: 2027-01-09. Found by an independent test of the agent (EM2).
 
 - **How it showed.** After a kill, two agents started at once with one `--listen`, and both logged "ready". When the one
   that had lost the path was stopped, nobody could reach the other.

@@ -1,6 +1,6 @@
 # A tenant without a primary stopped the others on its connection
 
-Date: 2027-01-09. Found by an independent test of the agent.
+Date: 2027-01-09. Found by an independent test of the agent (CL10).
 
 - **How it showed.** While one group could not fail over, a healthy tenant of the same C client went 13 s at a time
   without a timestamp. On one gRPC channel its calls took 8.6 s.
