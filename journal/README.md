@@ -44,7 +44,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 - [One append-only file as the disk](decisions/disk.md)
 - [A member takes its room beforehand](decisions/room-beforehand.md)
-- [No member votes without its disk](decisions/diskless-voter.md)
+- [One member may vote without its disk](decisions/diskless-voter.md)
 - [The disk can ask for the whole log](decisions/log-from-memory.md)
 - [A member that cannot save grants to servers that register later](decisions/later-servers.md)
 - [How a member comes back](decisions/rejoining.md) †
@@ -336,6 +336,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A leader with a somewhat slow disk kept the lead](bugs/somewhat-slow-leader.md)
 - [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
 - [No tenant was called unknown while full disks left no leader](bugs/unknown-without-a-leader.md)
+- [One failed disk and a lost zone stopped every failover](bugs/failed-disk-and-lost-zone.md)
 - [Two somewhat slow disks stopped every change of members](bugs/slow-disks-stopped-changes.md)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)

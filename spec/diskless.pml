@@ -1,24 +1,30 @@
-/* A design that is NOT BUILT: see journal/decisions/diskless-voter.md. The disk of member X saves nothing, and X acknowledges
- * entries from memory. Then all members stop, X's disk may be mended, one other disk may be old, and any majority restarts the store.
- *
- * With both rules no entry is lost. But with -DOWED the model also demands what is promised today, that every majority of disks
- * which work can restart the store, and finds a counterexample. */
+/* The disk of member X saves nothing, and X acknowledges entries from memory. The log has the record that it may. Then come, in either
+ * order, an entry that raises a ceiling, and one that withdraws the record or names its savers. All members then stop, X's disk
+ * is mended, one other disk may be old, and any majority restarts the store. */
 
 mtype = {
-	record_first,  /* X acknowledges from memory only once a majority of disks have saved a record that it may. */
-	disk_left_out  /* A restart that finds the record does not count X's disk. */
+	record_first,   /* X acknowledges from memory only once a majority of disks have saved the record. */
+	written_off,    /* A restart that finds the record does not count X's disk, */
+	two_savers,     /* unless two savers are present. */
+	savers_first,   /* A leader whose log names savers counts X only for what they have all saved. */
+	stop_short      /* X acknowledges nothing from memory from the withdrawal on. */
 }
 
 #include "judge.pml"
 
 #define X 0
+#define RECORD 1
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5))
 #define majority(set) (2 * size(set) > members)
+#define holding(entry) ((saved[1] >= entry) << 1 | (saved[2] >= entry) << 2 | (saved[3] >= entry) << 3 | (saved[4] >= entry) << 4 | (saved[5] >= entry) << 5)
+#define skips(entry) ((majority(holding(RECORD)) || !kept(record_first)) && (savers || entry < change || !kept(stop_short)))
+#define counts(entry) (skips(entry) && (entry < change || !(savers & ~holding(entry)) || !kept(savers_first)))
 
 byte members;
-byte recorded, raised; /* The disks that hold the record, and the later entry that raises a ceiling. */
-byte acknowledged, present, m;
-bool went_back;
+byte raise, change; /* The places of the two entries in the log. */
+byte savers;        /* Those that the change names. With none it is a withdrawal. */
+byte saved[6];      /* The last entry on each disk. */
+byte committed, present, m;
 
 inline choose(v, least, most) {
 	v = least;
@@ -29,32 +35,36 @@ inline choose(v, least, most) {
 }
 
 active proctype store() {
-	if :: members = 4 :: members = 6 fi;
+	atomic {
+		if :: members = 4 :: members = 6 fi;
+		if :: raise = 2; change = 3 :: change = 2; raise = 3 fi;
+		if :: savers = (members == 4 -> 6 : 14) :: skip fi /* One short of a majority. The other members are all alike. */
+	};
 	do
-	:: atomic { choose(m, 1, members - 1); recorded = recorded | 1 << m; m = 0 }
-	:: atomic { choose(m, 1, members - 1); raised = raised | recorded & 1 << m; acknowledged = acknowledged | raised; m = 0 }
-	:: majority(recorded) || !kept(record_first) -> acknowledged = acknowledged | 1 << X
-	:: majority(acknowledged) && highest == 0 -> receive(1, 0)
+	:: atomic { choose(m, 1, members - 1); saved[m] = min(saved[m] + 1, 3); m = 0 }
+	:: atomic {
+		choose(m, 1, 3);
+		present = holding(m) | counts(m) << X;
+		committed = (majority(present) -> max(committed, m) : committed);
+		present = 0; m = 0
+	}
+	:: committed >= raise -> receive(1, 0); break
+	od;
+	do /* The log goes on. */
+	:: atomic { choose(m, 1, members - 1); saved[m] = 3; present = holding(3) | counts(3) << X; committed = (majority(present) -> 3 : committed); present = 0; m = 0 }
 	:: break
 	od;
-	atomic {
-		acknowledged = 0;
-		if
-		:: choose(m, 1, members - 1); went_back = true; raised = raised & ~(1 << m);
-			if :: recorded = recorded & ~(1 << m) :: skip fi; m = 0
-		:: skip
-		fi
-	};
+	atomic { choose(m, 1, members - 1); choose(present, 0, saved[m]); saved[m] = present; present = 0; m = 0 };
 	atomic {
 		choose(present, 1, (1 << members) - 1);
+		m = present & holding(change) && committed >= change; /* The restart knows that the change is committed. */
 		if
-		:: majority(present & ~((kept(disk_left_out) && present & recorded) << X)) ->
-			m = highest; receive((present & raised -> 2 : 1), m)
-		:: else ->
-#ifdef OWED
-			assert(!majority(present) || went_back);
-#endif
-			skip
+		:: m && (!savers || size(present & savers) >= 1 + kept(two_savers))
+		:: else -> present = present & ~((kept(written_off) && present & holding(RECORD)) << X)
+		fi;
+		if
+		:: majority(present) -> m = highest; receive((present & holding(raise) -> 2 : 1), m)
+		:: else
 		fi;
 		present = 0; m = 0
 	}

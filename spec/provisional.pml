@@ -7,7 +7,8 @@
 mtype = {
 	ask_others, /* A provisional member grants to no server whose dismissal one of a majority of the others has applied. */
 	pass_on,    /* It answers such a question with what it was told. */
-	own_log     /* Nor does it grant to a server whose dismissal its own log holds. */
+	own_log,    /* Nor does it grant to a server whose dismissal its own log holds, */
+	others_log  /* or, if it was diskless, the log of one of that majority. */
 };
 
 #ifndef MEMBERS
@@ -29,12 +30,14 @@ byte applied; /* Its process has applied that entry or, if it is provisional, wa
 byte acknowledged; /* It has at some time saved the first entry that is not committed. */
 byte released;     /* It has at some time released the server. */
 byte old, restored;
+byte diskless; /* At most one member, which loses its log whenever it starts. */
+byte warned;   /* That member, if it has been told since then that another has saved Dismissing. */
 
 /* One member at a time asks the others, whose answers take any time. */
 byte asker = MEMBERS, answered;
 bool told;
 
-#define granting (proven & ~applied | provisional & ~(kept(ask_others) -> applied : 0) & ~(kept(own_log) -> saved : 0))
+#define granting (proven & ~applied | provisional & ~(kept(ask_others) -> applied : 0) & ~(kept(own_log) -> saved : 0) & ~(kept(others_log) -> warned : 0))
 #define says(m) (has(applied, m) && (has(proven, m) || kept(pass_on)))
 
 inline stop_asking() { asker = MEMBERS; answered = 0; told = false }
@@ -48,7 +51,7 @@ inline member(m) {
 
 	/* It starts again, and does not know what its log has committed. One that withdraws over a full disk forgets less. */
 	:: d_step {
-		without(proven, m); without(provisional, m); without(applied, m);
+		without(proven, m); without(provisional, m); without(applied, m); saved = saved & ~(diskless & 1 << m); without(warned, m);
 		if :: asker == m -> stop_asking() :: else fi
 	}
 	:: d_step { !has(proven | provisional, m) && !restored && size(old & ~(1 << m)) < 2 -> with(old, m); without(saved, m) }
@@ -67,12 +70,16 @@ inline member(m) {
 	}
 
 	:: d_step { !has(proven | provisional, m) && asker == MEMBERS -> asker = m }
-	:: d_step { asker != MEMBERS && has(proven | provisional, m) -> with(answered, m); told = told || says(m) }
+	:: d_step {
+		asker != MEMBERS && has(proven | provisional, m) ->
+		with(answered, m); told = told || says(m); warned = warned | diskless & has(saved, m) << asker
+	}
 	:: d_step { asker == m && size(answered) >= MAJORITY -> with(provisional, m); applied = applied | told << m; stop_asking() }
 	fi
 }
 
 active proctype world() {
+	if :: diskless = 1 :: skip fi;
 	do
 	:: member(0)
 	:: member(1)

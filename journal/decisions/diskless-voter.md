@@ -1,43 +1,53 @@
-# No member votes without its disk
+# One member may vote without its disk
 
 Date: 2027-01-09
 
 - **Problem.** One disk hangs, and then a zone is lost. Four members of six are up, but only three can save, so nothing
   fails over. An independent check saw 40 of 120 tenants go unserved (D240).
-- **Choice.** D240 stays open. The one safe design that was found is modelled, and not built.
-- **Deciding result.** In [the model](../../spec/diskless.pml), the rule that makes that design safe stops all service in
-  a case that is served today.
+- **Choice.** A majority of disks records that the member may vote from memory. A restart that finds the record does not
+  count on that member's disk. The leader narrows or withdraws the record whenever it can, so that few restarts wait.
+- **Deciding result.** In that check the longest wait fell from 32.5 s, which was the end of the run, to 0.1 s.
+  [The model](../../spec/diskless.pml) loses no entry though another disk is old, so no promise of order is weaker.
 
 ## The designs
 
 Member X has the bad disk, and acknowledges entries from memory.
 
-| design | the model's result |
+| design | result |
 |---|---|
 | X does so whenever it is needed. | A duplicate, after a blackout with one old disk: `spec/check diskless record_first`. |
-| A majority of disks first records that X may. | The same: `spec/check diskless disk_left_out`. |
-| Also, a restart that finds the record does not count X's disk. | No wrong answer, in 3,641 states. |
+| A majority of disks first records that X may. | The same: `spec/check diskless written_off`. |
+| Also, a restart that finds the record does not count X's disk. | Safe. But to reboot X while the zone is down stops all service, and that used to be the cure. |
+| Also, half of the members are enough if none of them has stopped. | Not safe, by reading, if one of that half was restored from a snapshot of its memory. |
+| **Instead, the leader records the savers, or withdraws the record of a member that is gone.** | Safe, and X can be rebooted. |
 | To remove X. | Not modelled. Five members need four, as six do. |
 
-The third has a price, which `spin -DOWED -search diskless.pml` finds. A disk hangs and is recorded. A blackout follows,
-which mends that disk, and a minority stays down. A majority is now up with good disks, and must not restart: it cannot
-tell that none of them is old. Every tenant waits for another member or an operator, as in D67.
+The third was modelled first, and left unbuilt for its price. The savers are the rest of a bare majority. X's
+acknowledgement counts only for what they have all saved, so any two of them stand in for its disk.
 
-That takes one fault more than D240 does, so the trade may well be worth making. The model does not refute it.
+## The price
 
-## What the model leaves out
+- A disk fails and is recorded. A blackout follows, which mends the disk, and a minority stays down. A majority is up with
+  good disks, and must not restart, since it cannot tell that none is old. That is D241. It takes one fault more than
+  D240 did, and an operator can end the wait.
+- While there are savers, an acknowledgement that overtakes theirs is repeated at the next Raft heartbeat, 30 ms later.
+- X keeps the catalog as it was when its disk failed, beside the present one, in case its shell must write a new file.
 
-These were found by reading. Each needs a rule and a model before the design is safe.
+## What else counts on X's disk
 
-- X releases a server on an entry that it holds only in memory. If X starts again and becomes provisional, its own log no
-  longer forbids grants to that server. `provisional.pml` needs that rule beside a member that was restored from a snapshot.
-- A restart must find the record among entries that are saved and not known to be committed, and must not trust such an
-  entry that withdraws it.
-- X must stop acknowledging from memory for a new era and for a change of members, which both count on what disks hold.
-- An empty disk must not copy a log on the word of a half that includes X.
+- **A provisional member** grants to no server that its own log dismisses. If it was diskless, it takes the latest log of
+  a majority for its own: `spec/check provisional others_log`.
+- **An era** must be remembered by a majority, so X skips no save of a restart.
+- **An empty member** does not count a written-off disk toward the half or majority whose log it copies.
+- **A change of members** needs no rule. X is like a member whose disk is absent from every restart. The change only drops
+  the savers. The simulator checks this and the last two, and no model does.
 
-## The related issues
+## What stays open
 
-D35, D37, D39 and D41 also need a commit or a restart that too few disks can save. In D39 a sealed source cannot take its
-tenants back, since it cannot tell whether their carry was committed. D63 needs fewer syncs in a row, which was not tried.
-[D45 needed no commit](../bugs/unknown-without-a-leader.md), and is fixed.
+If the zone is lost first, no majority of disks can save the record, and the first row of the table applies. D39, D41, D68 and
+the rest of D37 need a second disk that saves nothing, or come before the record. D63 needs fewer syncs in a row.
+
+## Wrong guesses
+
+X was first to hold back its own steps until the savers had caught up. An entry that only X had received would then have
+blocked its vote for good. So the leader limits the acknowledgement instead.

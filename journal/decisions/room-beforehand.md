@@ -46,4 +46,4 @@ entry, against the promise. That is D240.
 
 If the disk fails while all zones are up, four others could first record that X's disk counts in no restart. That order
 could be made safe. It needs a voter without a disk in elections, reservations, reads and restarts, and a model of each.
-[A first model](diskless-voter.md) shows what it would cost.
+[That has since been built](diskless-voter.md).

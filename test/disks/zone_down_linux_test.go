@@ -87,6 +87,19 @@ func TestSlowDiskStopsNobodyThoughAZoneIsDown(t *testing.T) {
 	lose(r.Rig, "a primary", r.Primary(1))
 }
 
+func TestZoneFailsOverThoughADiskHasHung(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartFaulty(t, threeZones)
+	broken := r.Leader()
+	r.Machines[broken].HangDisk(true)
+	rig.AwaitLog(t, broken, "votes from memory")
+	r.PushGroupAhead(1)
+	server, members := zone(r.Rig, broken, 1)
+	lose(r.Rig, "a zone", append(members, server)...)
+	r.PushGroupAhead(1)
+	lose(r.Rig, "a primary", r.Primary(1))
+}
+
 func TestDiskThatTurnsReadOnlyStopsNoPrimaryThoughAZoneIsDown(t *testing.T) {
 	rig.LongTest(t)
 	r := rig.Start(t, threeZones)
@@ -109,7 +122,7 @@ func TestMemberThatStartsOnAReadOnlyDiskKeepsPrimariesServingThoughAZoneIsDown(t
 }
 
 // servesWithoutSaving has every server fail over and register anew, which a member cannot save, and then takes another zone
-// away. The zone's server goes first, since three disks of six can commit no failover: see known issue D240.
+// away. The zone's server goes first, since that member may not vote from memory yet.
 func servesWithoutSaving(r *rig.Rig, broken *cluster.Process) {
 	rig.AwaitLog(r.T, broken, "cannot save")
 	for _, p := range r.Servers() {

@@ -157,6 +157,7 @@ func episodes() []episode {
 		{name: "failover-shifts", about: "each kind of fault hits a primary, in real time", script: failoversInRealTime, noOperator: true},
 		{name: "follow-clients", about: "the balancer brings tenants that are ahead to their clients' zones, and a zone's servers die", script: tenantsGoHome, shows: followsClients, extra: localCalls, noOperator: true},
 		{name: "disk-reserved", about: "others fill every member's volume; then failovers, restarts and a blackout", script: volumesFill, shows: keepsRoom},
+		{name: "disk-then-zone", about: "one disk hangs, and then a minority of the store dies with a primary", script: diskFailsBeforeZone, dialled: true},
 		{name: "files-lost", about: "every running member's files are deleted, replaced or overwritten; then a command and a blackout", script: filesAreLost, shows: staysDone},
 		{name: "disk-overrun", about: "on volumes that others keep full, members catch up with large commands, one from a damaged log", script: catchUpOnFullVolumes, shows: keepsRoom, extraSlots: 1},
 		{name: "disk-needed", about: "a member that cannot save is needed by servers that have registered since", script: unsavingMemberIsNeeded, shows: grantsUnsaved, extra: largeRanges, storeFlags: steady, noOperator: true, dialled: true},

@@ -46,3 +46,17 @@ func tenantsGoHome(c *cluster) {
 	until(8*time.Second, allAreHome)
 	expectHome() // The balancer lets the operator's moves stand for 20 s, of which 8 are left at most.
 }
+
+// The others have 8 s to take note of the hung disk. From then on it excuses no wait.
+func diskFailsBeforeZone(c *cluster) {
+	store := c.store()
+	c.push(busyTenant)
+	c.slowDisks(time.Hour, store[0])
+	sleep(8)
+	if c.minority() > 0 {
+		c.note("the judge no longer excuses the disk of", store[:1], func(m *machine) { m.cannotSave = false })
+	}
+	c.powerOff(append([]*machine{c.primary()}, store[1:][:c.minority()]...)...)
+	hold()
+	c.powerOff(store[0])
+}

@@ -100,6 +100,9 @@ const (
 	// LostLogs makes a member tell the others that its log was deleted or changed while it ran.
 	LostLogs = Fourth
 
+	// DisklessVoters lets one member whose disk has failed vote from memory, once the catalog has a record of that.
+	DisklessVoters = Fourth
+
 	// SecretRenewals puts the incarnation's secret in each renewal, so that no thief can tell a member that it has missed nothing.
 	SecretRenewals = Fourth
 

@@ -85,6 +85,8 @@ type Ledger struct {
 	// FormerMembers are the addresses of the latest maxFormerMembers to leave the store, oldest first. See package identity.
 	FormerMembers []ids.Address `cbor:"60,keyasint,omitempty"`
 
+	Diskless Diskless `cbor:"130,keyasint,omitzero" since:"4"`
+
 	MilestoneKey ids.MilestoneKey `cbor:"61,keyasint,omitzero"` // Never sent to a server, nor put in a backup.
 
 	Trail Trail `cbor:"70,keyasint,omitzero" since:"3"` // See trail.go.
@@ -170,6 +172,8 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.restart(cmd.Restart)
 	case cmd.Boot != nil && c.Membership.Follows(cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
+	case c.AcceptsDiskless(cmd.Diskless):
+		c.Diskless = cmd.Diskless.To
 	case cmd.Dismissing != nil:
 		c.beginDismissing(cmd.Dismissing.Incarnations)
 	case cmd.Dismissed != nil:

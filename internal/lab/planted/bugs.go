@@ -94,6 +94,12 @@ var bugs = []bug{
 		"!r.blank() && disks >= r.peers.Majority()", "max(disks, r.peers.Count(r.peers.Reachable)) >= r.peers.Majority()").
 		and("core/store/replica/lifecycle.go", "&& r.blank()", "&& false"). // The member would leave Raft again at once.
 		caughtBy(simulator+"members", "TestOldDiskBesideAnEmptyOneUndoesNoConfirmedCommand"),
+	plant("a restart counts on the disk of a member that voted from memory", "core/store/replica/raft.go",
+		"r.writtenOffVoter() == nil && ", "").
+		caughtBy(simulator+"restarts", "TestOneOldDiskLosesNothingThatADisklessMemberAcknowledged"),
+	plant("a vote from memory counts for what a saver lacks", "core/store/replica/raft.go",
+		"r.limitToSavers(from, message)", "").
+		caughtBy(simulator+"restarts", "TestOneOldDiskLosesNothingThoughTheSaversAreCutOffAsTheOthersReturn"),
 	plant("a strict restart does not wait for every member", "core/store/member.go",
 		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{").
 		caughtBy(simulator+"restarts", "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),

@@ -27,6 +27,9 @@ type drive struct {
 	logged   *catalog.Catalog // What the log leads to, as of the entry loggedAt. It may be nil.
 	loggedAt ids.Position
 
+	records   []catalog.Diskless // What disklessRecords found, as of the entry recordsAt.
+	recordsAt ids.Position
+
 	slow time.Duration // Added to each sync.
 	hung bool          // Saves never finish. This also models a full disk, whose saves are retried for ever.
 	size int           // If not zero, a save never finishes if the drive would have to hold more bytes than this.

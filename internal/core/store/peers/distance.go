@@ -111,7 +111,7 @@ func (t *Table) ofUse(p *Peer) bool {
 			}
 		}
 	}
-	return p.Heartbeat.SyncTime < StallLimit && !restHave(Proven) && !restHave(hasLog)
+	return p.voteTime() < StallLimit && !restHave(Proven) && !restHave(hasLog)
 }
 
 func hasLog(p *Peer) bool { return p.Heartbeat.Last != storage.Genesis }

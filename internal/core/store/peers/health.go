@@ -86,7 +86,7 @@ func (t *Table) VotersSyncTime() time.Duration {
 	times := make([]time.Duration, 0, catalog.MaxMembers)
 	for _, p := range t.Members {
 		if t.Reachable(p) && InRaft(p) {
-			times = append(times, p.Heartbeat.SyncTime)
+			times = append(times, p.voteTime())
 		}
 	}
 	if len(times) < t.Majority() {
@@ -94,6 +94,14 @@ func (t *Table) VotersSyncTime() time.Duration {
 	}
 	slices.Sort(times)
 	return times[t.Majority()-1]
+}
+
+// voteTime returns how long p's disk delays its votes and acknowledgements.
+func (p *Peer) voteTime() time.Duration {
+	if p.Heartbeat.SkipsSaves {
+		return 0
+	}
+	return p.Heartbeat.SyncTime
 }
 
 // KeepsUp reports whether this member's disk keeps up, given how long its saves take. A slow disk keeps up unless a majority's

@@ -8,6 +8,9 @@ func (r *Replica) Compaction() (raftlog.Write, error) {
 	if r.failure != nil { // The catalog may have stopped short of the log.
 		return raftlog.Write{}, r.failure
 	}
+	if r.unsaved.onDisk != nil {
+		return raftlog.Write(*r.unsaved.onDisk), nil
+	}
 	if r.life.InRaft() && r.catalog.Applied.Revision > r.log.SnapshotRevision() {
 		return r.log.Compact(r.catalog, r.snapshotOf(r.catalog)), nil
 	}

@@ -59,9 +59,14 @@ func (r *Replica) disksHoldEveryEntry() bool {
 	return r.peers.Count(r.hasDisk) >= r.peers.Majority() && len(r.copiesInDoubt()) == 0 || r.peers.Count(notOld) >= r.peers.Quorum().Half()
 }
 
-// hasDisk reports whether p is another member in reach, whose log counts and is not empty. A member that went down while the
-// cluster formed is stale without having forgotten anything, so its log counts.
+// hasDisk is like hasLog, but leaves out a disk that is written off.
 func (r *Replica) hasDisk(p *peers.Peer) bool {
+	return r.hasLog(p) && !r.isWrittenOff(p, r.start.partnersRecords, r.hasLog)
+}
+
+// hasLog reports whether p is another member in reach, whose log counts and is not empty. A member that went down while the
+// cluster formed is stale without having forgotten anything, so its log counts.
+func (r *Replica) hasLog(p *peers.Peer) bool {
 	missedForming := p != r.peers.Self && r.agrees(p) && !r.overruled(p.Address) && r.precedesForming(p.Heartbeat.Last)
 	return (r.credible(p) || missedForming) && r.peers.Connected(p) && p.Heartbeat.Last != storage.Genesis
 }
@@ -69,6 +74,7 @@ func (r *Replica) hasDisk(p *peers.Peer) bool {
 // copyPartner saves a log as this member's own, if it holds every committed entry. If the log changes the members, other
 // majorities may have committed more since, so half of those members must have no more either.
 func (r *Replica) copyPartner(image raftlog.Image, c *catalog.Catalog) {
+	r.start.partnersRecords = disklessRecords(c, image.Entries)
 	partner, term := r.partnerToCopy()
 	last := storage.LastOf(image)
 	if partner == nil || last.Before(partner.Heartbeat.Last) || last.Before(r.latest.Updated) || r.latest.Updated.Before(c.Membership.Updated) {

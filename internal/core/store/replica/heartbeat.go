@@ -32,6 +32,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 		heartbeat.Zone = r.config.Zone
 	}
 	heartbeat.LostLog = r.log.LostLately(r.now) && r.catalog.Version >= version.LostLogs
+	heartbeat.Diskless, heartbeat.Wanted, heartbeat.SkipsSaves = r.catalog.Diskless, r.wantedDisklessChange(), r.isDiskless()
 	heartbeat.CopiedDisk = r.hasUnvouchedCopy()
 	heartbeat.Provisional = r.IsProvisional()
 	heartbeat.SinceStart, heartbeat.SinceGrantsEnded = r.config.Grants.SinceGrants(r.standing())

@@ -65,7 +65,7 @@ func (r *Replica) commitsNeedHedgesTo(p *peers.Peer) bool {
 	keepsUp := func(q *peers.Peer) bool {
 		return r.peers.Voter(q) && !q.Heartbeat.DiskInDoubt && !r.linkLags(q)
 	}
-	return !p.Heartbeat.DiskInDoubt && r.peers.Count(keepsUp) < r.peers.Majority()
+	return (!p.Heartbeat.DiskInDoubt || p.Heartbeat.SkipsSaves) && r.peers.Count(keepsUp) < r.peers.Majority()
 }
 
 func (r *Replica) wrap(message *pb.Message) *msg.Message {

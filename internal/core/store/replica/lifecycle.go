@@ -28,8 +28,10 @@ type start struct {
 	stuck stuck
 	era   ids.Era // The era of the restart that this member began, or zero if it began none.
 
-	room        room
-	provisional provisional
+	room            room
+	provisional     provisional
+	diskless        disklessRequest
+	partnersRecords []catalog.Diskless // Those in the latest log that this member was sent while its own disk was empty.
 
 	warned    clock.Instant // When a problem with a log was last logged.
 	explained clock.Instant // When warnIfWaiting last logged.

@@ -89,15 +89,27 @@ func (r *Replica) TakeWrites() (writes []raftlog.Write) {
 	if !r.log.HasBatch() {
 		return nil
 	}
+	if r.unsaved.onDisk != nil {
+		r.unsaved.onDisk = nil
+		return r.log.TakeBatch(r.now, []raftlog.Write{raftlog.Write(r.Image())})
+	}
+	return r.log.TakeBatch(r.now, r.compactIfDue())
+}
+
+// compactIfDue compacts the log in memory if it has grown enough, and then returns the write that does the same on the disk.
+func (r *Replica) compactIfDue() (writes []raftlog.Write) {
 	due := r.log.Outgrows(0) || r.log.SlowToReplay()
 	if due && r.life.InRaft() && r.catalog.Applied.Revision > r.log.SnapshotRevision() {
 		writes = append(writes, r.log.Compact(r.catalog, r.snapshotOf(r.catalog)))
 	}
-	return r.log.TakeBatch(r.now, writes)
+	return writes
 }
 
 // Saved says that the last batch from TakeWrites is on the disk.
-func (r *Replica) Saved() { r.log.Saved(r.now) }
+func (r *Replica) Saved() {
+	r.log.Saved(r.now)
+	r.noteDiskWorks()
+}
 
 // load makes an image this member's log. The catalog c must be the result of storage.Replay on that image.
 func (r *Replica) load(image raftlog.Image, c *catalog.Catalog) {

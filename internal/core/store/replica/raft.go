@@ -111,7 +111,7 @@ func (r *Replica) tickRaft() {
 	myTurn := r.takeTurn(timeout)
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
 	yields := r.diskLags() && r.role.quietSince.Within(peers.StallLimit, r.now)
-	if myTurn && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
+	if myTurn && r.writtenOffVoter() == nil && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
 		_ = r.node.Campaign()
 	}
 }
@@ -157,6 +157,8 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 		if r.barredFromLeading(from) || !r.electable(message.GetTerm(), last) {
 			return
 		}
+	case pb.MsgAppResp:
+		r.limitToSavers(from, message)
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
 		if r.barredFromLeading(from) {
 			return

@@ -25,6 +25,8 @@ func (r *Replica) Ready() error {
 			"If none is left, and no disk in reach is an old copy, run `tso member overrule %s`", r.peers.Self.Address)
 	case !r.Serving() && len(r.peers.Committing()) == 0 && len(r.Witnesses()) > 0:
 		return fmt.Errorf("the store waits, because it lacks what running processes remember: %s", report.Abridge(r.Witnesses()))
+	case r.writtenOffError() != nil:
+		return r.writtenOffError()
 	case !r.Serving() && r.awaitedError() != nil:
 		return r.awaitedError()
 	case r.forming() && r.oddStoreRefusal() != nil:

@@ -91,6 +91,7 @@ type Replica struct {
 	outsiders       map[ids.Address]clock.Instant // When each process that is not a peer last sent a heartbeat.
 
 	diskTests   diskTests     // See room.go.
+	unsaved     unsaved       // See diskless.go.
 	hearsay     hearsay       // See witnesses.go.
 	deliveredBy clock.Instant // See Published.
 }
@@ -210,6 +211,7 @@ func (r *Replica) Tick(judge Judge) {
 	r.tickHearsay()
 	r.tickJoin()
 	r.tickRoom()
+	r.tickDiskless()
 	r.tickProvisional()
 	r.tickRestart()
 	r.tickRaft()

@@ -24,7 +24,7 @@ func (r *Replica) Settle() {
 			r.withdraw(life.FormedTooLate)
 		case r.life.InRaft() && r.node.HasReady():
 			r.handle(r.node.Ready())
-		case !r.log.RunStep():
+		case !r.runStep():
 			return
 		}
 	}
@@ -82,6 +82,9 @@ func (r *Replica) deliver(messages []*pb.Message) {
 			}
 			if message.GetType() == pb.MsgAppResp && ids.EraOf(message.GetTerm()) < ids.EraOf(r.log.Term()) {
 				continue // The save has ended since this member entered a restart, which may have gone ahead without the entries.
+			}
+			if message.GetType() == pb.MsgAppResp && r.unsaved.some {
+				message.Context = []byte(fromMemory)
 			}
 			if message.GetType() == pb.MsgSnap {
 				r.sendSnapshot(p, message)

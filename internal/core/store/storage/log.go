@@ -65,6 +65,7 @@ type Log struct {
 	last  ids.Position        // The position of the latest entry, saved or not.
 
 	queued, saving []step // The steps that wait for the next batch, and the batch being saved.
+	busy           bool   // A batch is being saved, even if all its steps have been skipped.
 	savingSince    clock.Instant
 	saveTime       time.Duration // How long the last batch took to save.
 	slowSince      clock.Instant // When the present run of saves began that each took lastingSync, or zero.

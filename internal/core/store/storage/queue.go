@@ -2,7 +2,10 @@ package storage
 
 import (
 	"cmp"
+	"slices"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -14,12 +17,12 @@ type step struct {
 	then  func()
 }
 
-// Idle reports whether nothing is queued or being saved.
+// Idle reports whether no step waits for the disk.
 func (l *Log) Idle() bool { return len(l.queued)+len(l.saving) == 0 }
 
 // SyncTime is how long the last batch took to save, or the present one has taken if that is longer.
 func (l *Log) SyncTime(now clock.Instant) time.Duration {
-	if len(l.saving) == 0 {
+	if !l.busy {
 		return l.saveTime
 	}
 	return max(l.saveTime, now.Sub(l.savingSince))
@@ -38,7 +41,7 @@ func (l *Log) Enqueue(w *raftlog.Write, then func()) {
 }
 
 // Saving reports whether the shell is saving a batch.
-func (l *Log) Saving() bool { return len(l.saving) > 0 }
+func (l *Log) Saving() bool { return l.busy }
 
 // SavingFor reports whether the shell has been saving one batch for at least so long.
 func (l *Log) SavingFor(d time.Duration, now clock.Instant) bool {
@@ -85,6 +88,7 @@ func (l *Log) batchSteps() (steps int) {
 func (l *Log) TakeBatch(now clock.Instant, writes []raftlog.Write) []raftlog.Write {
 	steps := l.batchSteps()
 	l.saving, l.queued, l.savingSince = l.queued[:steps], append([]step(nil), l.queued[steps:]...), now
+	l.busy = true
 	for _, s := range l.saving {
 		if s.write != nil {
 			writes = append(writes, *s.write)
@@ -96,7 +100,7 @@ func (l *Log) TakeBatch(now clock.Instant, writes []raftlog.Write) []raftlog.Wri
 // Saved says that the batch is on the disk, and runs all that waited for it.
 func (l *Log) Saved(now clock.Instant) {
 	saved := l.saving
-	l.saving, l.saveTime = nil, now.Sub(l.savingSince)
+	l.saving, l.busy, l.saveTime = nil, false, now.Sub(l.savingSince)
 	l.slowSince = cmp.Or(l.slowSince, l.savingSince)
 	if l.saveTime < lastingSync {
 		l.slowSince = 0
@@ -115,6 +119,37 @@ func (l *Log) RunStep() bool {
 	l.queued = l.queued[1:]
 	then()
 	return true
+}
+
+// nextSteps returns the list that has the next step.
+func (l *Log) nextSteps() *[]step {
+	if len(l.saving) > 0 {
+		return &l.saving
+	}
+	return &l.queued
+}
+
+// NextWrite returns what the next step saves, which may be nothing. The log must not be Idle.
+func (l *Log) NextWrite() raftlog.Write {
+	return *cmp.Or((*l.nextSteps())[0].write, new(raftlog.Write))
+}
+
+// Skip runs the next step as if its write were saved. The caller must begin the next batch with the whole log.
+func (l *Log) Skip() {
+	steps := l.nextSteps()
+	then := (*steps)[0].then
+	*steps = (*steps)[1:]
+	then()
+}
+
+// Waiting returns the entries that are queued or being saved.
+func (l *Log) Waiting() (entries []*pb.Entry) {
+	for _, s := range slices.Concat(l.saving, l.queued) {
+		if s.write != nil {
+			entries = append(entries, s.write.Entries...)
+		}
+	}
+	return entries
 }
 
 // NoteLoss says that the disk has lost what was saved, and is saving it again.

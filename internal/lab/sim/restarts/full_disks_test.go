@@ -138,7 +138,15 @@ func TestRestartStopsNoServiceThoughASecondDiskHangsInTheMiddleOfIt(t *testing.T
 	if knownbug.Expect(t, `was not served within 10 s`) {
 		return
 	}
-	s := scene.NewStory(t)
+	restartMemberBetweenTwoHangs(scene.NewStory(t, beforeDisklessVoters))
+}
+
+// The first member votes from memory, so the one that starts can join, and the store need not restart.
+func TestMemberThatStartsBetweenTheFailuresOfTwoDisksStopsNoService(t *testing.T) {
+	restartMemberBetweenTwoHangs(scene.NewStory(t))
+}
+
+func restartMemberBetweenTwoHangs(s scene.Story) {
 	second := s.Followers()[2]
 	s.B.HangDisk()
 	s.Run(5 * time.Second)

@@ -572,7 +572,7 @@ func TestMomentOfRoomOnAProvisionalMembersDiskStopsNoService(t *testing.T) {
 
 // The member that hears no server suspects none, so the dismissal needs the word of the one that is provisional.
 func TestDeadPrimaryIsReplacedThoughOneMemberIsProvisionalAndAnotherHearsNoServer(t *testing.T) {
-	s := scene.NewStory(t)
+	s := scene.NewStory(t, beforeDisklessVoters)
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
 	startInTurn(s.Scenario, s.B)
@@ -654,7 +654,7 @@ func TestProvisionalMembersGrantsCountForLaterServersThatAreCutOffFromAnother(t 
 	if knownbug.Expect(t, `was not served within 10 s`) {
 		return
 	}
-	s := scene.NewStory(t)
+	s := scene.NewStory(t, beforeDisklessVoters)
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
 	startInTurn(s.Scenario, s.B)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -31,9 +30,6 @@ func TestPrimariesServeThoughAZoneIsDownAndADiskSavesNothing(t *testing.T) {
 }
 
 func TestFailoverIsInTimeThoughAZoneIsDownAndADiskSavesNothing(t *testing.T) {
-	if knownbug.Expect(t, `tenant 2 was not served within 10 s`) {
-		return
-	}
 	s := withThreeDisksOfSix(t)
 	s.Primary(2).Kill()
 	s.ExpectServed(s.Clients[0], 2)
