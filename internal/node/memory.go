@@ -153,18 +153,18 @@ func holds(path string, memory server.Memory) bool {
 }
 
 // keep saves each new Memory until ctx ends. It saves one again if that failed, or if its file has been lost since.
-func (f memoryFiles) keep(ctx context.Context, current func() server.Memory) {
+// It tells next of the last mark that it has tried to save. Next waits until it is time to look again.
+func (f memoryFiles) keep(ctx context.Context, next func(tried catalog.Mark) server.Memory) {
 	var tried server.Memory
 	var lastPath string // Empty after a failure.
-	for ticks := time.Tick(server.SaveInterval); ctx.Err() == nil; <-ticks {
-		memory := current()
+	for memory := next(tried.Mark); ctx.Err() == nil; memory = next(tried.Mark) {
 		saved := memory.Mark == tried.Mark && memory.Offset == tried.Offset && holds(lastPath, tried)
 		if saved || memory.Mark == (catalog.Mark{}) {
 			continue
 		}
 		path, err := f.save(memory)
 		switch {
-		case path == lastPath && tried.Mark != catalog.Mark{}:
+		case len(f.dirs) == 0, path == lastPath && tried.Mark != catalog.Mark{}:
 		case err != nil:
 			f.log.Warn("cannot save what this server remembers of its cluster; serving all the same. Give --data a directory that it can write", "error", err)
 		default:

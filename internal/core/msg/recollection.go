@@ -31,3 +31,7 @@ type Advanced struct {
 	Tenant ids.TenantID
 	Offset stamp.Timestamp
 }
+
+// SavedMark is the Query of a MarkAnswer that nobody has asked for, and which says that the server has saved that mark. A member's
+// own tokens are odd, so an older member ignores it.
+const SavedMark = 2

@@ -14,6 +14,9 @@ func (s *Server) noteOffsets(d *catalog.Delta) {
 	s.memory.Offset = max(s.memory.Offset, s.view.LeastOffset, s.view.HighestArchived)
 	for _, record := range d.Offsets {
 		s.memory.Offset = max(s.memory.Offset, record.InUse)
+		if record.Announced != 0 {
+			s.marks.announced = d.Position
+		}
 	}
 	s.noteAdvances(d)
 }

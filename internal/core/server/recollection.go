@@ -27,7 +27,7 @@ func (s *Server) noteAdvances(d *catalog.Delta) {
 	}
 	var undated, latest []msg.Advanced
 	for tenant, record := range d.Offsets {
-		switch a := (msg.Advanced{Tenant: tenant, Offset: record.InUse}); {
+		switch a := (msg.Advanced{Tenant: tenant, Offset: max(record.InUse, record.Announced)}); {
 		case a.Offset <= max(known[tenant], m.LeastOffset):
 		case d.Whole && known[tenant] == 0:
 			undated = append(undated, a)
@@ -76,5 +76,8 @@ func (s *Server) tellOtherStore(to ids.Address, its ids.ClusterID) {
 }
 
 func (m Memory) recollection() *msg.Recollection {
+	for _, a := range m.Advanced {
+		m.Offset = max(m.Offset, a.Offset) // It may only have been announced when the file was saved.
+	}
 	return &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced, RevokedKeys: m.RevokedKeys}
 }

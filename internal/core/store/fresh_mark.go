@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -69,7 +70,10 @@ func (m *Member) tickMarkQuery() {
 	}
 }
 
-func (m *Member) handleMarkAnswer(answer *msg.MarkAnswer) {
+func (m *Member) handleMarkAnswer(from ids.Address, answer *msg.MarkAnswer) {
+	if answer.Query == msg.SavedMark {
+		m.handleSavedMark(from, answer.Mark.Position)
+	}
 	if answer.Query == m.markQuery.token && m.catalog.Signed(answer.Mark) {
 		m.closeMarkQuery(answer.Mark)
 	}

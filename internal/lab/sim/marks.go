@@ -15,13 +15,23 @@ import (
 type memoryFile struct {
 	saved   server.Memory
 	written time.Duration
+	hung    bool
 }
 
 func (m *Machine) saveMemory(s *server.Server) {
-	if now := m.World.now; m.World.Setup.Files && now-m.file.written >= server.SaveInterval && s.Memory().Mark != (catalog.Mark{}) {
-		m.file = memoryFile{s.Memory(), now}
+	now, due := m.World.now, m.World.now-m.file.written >= server.SaveInterval || s.SaveIsAwaited()
+	if !due || m.file.hung || s.Memory().Mark == (catalog.Mark{}) {
+		return
 	}
+	if m.World.Setup.Files {
+		m.file.saved = s.Memory()
+	}
+	m.file.written = now
+	s.NoteSaved(s.Memory().Mark)
 }
+
+// HangFile makes a server's saves hang for good.
+func (m *Machine) HangFile() { m.file.hung = true }
 
 // LoseFile makes a server that has stopped forget its cluster.
 func (m *Machine) LoseFile() { m.file = memoryFile{} }
