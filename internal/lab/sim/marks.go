@@ -36,13 +36,13 @@ func (m *Machine) HangFile() { m.file.hung = true }
 // LoseFile makes a server that has stopped forget its cluster.
 func (m *Machine) LoseFile() { m.file = memoryFile{} }
 
-// judgeHalt fails the run if a member tells the others of a loss, though no store can have lost a committed entry.
+// judgeHalt fails the run if a member tells the others of a loss, unless old disks have cost the store that very entry.
 func (p *Member) judgeHalt() {
 	w, j := p.machine.World, &p.machine.World.Judge
 	for _, out := range p.Outbox.Messages {
 		switch loss := out.Message.Loss; {
 		case loss == nil:
-		case j.lossy.Term == 0 && !j.Lineage.SecondStore && !w.severalRestored() && !j.Lineage.electedWithout(loss.Mark.Position):
+		case !j.Lineage.SecondStore && !w.severalRestored() && !w.hasLost(loss.Mark.Position, loss.Mark.Position.Revision):
 			w.Failf("false halt: %v says that the store lacks %v, which %s remembers", p.machine, loss.Mark.Position, loss.Witness)
 		case w.onLoss != nil:
 			w.onLoss(p, loss)
@@ -50,21 +50,23 @@ func (p *Member) judgeHalt() {
 	}
 }
 
-// electedWithout reports whether a log that lacks a committed entry has won a later term. No log that has the entry can win after
-// that, so it is lost, though the winner may have committed nothing. The next commit is judged for that loss.
-func (l *lineage) electedWithout(entry ids.Position) bool {
+// hasLost reports whether old disks have cost the store the entry at some revision of a committed log. That is so once a log without
+// the entry has won a later term, though the winner may have committed nothing: Raft then prefers the winner's log.
+func (w *World) hasLost(committed ids.Position, revision ids.Revision) bool {
+	l := &w.Judge.Lineage
 	for term, log := range l.bases {
-		if term > entry.Term && !l.Holds(log, entry) {
-			return true
+		if term > committed.Term && l.shared(log, committed).Revision < revision {
+			return w.Judge.lossy.Term != 0 || w.mayLose()
 		}
 	}
 	return false
 }
 
-// acceptLoss is the operator of a random run, who overrules a witness at once if the real store has lost its entry.
+// acceptLoss is the operator of a random run, who overrules a witness at once if the real store has lost a command. A store that
+// has lost only other entries must go on by itself.
 func (r *SeededRun) acceptLoss(p *Member, loss *msg.Loss) {
-	l := &r.Judge.Lineage
-	if l.Holds(r.Judge.seen.applied, loss.Mark.Position) && !l.electedWithout(loss.Mark.Position) {
+	l, mark := &r.Judge.Lineage, loss.Mark
+	if l.shared(r.Judge.seen.applied, mark.Position).Revision >= mark.Command.Revision && !r.hasLost(mark.Position, mark.Command.Revision) {
 		return
 	}
 	if witness := r.At[loss.Witness]; !slices.Contains(l.Overruled, witness) {
