@@ -150,7 +150,8 @@ func TestADrillsDescendantLeavesProductionAlone(t *testing.T) {
 	l.backUp()
 	live, descendant := l.newClusterElsewhere(), l.newCluster()
 	live.restores(stopped("none"), l.files[0])
-	descendant.restores(stopped("none"), l.files[1])
+	descendant.refuses(stopped("none"), l.files[1], "the backup of a drill")
+	descendant.restores(Request{Stopped: true, AdvancedTo: []string{"none"}, Overrule: true}, l.files[1])
 	if descendant.calls(live) || descendant.halts(live) {
 		t.Error("it tells production to halt")
 	}

@@ -246,7 +246,9 @@ func TestAnAdvanceIsCoveredThoughTheBackupIsOfARestoreThatMissedIt(t *testing.T)
 			l.backUp()
 		}
 		last := l.newCluster()
-		last.restores(stopped("2=%d", target), l.files[2])
+		request := stopped("2=%d", target)
+		request.Overrule = first.Drill
+		last.restores(request, l.files[2])
 		if offset, _ := last.OffsetOf(2); offset < target-advanced {
 			t.Errorf("after %+v, the tenant's offset is %d s too small", first, (target-advanced-offset)/stamp.Second)
 		}
