@@ -52,6 +52,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Whom a starting member believes](decisions/witnesses.md)
 - [Servers halt a store that has gone back](decisions/marks.md) †
 - [Whether one history contains another](decisions/histories.md)
+- [Which wrong answers after a loss no design can prevent](decisions/limits-of-recovery.md)
 - [Changing the members](decisions/members.md) †
 - [Four or six members](decisions/four-members.md) †
 - [An odd store has a vacant seat](decisions/vacant-seat.md)
@@ -269,6 +270,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Old copies of directories were trusted if no server had its file](bugs/copies-without-a-witness.md) (**limit** in part)
 - [An old copy passed for the original if it was put back over it](bugs/copy-over-its-original.md)
 - [A server that had been down vouched for old copies](bugs/stale-server-vouched-for-copies.md)
+- [An advance was confirmed before any server had saved it](bugs/advance-was-in-no-file.md)
 - [Removing a member declared its disk destroyed](bugs/removal-assumed-a-disk-destroyed.md)
 - [A restart counted members whose logs it had not compared](bugs/restart-compared-too-little.md)
 - [A late call for votes added up two forgotten votes](bugs/vote-from-an-earlier-life.md)
@@ -416,6 +418,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore went ahead beside a cluster that 0.2.0 had restored](bugs/restore-missed-a-released-cluster.md) (**limit** in part)
 - [A restore did not look at a site that its backup had forgotten](bugs/restore-skipped-a-forgotten-site.md)
 - [A repeated restore took an old receipt for another restore](bugs/repeated-restore-saw-another.md)
+- [The restore of a drill's backup left the live cluster free to return](bugs/drills-backup-restored-for-real.md)
+- [A replaced store served on if only a minority heard its successor](bugs/minority-heard-the-successor.md)
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
 - [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)

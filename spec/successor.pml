@@ -20,6 +20,7 @@ mtype = {
 	real,        /* A store halts for a real restore, whatever its log shows. */
 	sibling,     /* A cluster that was itself restored is also replaced by a later restore of the same file. */
 	ancestry,    /* A call names all the caller's ancestors, and a cluster knows the first of its own. */
+	relay,       /* A member passes the calls on to those that they do not reach. */
 	two_members, /* It takes two members to halt a store. */
 	named,       /* A call counts only against the clusters that it names, and their descendants. */
 	quiet_drill  /* A drill is no witness. */
@@ -37,6 +38,7 @@ bool servedInWait;
 bool calling; /* The successor's members call the old cluster. */
 bool sameFile; /* The old cluster was restored from the file too, which therefore does not name it. */
 bool otherGeneration; /* The backup has the old cluster's addresses under the name of its child, or of its grandparent. */
+bool fewHear; /* The calls reach only a minority of the old members. */
 bool showsOutage; /* The old cluster's log does. */
 bool other_cluster_halted;
 
@@ -54,6 +56,7 @@ end:
 	:: d_step { !up && restore == RESTORED -> start(false) }
 	:: d_step { up -> up = false }
 	:: d_step { restore == NONE -> sameFile = true }
+	:: d_step { restore == NONE -> fewHear = true }
 	:: d_step { restore == NONE -> otherGeneration = true }
 	:: d_step { !up && restore == WAITING -> showsOutage = true }
 	:: d_step { up && halted -> inReach = false }
@@ -72,7 +75,8 @@ end:
 		if
 		:: restore == WAITING && up && kept(watch) -> restore = NONE
 		:: calling && up && inReach ->
-			halted = halted || (showsOutage || kept(real)) && (!sameFile || kept(sibling)) && (!otherGeneration || kept(ancestry));
+			halted = halted || (showsOutage || kept(real)) && (!sameFile || kept(sibling)) && (!otherGeneration || kept(ancestry)) &&
+				(!fewHear || kept(relay));
 			calling = kept(repeat)
 		:: else -> halted = halted && kept(latch)
 		fi;

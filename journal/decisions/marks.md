@@ -108,7 +108,7 @@ These were reasoned, and not built. [Telling a copy from its original](../bugs/c
 - **Confirm a command only once a server has synced its mark.** A command must succeed with no server running, as the
   revocation of the last one's key must, and a server need not be able to write its file. So the wait would need a limit,
   and would guarantee nothing. With a limit it would close most of the last 0.2 s, and add that much to each command. That
-  is still worth a try for advances, which are rare.
+  [has since been built](../bugs/advance-was-in-no-file.md) for advances, which are rare.
 - **Wait for a server with a mark after every blackout.** That would cover snapshots of volumes too. But a store that is
   whole, and whose servers have lost their files, sees the same, and owes service.
 - **Spare the needless copy of a log below cluster version 4.** The catalog then records only its latest restart. Take a

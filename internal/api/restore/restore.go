@@ -146,6 +146,10 @@ func (r Request) stated(b *catalog.Backup) (Advances, error) {
 	if !r.Stopped && !r.Drill || strings.Join(r.AdvancedTo, "") == "" {
 		return Advances{}, fmt.Errorf(assumptions, backup.ContentsOf(b), b.Peers, dateOf(b.CompleteUntil()), catalog.RestoreSlack/stamp.Second)
 	}
+	if b.RestoredFrom.IsDrill() && !r.Drill && !r.Overrule {
+		return Advances{}, fmt.Errorf("nothing was restored. This is the backup of a drill, so its restore would neither look for cluster %s nor halt it\n"+
+			"restore that cluster's own backup; if there is none, destroy its members' disks and give --overrule", b.RestoredFrom.Cluster.Hex())
+	}
 	given, err := parseAdvances(r.AdvancedTo)
 	if err != nil {
 		return given, err

@@ -149,10 +149,11 @@ func (id BackupID) Replaced() ids.ClusterID {
 	return id.Cluster
 }
 
+// IsDrill reports whether the backup was detached.
+func (id BackupID) IsDrill() bool { return id.Cluster != 0 && id.Replaced() == 0 }
+
 // IsDrill reports whether the cluster began with the restore of a detached backup. It then repeats another's timestamps.
-func (c *Catalog) IsDrill() bool {
-	return c.RestoredFrom.Cluster != 0 && c.RestoredFrom.Replaced() == 0
-}
+func (c *Catalog) IsDrill() bool { return c.RestoredFrom.IsDrill() }
 
 // markDrill brings the view's Drill up to date.
 func (c *Catalog) markDrill() { c.Drill = c.IsDrill() && c.Version >= version.Fourth }

@@ -20,8 +20,16 @@ import (
 // for the call to connect and arrive.
 const SupersedeInterval = listenTime / 2
 
-// Supersede takes in a call from a member of a restored cluster.
+// Supersede takes in a call from a member of a restored cluster. Once enough of them call, it passes their calls on, since they
+// may reach no other member.
 func (r *Replica) Supersede(call witness.Succession) {
+	r.hearSuccessor(call)
+	if r.hearsay.ReplacedBy() != "" {
+		r.tellOthers(&msg.Message{Succession: new(msg.Succession(call))})
+	}
+}
+
+func (r *Replica) hearSuccessor(call witness.Succession) {
 	if r.hearsay.Supersede(r.now, call, r.Cluster(), r.catalog) {
 		r.tickBy(r.now)
 	}
@@ -85,12 +93,15 @@ func (r *Replica) tickProofs() {
 }
 
 func (r *Replica) shareLoss(loss *msg.Loss) {
-	if !r.hearsay.shared.TryReset(joinInterval, r.now) {
-		return
+	if r.hearsay.shared.TryReset(joinInterval, r.now) {
+		r.tellOthers(&msg.Message{Loss: loss})
 	}
+}
+
+func (r *Replica) tellOthers(message *msg.Message) {
 	for _, other := range r.peers.All {
 		if other != r.peers.Self {
-			r.sendPeer(other, &msg.Message{Loss: loss})
+			r.sendPeer(other, new(*message))
 		}
 	}
 }

@@ -186,6 +186,8 @@ func (r *Replica) stepPeer(p *peers.Peer, message *msg.Message) (work Work) {
 		r.handleReadReply(p, message.ReadReply)
 	case message.Loss != nil:
 		r.handleLoss(*message.Loss)
+	case message.Succession != nil:
+		r.hearSuccessor(witness.Succession(*message.Succession))
 	case message.Join != nil:
 		work.Forward = r.handleJoin(p, message.Join)
 	case message.JoinReply != nil:

@@ -7,8 +7,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // An operator who restores a backup vouches that its cluster has stopped for good, but machines start by themselves when their
@@ -21,14 +21,7 @@ import (
 const enoughSuccessors = 2
 
 // Succession is what a member of a restored cluster says in such a call.
-type Succession struct {
-	From                ids.Address
-	Replaced, Successor ids.ClusterID
-	Stopped             stamp.Timestamp  // By when the replaced cluster had stopped, if the operator was right.
-	Restored            stamp.Timestamp  // When the caller's cluster was restored, by its own clocks. Zero before release 0.3.0.
-	Real                bool             // The caller vouches that its cluster is no rehearsal.
-	Ancestry            catalog.Ancestry // Of the caller's cluster. Empty before release 0.3.0.
-}
+type Succession msg.Succession
 
 // replaces reports whether the caller has taken a cluster's place: it descends from that cluster, or they share an ancestor and
 // the caller was restored later. Stopped cannot order two restores, since under --old-clocks-ahead an operator has typed it.

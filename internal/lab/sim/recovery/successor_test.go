@@ -56,6 +56,18 @@ func TestReplacedStoreServesNothingThoughItsSuccessorIsFar(t *testing.T) {
 	}
 }
 
+func TestReplacedStoreHaltsThoughOnlyOneMemberHearsItsSuccessor(t *testing.T) {
+	inFourAndSix(t, func(s scene.Story) {
+		reached := s.Follower()
+		for _, from := range []ids.Address{"successor:1", "successor:2", "successor:1", "successor:2"} {
+			call := store.Succession{From: from, Replaced: s.Catalog().Cluster, Successor: 1, Real: true}
+			reached.Perform(func(now clock.Instant) { reached.Member().Supersede(now, call) })
+			s.Run(store.SupersedeInterval / 2)
+		}
+		expectHalted(s, "was restored in place of this one")
+	})
+}
+
 // Until a call arrives, the store sees just what it would after any blackout, and must then serve.
 func TestReplacedStoreServesNothingThoughItsSuccessorsCallsAreLate(t *testing.T) {
 	if knownbug.Expect(t, `a halted store has answered`) {
