@@ -37,7 +37,7 @@ type Restoration struct {
 	Groups, Tenants int
 	// After is what a restore of another backup of the old cluster must cover. Keep it, unless it is empty.
 	After Advances
-	// Unrecorded is why After could not be saved beside the backup, where a later restore would be checked against it.
+	// Unrecorded is why no receipt could be saved beside the backup, where a later restore would be checked against it.
 	Unrecorded error
 }
 

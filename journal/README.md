@@ -420,6 +420,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A repeated restore took an old receipt for another restore](bugs/repeated-restore-saw-another.md)
 - [The restore of a drill's backup left the live cluster free to return](bugs/drills-backup-restored-for-real.md)
 - [A replaced store served on if only a minority heard its successor](bugs/minority-heard-the-successor.md)
+- [A restore that was said to be refused took effect](bugs/restore-called-off-too-late.md)
+- [A restore did not say that it had left no receipt](bugs/missing-receipt-went-unsaid.md)
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
 - [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)

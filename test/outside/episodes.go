@@ -110,6 +110,8 @@ func episodes() []episode {
 		{name: "memory-doubled", about: "two processes run at the leader's address, which goes to each in turn", script: leaderIsDoubled, shows: oneCopiedMember, dialled: true},
 		{name: "old-store", about: "every machine loses power, and every member starts from an old disk", script: allDisksOld(false), shows: serverRemembers, noOperator: true, dialled: true},
 		{name: "old-store-one-witness", about: "the same, and only one server still has its file", script: allDisksOld(true), shows: serverRemembers, noOperator: true, dialled: true},
+		{name: "old-store-stale-server", about: "the same, and that server has been down since the copies were made", script: staleServerVouches, shows: serverRemembers, noOperator: true, dialled: true},
+		{name: "old-store-at-once", about: "power fails just as an advance is confirmed, and every member starts from a snapshot", script: powerFailsAtAnAdvance, shows: serverRemembers, noOperator: true, dialled: true},
 		{name: "old-store-one-disk", about: "all but one member restart from old disks; that one starts later, and no server runs", script: oneDiskIsNotOld, shows: haltsGoneBack, noOperator: true, dialled: true},
 		{name: "server-files", about: "servers start with missing, damaged and old files, and on full and hung disks", script: serverFilesFail, shows: fileIsOptional, dialled: true},
 
@@ -139,6 +141,7 @@ func episodes() []episode {
 		{name: "hidden-store", about: "a client machine reaches every server and no member", script: storeIsHidden, needsTLS: true},
 
 		{name: "restore-predecessor", about: "a cluster is restored at other addresses, and the old one regains power", script: predecessorReturns, shows: haltsPredecessor, spares: 4, noOperator: true},
+		{name: "restore-predecessor-cut", about: "the same, but the new members reach only one of the old", script: predecessorIsBarelyReached, shows: haltsPredecessor, spares: 4, noOperator: true},
 		{name: "restore-drill", about: "a drill takes the addresses of a lost cluster, before the real restore", script: drillTakesTheAddresses, shows: namesCluster, noOperator: true, routine: true},
 		{name: "restore-named", about: "a tenant is advanced after the backup; two restores name it", script: restoreTwice(true), shows: restoresAdvances, noOperator: true},
 		{name: "restore-advanced", about: "the same, with a bare --advanced-to", script: restoreTwice(false), shows: restoresAdvances, noOperator: true},

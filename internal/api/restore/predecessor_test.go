@@ -224,3 +224,31 @@ func TestSlowRepeatTakesNoOldReceiptForAnotherRestore(t *testing.T) {
 		}
 	})
 }
+
+// The store's disks stall as the wait ends, so its status shows no groups yet.
+func TestRestoreThatIsCalledOffTooLateIsNotSaidToBeRefused(t *testing.T) {
+	l := newLife(t, 0)
+	stalled := l.newCluster()
+	stalled.meanwhile = func() error {
+		time.Sleep(16 * time.Second)
+		other := receipt{Format: receiptFormat, Into: ids.ClusterID(99).Hex(), Members: []ids.Address{"elsewhere:1"}, Pending: true}
+		assert.NoError(newDraft(l.dir, l.files[0].read()).write(other))
+		time.Sleep(2 * lookInterval)
+		return context.Canceled
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := stopped("2=%d", l.now+hour).run(t.Context(), stalled, nil, l.files[0].path); err == nil || errors.Is(err, admin.ErrRefused) {
+			t.Errorf("the restore ended with %v", err)
+		}
+	})
+	l.newCluster().refuses(stopped("none"), l.files[0], "was itself an advance")
+}
+
+func TestRestoreSaysThatItHasLeftNoReceipt(t *testing.T) {
+	l := newLife(t, 0)
+	next := l.newCluster()
+	next.meanwhile = func() error { return os.RemoveAll(l.dir) }
+	if next.restores(stopped("none"), l.files[0]).Unrecorded == nil {
+		t.Error("nothing says that a later restore will not know of this one")
+	}
+}

@@ -220,6 +220,9 @@ func (a *attempt) outcome(contents backup.Contents) Outcome {
 	return o
 }
 
+// callOffTime is for how long a restore can surely be called off. The rest of its wait is for that to reach the store.
+const callOffTime = catalog.RestoreWait - 2*stamp.Second
+
 // carryOut restores the backup, and reads the result back.
 func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	if a.Overrule {
@@ -230,8 +233,12 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	if !a.isRepeat() {
 		_ = a.record(a.before.Store, true) // It is tried again below.
 	}
+	var tooLate bool // To call the restore off. Its entry may be in the log, though no status shows it yet.
 	restore := func(ctx context.Context) error {
-		return a.into.Restore(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead)
+		began := time.Now()
+		err := a.into.Restore(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead)
+		tooLate = !errors.Is(err, admin.ErrRefused) && stamp.Span(time.Since(began)) >= callOffTime
+		return err
 	}
 	stillStopped := func(ctx context.Context) error {
 		if err := a.checkNoOtherRestore(); err != nil {
@@ -240,6 +247,10 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 		return checkStopped(ctx, a.into, a.sent)
 	}
 	err = whileSafe(ctx, stillStopped, func(ctx context.Context) error { return whileSafe(ctx, a.checkLateServers, restore) })
+	if errors.Is(err, admin.ErrRefused) && tooLate {
+		return nil, fmt.Errorf("%v\nthat was found late, so this restore may still take effect, and halt the other cluster; "+
+			"to keep that one, stop the new members now and empty their disks", err)
+	}
 	if errors.Is(err, admin.ErrRefused) && !a.mayHaveRestored(ctx) {
 		for _, d := range a.drafts {
 			d.withdraw()
@@ -255,10 +266,7 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	if own := slices.DeleteFunc(slices.Clone(a.receipts), func(f filed) bool { return f.Into != after.Cluster }); a.isRepeat() && len(own) > 0 {
 		return confirm(own), nil
 	}
-	if err := a.record(after, false); a.leads.Furthest() > 0 {
-		return err, nil
-	}
-	return nil, nil
+	return a.record(after, false), nil
 }
 
 // checkLateServers returns an error if servers that have started since the plan was vetted know better.

@@ -1,0 +1,38 @@
+package main
+
+// In these scripts a store has gone back or been replaced, and little shows it.
+
+// A server is down from the moment of the copies on, and is the only one to keep its file.
+func staleServerVouches(c *cluster) {
+	c.kill(c.servers[0])
+	old := each(c.members, c.copyDisk)
+	c.confirmLasting()
+	c.powerOff(c.nodes()...)
+	c.wipeServers(c.servers[1:]...)
+	c.expectHaltOn(old)
+}
+
+func powerFailsAtAnAdvance(c *cluster) {
+	old := each(c.members, c.snapshotDisk)
+	c.insist(c.leap(kept))
+	c.powerOff(c.nodes()...)
+	c.expectHaltOn(old)
+}
+
+// expectHaltOn starts a stopped cluster on old disks, and in the end on its present ones, so nothing may be lost.
+func (c *cluster) expectHaltOn(old []image) {
+	present := each(c.members, c.snapshotDisk)
+	c.putDisks(old)
+	wentBack := c.now()
+	c.boot(c.nodes()...)
+	c.expectHalt(serverRemembers, wentBack)
+	c.kill(c.members...)
+	c.putDisks(present)
+	c.boot(c.members...)
+	hold()
+}
+
+func predecessorIsBarelyReached(c *cluster) {
+	c.cut(c.spares, c.members[1:])
+	predecessorReturns(c)
+}
