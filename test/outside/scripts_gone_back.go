@@ -126,7 +126,7 @@ func allDisksOld(oneWitness bool) func(*cluster) {
 		old := each(c.members, c.copyDisk)
 		c.confirmLasting()
 		c.powerOff(c.nodes()...)
-		present := each(c.members, c.copyDisk)
+		present := each(c.members, c.snapshotDisk) // They stand for the originals.
 		c.putDisks(old)
 		wentBack := c.now()
 		if oneWitness {
