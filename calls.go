@@ -74,6 +74,7 @@ func (c *Client) reserve(ctx context.Context, tenant TenantID, count int) (Times
 func (c *Client) call(ctx context.Context, w *waiter, tenant ids.TenantID, count uint32) (Timestamp, error) {
 	w.call.Tenant, w.call.Count = tenant, count
 	w.call.Spare, w.call.Impatient = patience.IsImpatient(ctx)
+	w.call.Backlog = patience.Backlog(ctx)
 	w.call.Repeated = false
 	if err := c.await(ctx, w); err != nil {
 		return 0, err

@@ -10,7 +10,10 @@ Date: 2027-01-09. Found by an independent test of the agent (BL3, BL4).
   places. Tenants without a route take turns in five classes, by their connection's backlog.
 - **Not chosen.** Keeping that eighth from them always. A new agent would refuse part of a healthy burst of first calls.
 - **Cost.** During such a flood, a real tenant's first call on the full connection can be refused as `unavailable` (J28).
-  Callers by HTTP and gRPC still count as one connection (BL4).
+- **A regression of that fix** (BL4). Callers by HTTP and gRPC counted as one connection. So under a flood on 2,000 HTTP
+  connections, 10 first calls of 20 were refused. The agent now counts each connection's calls, and refuses no quiet
+  one's for a flood: `TestFloodOfUnknownTenantsGetsNoQuietConnectionsFirstCallRefused`. All 20 are served, in 1.9 s.
+- **What did not help.** Separate turns for tenants that a server had already failed to find. The wait stayed 1.9 s.
 - **A hole in that fix,** found by an independent test (XR4). Once 65,536 calls waited in the agent, every call went into
   the last class. A frame's class now always follows its own connection:
   `TestFloodThatFillsAnAgentHoldsUpNoQuietConnectionsFirstCall`.

@@ -19,7 +19,8 @@ import (
 // A tenant is held back if it is throttled, or has long been stalled, or if its group is unserved while the cluster runs.
 // An outage of the whole cluster holds nobody back, since no other tenant could use the places.
 //
-// Each call for an unknown tenant must wait for the store. So in a flood of those, no excess call without a route is let in.
+// Each call for an unknown tenant must wait for the store. So in a flood of those, no excess call without a route is let in,
+// unless its own connection is quiet.
 
 const (
 	// unservedWait is how long a group may go unserved while other tenants get values. It outlasts a usual failover. If none
@@ -111,7 +112,7 @@ func (c *Core) admitImpatient(t *tenant, call *Call) bool {
 		c.refuse(call, reason)
 		return false
 	}
-	if call.excess && len(t.Members) == 0 && c.crowd.unknown.Debt(c.now) > maxTimeout {
+	if call.excess && len(t.Members) == 0 && backlogClass(call) > quietClass && c.crowd.unknown.Debt(c.now) > maxTimeout {
 		c.refuse(call, wire.Overloaded)
 		return false
 	}

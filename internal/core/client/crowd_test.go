@@ -231,10 +231,23 @@ func TestFloodOfUnknownTenantsHoldsUpNoFirstCallOnItsOwnConnection(t *testing.T)
 	expectToOvertakeAFlood(t, &Call{Tenant: 2, Count: 1, Impatient: true})
 }
 
-// An agent knows no backlog for a call by HTTP or gRPC, so the flood's calls look like the quiet caller's.
+// Each call of a flood by HTTP has a connection of its own, so the flood's calls look like the quiet caller's.
 func TestFloodOfUnknownTenantsByHTTPHoldsUpNoOtherFirstCallByHTTP(t *testing.T) {
 	if knownbug.Expect(t, `made-up tenants went first`) {
 		return
 	}
 	expectToOvertake(t, Call{Count: 1}, &Call{Tenant: 2, Count: 1})
+}
+
+func TestFloodOfUnknownTenantsGetsNoQuietConnectionsFirstCallRefused(t *testing.T) {
+	s := begin(t)
+	for tenant := range ids.TenantID(1000) {
+		s.start(&Call{Tenant: 1000 + tenant, Count: 1, Impatient: true, Backlog: 1})
+	}
+	s.live(200*ms, func(_ ids.Address, r wire.Request) { s.reply(r, wire.Reply{Verdict: wire.UnknownTenant}) })
+	crowded := s.start(&Call{Tenant: 2, Count: 1, Impatient: true, Backlog: 1000})
+	quiet := s.start(&Call{Tenant: 3, Count: 1, Impatient: true, Backlog: 1})
+	if crowded.Err != wire.Overloaded || quiet.Err != nil {
+		t.Errorf("the crowded connection's call has the error %v, and the quiet one's %v", crowded.Err, quiet.Err)
+	}
 }

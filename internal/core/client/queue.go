@@ -28,8 +28,8 @@ type turn struct {
 	number  uint64        // Breaks ties.
 }
 
-// crowdClass is the backlogClass of an Impatient call whose backlog is not known, as by HTTP.
-const crowdClass = 4
+// crowdClass is the backlogClass of an Impatient call whose backlog is not known. Up to quietClass, a connection is quiet.
+const quietClass, crowdClass = 1, 4
 
 // backlogClass is 0 for a call that found no other on its connection, and rises by one for each eightfold backlog.
 func backlogClass(call *Call) uint8 {

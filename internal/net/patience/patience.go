@@ -30,6 +30,19 @@ func IsImpatient(ctx context.Context) (spare int, impatient bool) {
 // Spare returns how many of some places are free, apart from an eighth that is kept for tenants that are being served.
 func Spare(places, taken int) int { return places - places/8 - taken }
 
+type backlogKey struct{}
+
+// WithBacklog returns a context for a call that has found so many others waiting on its connection to an agent.
+func WithBacklog(ctx context.Context, calls int) context.Context {
+	return context.WithValue(ctx, backlogKey{}, calls)
+}
+
+// Backlog returns that number, or zero for another context.
+func Backlog(ctx context.Context) int {
+	calls, _ := ctx.Value(backlogKey{}).(int)
+	return calls
+}
+
 type callerKey struct{}
 
 // OnBehalfOf returns a context for a call of the Go client that outlasts its caller's, so that the search for a server
