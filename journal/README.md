@@ -431,6 +431,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client under TLS stops while DNS lacks the members' new IPs](bugs/client-stops-on-stale-dns.md)
 - [A client that had not been served lost its members](bugs/unserved-client-lost-its-members.md)
 - [A client under TLS sought a second member among former ones](bugs/ticket-named-former-members.md)
+- [A client under TLS that reached the members only at aliases kept stalling](bugs/vouching-ignored-aliases.md)
 - [A running client followed a server to a second store](bugs/client-follows-a-second-store.md)
 - [A client that missed a change went over to a second store](bugs/client-missed-a-change.md) (**limit**)
 - [A revocation drew a client over to a second store](bugs/revocation-undid-a-milestone.md) (**limit**)

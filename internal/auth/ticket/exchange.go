@@ -135,7 +135,7 @@ func (o offer) accept(credentials *trust.Credentials, at ids.Address, answer []b
 	if err != nil {
 		return nil, err
 	}
-	t.Issuer = issuer
+	t.Issuer, t.FetchedFrom = issuer, at
 	return t, nil
 }
 

@@ -184,6 +184,7 @@ func (c *Cache) askOn(ctx context.Context, conn *tls.Conn, process string, role 
 	if err != nil {
 		return nil, err
 	}
+	t.FetchedFrom = ids.Address(process)
 	t.Issuer, err = c.credentials.Dialed(conn.ConnectionState())
 	return t, err
 }
