@@ -77,6 +77,9 @@ func (p *Member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 	if response.Send && message.Renew.AsksLanes {
 		response.Grant.Lanes = p.machine.World.Setup.Lanes
 	}
+	if response.Grant.Round != 0 {
+		p.noteGranted(message.Renew)
+	}
 	if response.Send {
 		p.grants.Send(from, &msg.Message{Cluster: response.Cluster, Grant: new(response.Grant)})
 		p.machine.Post(&p.grants)

@@ -60,6 +60,7 @@ func (s *Snapshot) Restore(clockToo bool) {
 
 	p := new(s.shell)
 	p.lock.member, p.Submitted, p.renewals, p.grants.Messages, p.restored = p, map[catalog.RequestID]func(catalog.Outcome){}, nil, nil, true
+	p.granted = map[ids.Incarnation]renewalCount{}
 	m.off, m.Base, m.Since = false, s.clock, s.taken
 	if clockToo {
 		m.Since = w.now

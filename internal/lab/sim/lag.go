@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// This file judges how far timestamps fall behind real time (promise 11).
+
+// saveWait is how long a server makes its callers wait for a save, before it serves them late values.
+const saveWait = 3 * time.Second
+
+// newPrimaryFor is how long a lag counts as the shift of a failover or a handover.
+const newPrimaryFor = time.Second
+
+// startJudgingTime begins to hold the run to promise 11.
+func (r *SeededRun) startJudgingTime() {
+	r.Judge.late, r.onChange = map[time.Duration][]*Machine{}, r.judgeSteps
+	r.onIssued = func(call history.Call) {
+		r.noteReached(call)
+		r.judgeLag(call)
+	}
+}
+
+// noteSent records who has sent a late value, by the value's millisecond. That only tells the judge whose links to look at.
+func (m *Machine) noteSent(reply *wire.Reply) {
+	late := m.World.Judge.late
+	if late == nil || reply.Verdict != wire.Issued || m.Drive != nil {
+		return
+	}
+	if at := sinceOrigin(reply.First); at < m.World.now-MaxStep && !slices.Contains(late[at], m) {
+		late[at] = append(late[at], m)
+	}
+}
+
+// judgeLag fails the run if a call's timestamp is further behind the start of the call than the promise allows.
+func (r *SeededRun) judgeLag(call history.Call) {
+	at, allowed := sinceOrigin(stamp.Timestamp(call.First)), MaxStep
+	if call.Sent-at <= allowed {
+		return
+	}
+	for _, server := range slices.Concat(r.Judge.late[at], r.Judge.late[at-Milli]) { // Calls share the values of a reply.
+		allowed = max(allowed, r.mayLag(server, call))
+	}
+	if call.Sent-at > allowed {
+		r.Failf("lagging timestamp: it is %v behind, and may be %v\n  %v", call.Sent-at, allowed, call)
+	}
+}
+
+// mayLag returns how far behind true time a server's answer to a call may be.
+func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
+	if server.TimeBias < 0 || !r.couldSave(server, call.Sent-saveWait) {
+		return never
+	}
+	allowed := NearRealTime
+	g := r.steps.groups[r.steps.owners.Of(ids.TenantID(call.Tenant))]
+	if g != nil && g.primary != nil && g.primary.machine == server && r.now-g.promoted < newPrimaryFor {
+		allowed = MaxStep
+	}
+	return allowed + r.Judge.wallsBehind + r.addedDelay(server, call.Sent-saveWait)
+}
+
+// couldSave reports whether one majority of the store has been able to save for a server, ever since a time.
+func (r *SeededRun) couldSave(server *Machine, since time.Duration) bool {
+	return slices.ContainsFunc(r.quorums, func(q *party) bool {
+		return len(q.members) >= r.Majority() &&
+			max(q.doubted, r.linkedSince(q.members), r.linksWorkSince(append(slices.Clone(q.members), server))) <= since
+	})
+}
+
+// addedDelay returns the most that faults have added to a server's distance from the store, since a time.
+func (r *SeededRun) addedDelay(server *Machine, since time.Duration) (delay time.Duration) {
+	for _, fault := range r.network.history {
+		if fault.healed > since && fault.to.has(server) {
+			delay += fault.longestDelay()
+		}
+	}
+	return delay
+}

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// This file judges how far a group jumps ahead when it gets a new primary or new tenants (promise 11). A jump is a rise of the
+// group's floor, so every jump is judged, whether or not a client asks just then. The limits are those of the table in
+// docs/guarantees.md. greed.go holds the values to the floors.
+
+const (
+	// MaxStep is how far a planned change may shift a tenant's time, or a failover in which a majority knows what the server took.
+	MaxStep = 50 * time.Millisecond
+	// maxJump is the same for any other failover, and for an advance. maxJumps is how far any number of those put a group ahead.
+	maxJump, maxJumps = 3 * time.Second, 5 * time.Second
+	// greedyLead is how far tenants that take all they can may move their group ahead.
+	greedyLead = 300 * time.Millisecond
+	// fewRenewals is how many renewals a member needs to know what a server takes.
+	fewRenewals = 4
+)
+
+// steps is what the judge remembers of the last catalog that it has judged. Values are given as times since Origin.
+type steps struct {
+	groups  map[ids.GroupID]*groupRecord // Those that have been merged away stay.
+	owners  owners.Table
+	merges  []catalog.Merged
+	era     ids.Era
+	servers map[ids.Incarnation]*serverRecord
+}
+
+type groupRecord struct {
+	reached  time.Duration // The highest floor, closing ceiling or value that the group has had.
+	epoch    ids.Epoch
+	promoted time.Duration // When that epoch began.
+	primary  *serverRecord // Nil while the group has none.
+}
+
+// serverRecord is of one incarnation.
+type serverRecord struct {
+	machine     *Machine
+	incarnation ids.Incarnation
+	led         map[ids.GroupID]bool
+	dismissing  time.Duration // When the store began to dismiss it, or zero.
+}
+
+// renewalCount counts the renewals of one incarnation that a member's process has granted, under one membership.
+type renewalCount struct {
+	membership      ids.Position
+	count           int
+	counted, latest lease.Round
+	remembers       bool // The process was serving when the incarnation registered, or has counted fewRenewals since.
+}
+
+func sinceOrigin(t stamp.Timestamp) time.Duration { return t.Time().Sub(Origin) }
+
+// noteGranted records that a member has granted a renewal. That counts if the round of the last one that counted was granted
+// by a majority that remembers the server. No other round confirms a request, since it could be that of a clone.
+func (p *Member) noteGranted(renew *msg.Renew) {
+	w, n := p.machine.World, p.granted[renew.Incarnation]
+	vouched := func(m *Machine) bool {
+		return m.Member() != nil && m.Member().granted[renew.Incarnation].remembers && m.Member().granted[renew.Incarnation].latest >= n.counted
+	}
+	switch {
+	case n.count == 0 || n.membership != w.Judge.Membership.Since:
+		n.membership, n.count, n.counted = w.Judge.Membership.Since, 1, renew.Round
+	case n.count < fewRenewals && renew.Completed >= n.counted && holdsMajority(w.Members, w.Members, vouched):
+		n.count, n.counted = n.count+1, renew.Round
+	}
+	n.latest, n.remembers = renew.Round, n.remembers || n.count == fewRenewals
+	p.granted[renew.Incarnation] = n
+}
+
+// noteReached records how far a call shows its tenant's group to have counted.
+func (r *SeededRun) noteReached(call history.Call) {
+	tenant := ids.TenantID(call.Tenant)
+	offset, _ := r.Catalog().OffsetOf(tenant)
+	if g := r.steps.groups[r.steps.owners.Of(tenant)]; g != nil {
+		g.reached = max(g.reached, sinceOrigin(stamp.Timestamp(call.First+uint64(call.Count)).Past(offset)))
+	}
+}
+
+// judgeSteps fails the run if a group has jumped further than the promise allows, in the entries that have led to c.
+func (r *SeededRun) judgeSteps(c *catalog.Catalog) {
+	s, groups := &r.steps, c.GroupsWhere(nil)
+	if c.Era == s.era && len(s.groups) > 0 { // MaxLead bounds an init, a restore and a restart of the store.
+		for _, g := range groups {
+			r.judgeStep(c, g)
+		}
+	} else {
+		s.groups, s.servers = map[ids.GroupID]*groupRecord{}, map[ids.Incarnation]*serverRecord{}
+	}
+	for _, server := range c.Servers {
+		if s.servers[server.Incarnation] == nil {
+			s.servers[server.Incarnation] = &serverRecord{machine: r.At[server.Address], incarnation: server.Incarnation, led: map[ids.GroupID]bool{}}
+			for _, m := range Where(r.Members, (*Machine).serving) {
+				m.Member().granted[server.Incarnation] = renewalCount{remembers: true}
+			}
+		}
+		if record := s.servers[server.Incarnation]; server.State != catalog.Live && record.dismissing == 0 {
+			record.dismissing = r.now
+		}
+	}
+	r.noteDeleted(c)
+	for _, g := range groups {
+		record := &groupRecord{reached: startOf(g), epoch: g.Epoch, promoted: r.now}
+		if before := s.groups[g.ID]; before != nil {
+			record.reached = max(record.reached, before.reached)
+			if before.epoch == g.Epoch {
+				record.promoted = before.promoted
+			}
+		}
+		if g.Primary != "" {
+			record.primary = s.servers[c.Servers[g.Primary].Incarnation]
+			record.primary.led[g.ID] = true
+		}
+		s.groups[g.ID] = record
+	}
+	s.owners, s.merges, s.era = c.Owners, slices.Clone(c.Merges), c.Era
+}
+
+// noteDeleted records the lead that each tenant which c has deleted may bring back.
+func (r *SeededRun) noteDeleted(c *catalog.Catalog) {
+	for tenant := range r.Judge.deleted {
+		if source := r.steps.owners.Of(tenant); source != 0 && c.Owners.Of(tenant) == 0 {
+			r.Judge.deletedAt[tenant] = r.mayReach(c, source)
+		}
+	}
+}
+
+// startOf returns the value above which a group's primary starts, or its next one will.
+func startOf(g *catalog.Group) time.Duration {
+	if g.Primary == "" {
+		return sinceOrigin(g.Ceiling)
+	}
+	return sinceOrigin(g.Floor)
+}
+
+func (r *SeededRun) judgeStep(c *catalog.Catalog, g *catalog.Group) {
+	if before := r.steps.groups[g.ID]; before != nil && startOf(g) <= before.reached {
+		return
+	}
+	limit := r.mayReach(c, g.ID)
+	for _, merged := range c.Merges {
+		if merged.Target == g.ID && !slices.Contains(r.steps.merges, merged) {
+			limit = max(limit, r.mayReach(c, merged.Source))
+		}
+	}
+	for _, tenant := range c.Tenants(g.ID) {
+		if source := r.steps.owners.Of(tenant); source != g.ID {
+			limit = max(limit, r.mayReach(c, source), r.Judge.deletedAt[tenant])
+		}
+		offset, _ := c.OffsetOf(tenant)
+		for _, to := range r.Judge.Advances[tenant].targets {
+			if target := sinceOrigin(to.Past(offset)); target <= limit+maxJump {
+				limit = max(limit, target+MaxStep)
+			}
+		}
+	}
+	if startOf(g) > limit {
+		r.Failf("jump in time: group %d starts %v ahead at entry %d, and may be %v ahead", g.ID, startOf(g)-r.now, c.Applied.Revision, limit-r.now)
+	}
+}
+
+// mayReach returns the most that may be carried for a group's tenants, in the entries that have led to c.
+func (r *SeededRun) mayReach(c *catalog.Catalog, id ids.GroupID) time.Duration {
+	g, taken := r.steps.groups[id], r.mayHaveTaken(id)
+	if g == nil || g.primary == nil {
+		return taken + MaxStep
+	}
+	server := c.Servers[g.primary.machine.Address]
+	gone := server == nil || server.Incarnation != g.primary.incarnation || server.State == catalog.Dismissed
+	switch {
+	case g.primary.machine.TimeBias > 0: // It takes values just below its ceilings.
+		return max(taken+maxJump, r.now+r.Judge.WallsAhead+MaxLead)
+	case !gone:
+		return taken + MaxStep
+	case r.majorityKnows(g.primary):
+	case taken > r.now+r.Judge.WallsAhead:
+		return max(taken+maxJump, r.now+r.Judge.WallsAhead+r.Setup.Restored+maxJumps) + MaxStep
+	default:
+		return taken + maxJump + MaxStep
+	}
+	all := []time.Duration{0} // The lesser of the two greatest leads passes to the server's other groups.
+	for led := range g.primary.led {
+		all = append(all, r.mayHaveTaken(led))
+	}
+	return max(taken, secondLargest(all)) + MaxStep
+}
+
+// mayHaveTaken returns how far a group may have counted by now.
+func (r *SeededRun) mayHaveTaken(id ids.GroupID) time.Duration {
+	taken := r.now + r.Judge.WallsAhead
+	if g := r.steps.groups[id]; g != nil {
+		taken = max(taken, g.reached)
+	}
+	if r.Judge.flooded != 0 { // No client records those values.
+		flooded := r.Judge.flooded + time.Second // A request may be parked for so long.
+		taken = max(taken, min(r.now, flooded)+r.Judge.WallsAhead+greedyLead)
+		if l := r.Judge.lifts[id]; l.at < flooded {
+			taken = max(taken, sinceOrigin(l.asOf(min(r.now, flooded)))+greedyLead)
+		}
+	}
+	return taken
+}
+
+// majorityKnows reports whether a majority of the store knows what a server took, and has been up and linked since the store began
+// to dismiss that server.
+func (r *SeededRun) majorityKnows(s *serverRecord) bool {
+	unsure := func(m *Machine) bool {
+		if m.Member() == nil || !slices.Contains(r.Members, m) {
+			return true
+		}
+		n := m.Member().granted[s.incarnation]
+		return n.count < fewRenewals || n.membership != r.Judge.Membership.Since
+	}
+	return slices.ContainsFunc(r.quorums, func(q *party) bool {
+		return len(q.members) >= r.Majority() && !slices.ContainsFunc(q.members, unsure) && r.linkedSince(q.members) <= cmp.Or(s.dismissing, r.now)
+	})
+}
