@@ -11,8 +11,8 @@ import (
 )
 
 // takenPatience is how long a failover may wait, beyond the members' distance, for a member that can spare its tenants a jump.
-// Members release a server within a sync of each other, so a third of the shortest lease is enough for any that is healthy.
-const takenPatience = lease.Min / 3
+// A member may need three syncs to release a server: the one under way, the entry's, and its commit's. This allows for slow ones.
+const takenPatience = 2 * lease.AdaptiveCap
 
 // addTaken adds to a dismissal what its servers have taken, as far as a majority knows: see taken.go in package grant. It
 // reports whether the dismissal is ready to be proposed. It is not while the first to release a server include one that
@@ -35,6 +35,7 @@ func (m *Member) addTaken(d *catalog.Dismissal) (ready bool) {
 		}
 	}
 	if !awaits {
+		m.duties.takenDue = 0
 		return true
 	}
 	m.duties.takenDue = cmp.Or(m.duties.takenDue, m.now.Add(takenPatience+m.peers.Distance()))

@@ -66,7 +66,7 @@ func main() {
 }
 
 func allBugs() []bug {
-	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, gatherBugs, boundsBugs, clientBugs)
+	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, timeBugs, gatherBugs, boundsBugs, clientBugs)
 }
 
 func plantAll() error {

@@ -30,3 +30,23 @@ func TestFailoverMovesNoTimeThoughAMemberHasJustStalled(t *testing.T) {
 		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
 	})
 }
+
+// Three members know what the server took. The fourth has restarted, and releases the server before the slowest of them.
+func TestFailoverMovesNoTimeThoughAMemberThatKnowsHasASlowDisk(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, slow bool) {
+		s := newPunctualScenario(t)
+		primary, followers := s.Primary(1), s.Followers()
+		s.Get(s.Clients[0], 1)
+		s.Cut([]*sim.Machine{primary}, followers[:1])
+		followers[0].Kill()
+		followers[0].Start()
+		s.Until("the member has joined", followers[0].Member().Serving)
+		s.Run(500 * sim.Milli)
+		if slow {
+			followers[1].SlowDisk(sim.TolerableSync)
+		}
+		primary.PowerOff()
+		s.FailOver(1, primary)
+		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
+	})
+}
