@@ -186,6 +186,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The 10 s, as the promise words it](decisions/promise.md) †
 - [Scripted mishaps in the simulator](decisions/plots.md)
 - [Finding a planted bug again, and what a seed costs](decisions/siblings.md)
+- [What seeded runs judge, and what they excuse](decisions/judges-of-seeded-runs.md)
 - [The last misses of the 10 s](decisions/dead-ends.md)
 - [Ten more misses, and their seven causes](decisions/last-misses.md)
 - [Tests with real processes](decisions/process-tests.md) †
@@ -356,6 +357,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One member's grant could set timestamps behind real time](bugs/time-from-one-grant.md)
 - [A server's stolen key sent an honest successor back](bugs/false-closing-report.md)
 - [A failover jumped by seconds after a member's short silence](bugs/jump-after-a-silent-member.md)
+- [A failover jumped by seconds because one member's disk was slow](bugs/jump-after-a-slow-release.md)
+- [Seeded runs judged less than was promised](bugs/weak-judges.md)
 - [Each new primary gave greedy tenants a whole budget](bugs/new-budget-at-each-handover.md)
 - [A link's new key looked like its server's death](bugs/new-key-looked-like-a-death.md)
 - [A lossy leader kept a group vacant until the 10 s were over](bugs/lossy-leader-kept-a-group-vacant.md)

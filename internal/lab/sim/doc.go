@@ -17,6 +17,8 @@
 //   - No timestamp is over 7.5 s ahead of true time, beyond that tenant's own advances, the lead of
 //     a restored backup, and the lead that two machines' wall clocks have had at once. One fast clock counts only in a
 //     restart that could not outvote it; see walls.go.
+//   - No planned change moves a group over 50 ms ahead, nor does a failover if a majority knows what the server took (steps.go).
+//   - No timestamp is a second behind while the store can save for its server, or 50 ms behind under a new primary (lag.go).
 //   - No committed entry is lost, and no confirmed create or delete is undone, except as allowed below.
 //   - No restart elects a log, and no new cluster forms or takes an init, while a process in reach remembers more. No process
 //     goes over to a store that lacks a change of members which it has seen settled (witnesses.go).
@@ -34,12 +36,13 @@
 //  3. A disk is "old" if it has forgotten but still reads as a log, which damage to its last
 //     record also causes. A restart may lose confirmed commands if a disk is old, another has forgotten too (in a strict
 //     store, a majority has), and no process in reach remembers them. Timestamps still do not go back,
-//     provided that no more than one machine's wall clock is set back, and that no lost command is an advance.
+//     provided that no more than one machine's wall clock is set back. Values that a lost advance gave are not judged (undone.go).
 //  4. If a disk is old while a majority have forgotten, every copy of an entry may be gone.
-//     Timestamps still do not go back, provided also that no tenant has been advanced and --lease is not changed.
+//     Timestamps still do not go back, provided also that --lease is not changed.
 //  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time.
 //  6. Two forgotten disks of an earlier membership may start a second store while no process in reach knows better (plots.go). A call
-//     is not judged if such a store, or a server that follows it, answered its client during the call, directly or by a forwarder.
+//     is not judged if a server of such a store gave its values. Nor is an answer without values, if such a store answered its client
+//     during the call.
 //  7. Some runs restore members from snapshots of their memory (snapshots.go). No other member has then
 //     forgotten anything, until a new process has been proven on the restored machine. The members may change meanwhile.
 //
@@ -63,5 +66,6 @@
 // Sockets, the HTTP, gRPC and PD protocols, load shedding and the file system
 // are not simulated: the tests in test/ run them for real.
 // Events take no time here, so a machine is overloaded only if a scenario gives it a
-// [Capacity]. A disk that fails saves is modelled as a hung one. Only with [Size.Room] has a log a fixed room.
+// [Capacity]. A disk that fails saves is modelled as a hung one. One run in four gives each log a fixed room.
+// plumbing.go has the rest of what real shells do. Only a test in the folder simulator makes every log and delta large.
 package sim

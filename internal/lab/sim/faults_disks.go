@@ -101,30 +101,18 @@ func (r *SeededRun) putBack(m *Machine, old DiskCopy) {
 }
 
 // copyDisks copies some members' disks. The returned function puts back as many of the copies as the run allows.
-// Several old disks may undo an advance, so only the first copy may lack one.
 func (r *SeededRun) copyDisks(members []*Machine) (revert func()) {
 	copies := map[*Machine]DiskCopy{}
 	for _, m := range members {
 		copies[m] = r.copyDisk(m)
 	}
 	return func() {
-		for i, m := range members {
-			if r.Mix.OldDisks && r.mayForget(m) && (i == 0 || r.holdsEveryOffset(copies[m])) {
+		for _, m := range members {
+			if r.Mix.OldDisks && r.mayForget(m) {
 				r.putBack(m, copies[m])
 			}
 		}
 	}
-}
-
-// holdsEveryOffset reports whether a restart from a copy would keep every offset that is in use.
-func (r *SeededRun) holdsEveryOffset(old DiskCopy) bool {
-	kept := (&drive{File: old.file}).Catalog()
-	for tenant, offset := range r.Catalog().OffsetsAbove(catalog.New()) {
-		if kept == nil || max(kept.OffsetRecord(tenant).InUse, kept.OffsetRecord(tenant).Announced) < offset {
-			return false
-		}
-	}
-	return true
 }
 
 // divide makes two majorities that share as few members as they can: one with the laggards, and one with the holders. What

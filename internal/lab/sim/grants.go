@@ -62,7 +62,7 @@ func (p *Member) answerRenewals() {
 // Step gives a renewal or a gathered round to the grant path, and any other message to the core.
 func (p *Member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
 	if message.Renew == nil && !message.Gathered() {
-		p.Member.Step(now, from, p.capVersion(message))
+		p.Member.Step(now, from, p.capVersion(p.prepared(message)))
 		return
 	}
 	var response grant.Response

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
@@ -15,12 +16,19 @@ import (
 // saveWait is how long a server makes its callers wait for a save, before it serves them late values.
 const saveWait = 3 * time.Second
 
+// saveGap is longer than a working store goes without an entry, since each primary asks for one every second.
+const saveGap = 1500 * time.Millisecond
+
 // newPrimaryFor is how long a lag counts as the shift of a failover or a handover.
 const newPrimaryFor = time.Second
 
 // startJudgingTime begins to hold the run to promise 11.
 func (r *SeededRun) startJudgingTime() {
-	r.Judge.late, r.onChange = map[time.Duration][]*Machine{}, r.judgeSteps
+	r.Judge.late = map[time.Duration][]*Machine{}
+	r.onChange = func(c *catalog.Catalog) {
+		r.noteOffsets(c, r.steps.era)
+		r.judgeSteps(c)
+	}
 	r.onIssued = func(call history.Call) {
 		r.noteReached(call)
 		r.judgeLag(call)
@@ -54,7 +62,7 @@ func (r *SeededRun) judgeLag(call history.Call) {
 
 // mayLag returns how far behind true time a server's answer to a call may be.
 func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
-	if server.TimeBias < 0 || !r.couldSave(server, call.Sent-saveWait) {
+	if server.TimeBias != 0 || !r.couldSave(server, call.Sent-saveWait) {
 		return never
 	}
 	allowed := NearRealTime
@@ -65,8 +73,12 @@ func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
 	return allowed + r.Judge.wallsBehind + r.addedDelay(server, call.Sent-saveWait)
 }
 
-// couldSave reports whether one majority of the store has been able to save for a server, ever since a time.
+// couldSave reports whether one majority of the store has been able to save for a server, ever since a time. A majority that
+// has come together may need an election or a restart first, which is as long as it saves nothing, up to RecoveryLimit.
 func (r *SeededRun) couldSave(server *Machine, since time.Duration) bool {
+	if r.Judge.resumedSaving > since || r.now-r.Judge.saved > saveGap {
+		since -= RecoveryLimit
+	}
 	return slices.ContainsFunc(r.quorums, func(q *party) bool {
 		return len(q.members) >= r.Majority() &&
 			max(q.doubted, r.linkedSince(q.members), r.linksWorkSince(append(slices.Clone(q.members), server))) <= since

@@ -55,29 +55,39 @@ type serverRecord struct {
 
 // renewalCount counts the renewals of one incarnation that a member's process has granted, under one membership.
 type renewalCount struct {
-	membership      ids.Position
-	count           int
-	counted, latest lease.Round
-	remembers       bool // The process was serving when the incarnation registered, or has counted fewRenewals since.
+	membership       ids.Position
+	count            int
+	counted, arrived lease.Round // The last round that counted, and the last whose grant has reached the server.
+	remembers        bool        // The process was serving when the incarnation registered, or has counted fewRenewals since.
 }
 
 func sinceOrigin(t stamp.Timestamp) time.Duration { return t.Time().Sub(Origin) }
 
 // noteGranted records that a member has granted a renewal. That counts if the round of the last one that counted was granted
 // by a majority that remembers the server. No other round confirms a request, since it could be that of a clone.
+// A member that has restarted must also have been heard by the server.
 func (p *Member) noteGranted(renew *msg.Renew) {
 	w, n := p.machine.World, p.granted[renew.Incarnation]
 	vouched := func(m *Machine) bool {
-		return m.Member() != nil && m.Member().granted[renew.Incarnation].remembers && m.Member().granted[renew.Incarnation].latest >= n.counted
+		return m.Member() != nil && m.Member().granted[renew.Incarnation].remembers && m.Member().granted[renew.Incarnation].arrived >= n.counted
 	}
 	switch {
 	case n.count == 0 || n.membership != w.Judge.Membership.Since:
 		n.membership, n.count, n.counted = w.Judge.Membership.Since, 1, renew.Round
-	case n.count < fewRenewals && renew.Completed >= n.counted && holdsMajority(w.Members, w.Members, vouched):
+	case n.count == fewRenewals || renew.Completed < n.counted:
+	case (n.remembers || n.arrived >= n.counted) && holdsMajority(w.Members, w.Members, vouched):
 		n.count, n.counted = n.count+1, renew.Round
 	}
-	n.latest, n.remembers = renew.Round, n.remembers || n.count == fewRenewals
+	n.remembers = n.remembers || n.count == fewRenewals
 	p.granted[renew.Incarnation] = n
+}
+
+// noteGrantArrived records that a member's grant has reached its server.
+func (p *Member) noteGrantArrived(grant *msg.Grant) {
+	if n, found := p.granted[grant.Incarnation]; found && grant.Round > n.arrived {
+		n.arrived = grant.Round
+		p.granted[grant.Incarnation] = n
+	}
 }
 
 // noteReached records how far a call shows its tenant's group to have counted.

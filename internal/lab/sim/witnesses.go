@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -32,12 +33,13 @@ const witnessTime = time.Second
 // lineage is the judge's own record of the real store's history. It rests on elections and catalogs, and on nothing that
 // the processes tell one another.
 type lineage struct {
-	cluster   ids.ClusterID
-	bases     map[uint64]ids.Position // For each term, where its leader's log ended at the election.
-	offshoots map[uint64]ids.Position // The same for second stores. Eras come from the clock, so a term may be in both.
-	settled   []ids.Position          // The entries that made the settled changes, in order.
-	Overruled []*Machine              // The witnesses that an operator has overruled.
-	declared  map[ids.Address]bool    // The disks that an operator has declared destroyed.
+	cluster      ids.ClusterID
+	bases        map[uint64]ids.Position // For each term, where its leader's log ended at the election.
+	offshoots    map[uint64]ids.Position // The same for second stores. Eras come from the clock, so a term may be in both.
+	settled      []ids.Position          // The entries that made the settled changes, in order.
+	Overruled    []*Machine              // The witnesses that an operator has overruled.
+	declared     map[ids.Address]bool    // The disks that an operator has declared destroyed.
+	secondValues []stamp.Timestamp       // The first value of each reply that a second store's process has sent.
 
 	SecondStore, newCluster bool // Each is true once such a store has been elected, with no witness in reach.
 }
@@ -277,11 +279,20 @@ func (mem *memory) at(time time.Duration) recall {
 }
 
 // noteAnswer records that a machine has answered a client or a forwarder. The answer may be one that it passes on.
-func (m *Machine) noteAnswer(to *Machine, cluster ids.ClusterID) {
+func (m *Machine) noteAnswer(to *Machine, reply *wire.Reply) {
+	m.noteSent(reply)
 	to.secondAnswered = max(to.secondAnswered, m.secondAnswered)
-	if l := &m.World.Judge.Lineage; l.SecondStore && m.Memory.Elsewhere && cluster == l.cluster {
+	if l := &m.World.Judge.Lineage; l.SecondStore && m.Memory.Elsewhere && reply.Cluster == l.cluster {
 		to.secondAnswered = m.World.now
+		if reply.Verdict == wire.Issued {
+			l.secondValues = append(l.secondValues, reply.First)
+		}
 	}
+}
+
+// secondStoreGave reports whether a value may be one of those in a reply of a second store.
+func (l *lineage) secondStoreGave(value stamp.Timestamp) bool {
+	return slices.ContainsFunc(l.secondValues, func(first stamp.Timestamp) bool { return first <= value && value < first+stamp.MaxCount })
 }
 
 // holdsRealLog reports whether a drive holds a log of the real store, however short.

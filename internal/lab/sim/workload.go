@@ -192,7 +192,7 @@ func (r *SeededRun) drawOperation(kind catalog.Kind) catalog.Operation {
 		return r.InitOperation()
 	case catalog.Create:
 		op.Tenants, op.Target = tenants, Pick(r.Rand, 0, group(r.DrawTenant()))
-		if r.Mix.advances && r.Chance(0.3) {
+		if r.Chance(0.3) {
 			above := r.advance(tenant)
 			op.To, op.Force = above.To, above.Force
 		}

@@ -1,0 +1,67 @@
+# What seeded runs judge, and what they excuse
+
+Date: 2027-01-09
+
+Seeded runs [judged less than was promised](../bugs/weak-judges.md). They now judge promise 11, and excuse single values
+where they used to avoid a fault. The first 200 seeds found [a jump of 2.2 s](../bugs/jump-after-a-slow-release.md).
+This supersedes the narrowing of old disks in [siblings.md](siblings.md).
+
+## Steps
+
+The judge reads the floors in the catalog, since a run's few clients would miss most jumps. It keeps its own count of
+what each member knows, from the renewals and grants that pass. To ask the product would excuse a member that never learns.
+
+The first version took the guarantees at their word: a restarted member knows after a few renewals. That failed about
+one seed in a hundred, and the product was right. A restarted member cannot tell a server from a clone of its memory, so
+the server must hear both that member and a majority that remembers. The guarantees now say so.
+
+## Lag
+
+A value may be a second behind the start of its call, and 50 ms in a primary's first second.
+
+| excused | why |
+| --- | --- |
+| No majority has been up and linked to the server, from 3 s before the call until its end. | The store cannot save for it: D1, D19. |
+| That majority came together in the last 10 s, and has in fact saved nothing for a while. | An election without UDP took 3.3 s in one seed. |
+| As much as two members' wall clocks have been behind. | Real time is by most of the store's clocks. |
+| As much as faults have delayed the way to the server. | A far server lags by half its round trip. |
+| The simulator has biased the server's time. | That is a trick to expose lost floors, and no fault. |
+
+The first two rows are wider than the promise, since they last for 3 s after the store can save again.
+Scenarios in `clocks` judge the wait of 3 s itself. An advanced tenant's lag is judged without its offset.
+
+## Old disks and second stores
+
+Both exceptions are known issue R5. No rule can prevent them: processes that have all forgotten, and hear nobody who
+remembers, see just what they would if nothing had happened.
+
+- **Any old disks may come back,** and every run may advance tenants. If a restart that may lose entries lowers an offset,
+  the judge strikes out that tenant's values from the lost advance until the restart. Its other values, and all other
+  tenants, are judged. So is the restart: a witness in reach fails the run, unless the operator has overruled it.
+- **A second store's own values are not judged.** Before, neither was any call during which that store had sent the client
+  anything. A new plot starts such a store in 37 of 4,000 runs, where it was 1 of 2,000. That a client which knows of the
+  change refuses those values is left to the scenarios in `members/milestone_test.go`.
+
+## The shell's paths
+
+| production | seeded runs |
+| --- | --- |
+| batches, hang-ups, and links that report a backlog | each in three runs of four |
+| a live process's closed link, and distrust after a revocation | faults |
+| copies in datagrams of deltas and raises, while a connection is stuck | every run |
+| tunnels where TCP is blocked | none |
+| a fixed room, and compactions that fail | one run in four |
+| datagrams that are encoded after the event | one run in 32 checks that none changes |
+| large messages, which are completed and replayed outside any event | 60 seeds of a build in which all are large |
+
+The limit of a large message is a constant. An overlay changes it, so the product needs no switch.
+
+One seed missed the 10 s for want of those copies. A leader with no working connection went on committing in datagrams,
+and servers kept to it as the only member that could commit. A starting member also asks only that leader for a log, and
+so cannot join until the connections work. That remains.
+
+## Fleets and links
+
+Half of all runs gathered their rounds already, by a lower threshold. One in forty now has 16 to 20 servers and the real
+threshold. Service is owed within the documented 2%, 25 ms and 100 ms. But the sluggish links added 7 ms on average, and
+25 ms only at most. Half of them now add 25 ms to every message.
