@@ -240,6 +240,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restart and two failing primaries took over 10 s](bugs/claim-behind-a-stuck-view.md)
 - [Late copies of a dead member's grants put off a restart](bugs/late-grants-heard.md)
 - [A command that began before the upgrade said that its own tenant had existed](bugs/outcome-across-finalize.md)
+- [A delete that spanned the end of an upgrade gave no bound](bugs/delete-across-finalize.md)
 - [A standby claimed a group too late after a restart and two failing primaries](bugs/late-claims.md)
 - [A claim waited for a primary that completed no round](bugs/claim-waits-for-a-leaseless-primary.md)
 - [A lease too short for the network hid a lossy primary](bugs/short-lease-hides-a-lossy-primary.md)

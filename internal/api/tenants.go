@@ -25,7 +25,7 @@ func (s *adminService) describeTenants(response *tsov1.ChangeResponse, op catalo
 			response.Unchanged, response.Compared = numbers(c.Unchanged(op)), c.Version >= version.CommandOutcomes
 		}
 		if op.Kind == catalog.Delete {
-			absence := c.AbsenceOf(op.Tenants)
+			absence := c.AbsenceAfter(op)
 			response.Unknown, response.DeletedAt = numbers(absence.Unknown), uint64(absence.Since)
 			if outcome != nil {
 				response.Bound = uint64(absence.Bound)

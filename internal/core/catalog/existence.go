@@ -47,6 +47,15 @@ func (c *Catalog) AbsenceOf(tenants []ids.TenantID) (a Absence) {
 	return a
 }
 
+// AbsenceAfter describes the tenants of a Delete. One that began before version.CommandOutcomes may have left
+// no record of them, and gets the bound that it would have got then.
+func (c *Catalog) AbsenceAfter(op Operation) Absence {
+	if slices.Contains(c.Uncompared, op.ID) {
+		return Absence{Bound: c.BoundOfDeleted(op.Tenants)}
+	}
+	return c.AbsenceOf(op.Tenants)
+}
+
 // Unchanged returns, in order, the tenants that a Create finds made or a Delete finds gone, unless an earlier attempt at
 // the same command has seen to that. A tenant that only waits for its offset counts as made.
 func (c *Catalog) Unchanged(op Operation) (unchanged []ids.TenantID) {
