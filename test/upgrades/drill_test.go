@@ -31,7 +31,9 @@ func TestDrillByAReleasedCommandServesOnlyCallersThatNameIt(t *testing.T) {
 }
 
 func TestDrillGivesNothingToAReleasedAgentThatStartedBeforeIt(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Its own process would have to build the release again.
+	if knownbug.ExpectSlow(t, `the drill gave \d`) {
+		return
+	}
 	released, _ := rig.BuildRelease(t, releaseWithOpenDrills)
 	live := rig.StartBare(t, cluster.Config{})
 	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}

@@ -38,7 +38,9 @@ func TestRestoreIsRefusedBesideAClusterThatTheReleaseRestored(t *testing.T) {
 }
 
 func TestRestoreFindsAClusterThatOnlyAReleasedReceiptNames(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Its own process would have to build the release again.
+	if knownbug.ExpectSlow(t, `--dry-run: got <nil>; want exit status 1`) {
+		return
+	}
 	released, _ := rig.BuildRelease(t, releaseWithoutAncestry)
 	lost := rig.StartBare(t, cluster.Config{Binary: released})
 	file := lost.TakeBackup()
