@@ -39,6 +39,23 @@ func TestClientIsServedThoughEachRoundTripTakesOverFourSeconds(t *testing.T) {
 	expectServedAtRoundTrip(t, 4200*ms)
 }
 
+func TestNewClientTakesARouteThatComesAfterOverTwoSeconds(t *testing.T) {
+	if knownbug.Expect(t, `calls still wait`) {
+		return
+	}
+	s := newFixture(t, Config{})
+	s.call(1)
+	request := s.sentTo("store")
+	s.pass(2200 * ms)
+	s.redirect(request, 10, "primary")
+	s.live(time.Second, func(to ids.Address, r wire.Request) {
+		if to == "primary" {
+			s.issue(r, 200)
+		}
+	})
+	s.expectAllServed()
+}
+
 func expectServedAtRoundTrip(t *testing.T, roundTrip time.Duration) {
 	s := newFixture(t, Config{})
 	s.know(1, "primary", "standby")
