@@ -79,5 +79,7 @@ episode, with seeds 31 and 32, Go clients waited 11.8 and 8.0 s before, and 3.2 
   nothing. Under 18 seeds, longest waits of 5.7 to 11.6 s became 3.5 to 6.3. In the episode `client-lossy`, Go clients'
   8.3 s became 4.6, and under TLS 8.2 became 6.6, in one run each.
   Test: `TestQuietClientsAreServedThoughHalfOfTheirPacketsAreLostAndStreamsAreLate`.
+  The simulator shows nothing of what is left. Its longest waits were 5.2 s under 27 more seeds, 5.3 s with streams
+  blocked (17 seeds), and 6.9 s with 1,000 clients that call every 2 s (9 seeds).
 - **A stall in an outage** is still taken for a queue, since nobody serves. If UDP was then blocked, the search took a step
   in 2.5 s. It now has its usual pace once servers have been silent for 3 s.

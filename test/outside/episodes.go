@@ -98,6 +98,7 @@ func episodes() []episode {
 		{name: "power-cuts", about: "all machines lose power and their unsynced writes, four times", script: powerCuts, dialled: true, routine: true, vacantSeat: true},
 
 		{name: "members-replaced", about: "three members (of six, four) are replaced, while servers and members restart", script: membersReplaced, shows: membersChange, spares: 3, routine: true},
+		{name: "replaced-then-lost", about: "most members are replaced, and as many of the new ones as the store can spare lose power", script: replacedMembersAreLost, shows: membersChange, spares: 4, needsTLS: true, onlyUDP: true, goClients: 12},
 		{name: "member-dead-replaced", about: "a dead member is removed, and another added", script: deadMemberReplaced, shows: membersChange, spares: 1, routine: true},
 		{name: "rolling-restart", about: "every member and server is stopped with SIGTERM, and started", script: rollingRestarts, shows: rollingRestart, routine: true},
 		{name: "restore", about: "the cluster serves on after a backup, is lost, and is restored", script: restore(false), shows: restores, routine: true},
