@@ -509,6 +509,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Revoking a server that shared a member's key took the majority](bugs/key-shared-with-a-member.md)
 - [A certificate that was appended in UTF-16 was not revoked](bugs/mixed-encodings.md)
 - [`Dial` failed in the middle of a renewal](bugs/start-during-a-renewal.md)
+- [A member gave useless tickets for days after its clock had been ahead](bugs/secret-from-the-future.md)
 
 ### Commands, status and events
 
