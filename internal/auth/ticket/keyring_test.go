@@ -8,6 +8,7 @@ import (
 func TestServersKnowEveryTicketsSecretAfterAMembersClockWasDaysAhead(t *testing.T) {
 	const jump = 6 * 24 * time.Hour
 	s := newFixture()
+	s.member.keyring.informed.Store(true)
 	s.member.keyring.PrepareSecret(s.now.Add(jump))
 	var shared uint64
 	for since := time.Duration(0); since < 2*jump; since, s.now = since+time.Hour, s.now.Add(time.Hour) {
