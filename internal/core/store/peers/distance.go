@@ -69,6 +69,23 @@ func (t *Table) Distance() time.Duration { return t.distance }
 // Far reports whether word that a link has broken takes longer to travel than the break takes to show.
 func (t *Table) Far() bool { return t.distance > DirectTimeout }
 
+// StreamDistance is like Distance, for messages that go by the connections alone, which may be later than datagrams.
+func (t *Table) StreamDistance() time.Duration {
+	lags := make([]time.Duration, 0, catalog.MaxMembers)
+	for _, p := range t.Members {
+		if t.ProbesAreLate(p) {
+			lags = append(lags, p.probeLag)
+		} else if t.Reachable(p) {
+			lags = append(lags, 0)
+		}
+	}
+	if len(lags) < t.Majority() {
+		return t.distance
+	}
+	slices.Sort(lags)
+	return t.distance + DistanceOf(2*lags[t.Majority()-1])
+}
+
 func (t *Table) measureDistance() time.Duration {
 	if t.Every(func(p *Peer) bool { return p.roundTrip.length <= nearRoundTrip }) {
 		return 0

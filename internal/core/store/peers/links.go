@@ -45,6 +45,9 @@ func (t *Table) NoteDirect(p *Peer, message *msg.Message, patience time.Duration
 	if !t.unbroken(p, patience) {
 		p.broken = t.now
 	}
+	if message.Probe != nil && message.Probe.Nonce == p.Heartbeat.Origin.Nonce {
+		p.probeLag = p.Heartbeat.Origin.Sent.Sub(message.Probe.Sent)
+	}
 	switch {
 	case message.Heartbeat != nil && message.Heartbeat.Origin == p.Heartbeat.Origin:
 		p.direct = t.now

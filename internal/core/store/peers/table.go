@@ -25,6 +25,7 @@ type Peer struct {
 	direct     clock.Instant // When a fresh heartbeat last arrived with no detour.
 	probed     clock.Instant // When a timely probe last arrived on the peer's connection.
 	probedLate clock.Instant // When a probe last arrived that was not timely.
+	probeLag   time.Duration // How far the last probe trailed the heartbeats.
 	broken     clock.Instant // When direct or probed was last found overdue.
 	pace       peerPace      // See pace.go.
 	roundTrip  roundTrip     // See distance.go.

@@ -25,9 +25,17 @@ func (r *Replica) elections() uint64 {
 	return term - min(term, max(r.log.Last().Term, ids.EraOf(term).FirstTerm())) // Nobody campaigns in an era's first term.
 }
 
+// raftDistance is the distance for Raft's messages. In a restart they are not hedged, and so are as late as the connections.
+func (r *Replica) raftDistance() time.Duration {
+	if r.restarting() {
+		return r.peers.StreamDistance()
+	}
+	return r.peers.Distance()
+}
+
 // leaderTimeout returns the silence after which this member gives up its leader, or an election that is under way.
 func (r *Replica) leaderTimeout() time.Duration {
-	elections, patience := r.elections(), r.patience()+r.peers.Distance()/2
+	elections, patience := r.elections(), r.patience()+r.raftDistance()/2
 	switch {
 	case elections > 0: // An election is under way, and a vote takes two syncs and a round trip.
 		// Turns that are shorter than a message takes can split the vote in every term, so a split makes them longer.
@@ -81,7 +89,7 @@ func (r *Replica) takeTurn(timeout time.Duration) bool {
 
 // turnCycle returns the time in which every member has one turn. A turn must outlast a message's way to the next member.
 func (r *Replica) turnCycle(timeout time.Duration) time.Duration {
-	return timeout + r.peers.Distance()*time.Duration(len(r.peers.Members))/2
+	return timeout + r.raftDistance()*time.Duration(len(r.peers.Members))/2
 }
 
 // HandOverLead asks Raft to make the member that is furthest along the leader. This member must be leading.

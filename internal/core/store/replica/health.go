@@ -71,7 +71,7 @@ func (r *Replica) commitsFromAfar(p *peers.Peer) bool {
 // An entry takes two round trips, which do not count. Nor does the time that a large one takes to cross a link, up to peers.TransferLimit.
 func (r *Replica) stalled() bool {
 	since := min(max(r.role.progress, r.role.transferred), r.role.progress.Add(peers.TransferLimit))
-	return !since.Within(peers.StallLimit+2*r.peers.Distance(), r.now)
+	return !since.Within(peers.StallLimit+2*r.raftDistance(), r.now)
 }
 
 // hung reports whether this member is stalled by its own disk. A hung leader sends no Raft messages,

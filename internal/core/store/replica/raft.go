@@ -118,7 +118,7 @@ func (r *Replica) tickRaft() {
 
 func (r *Replica) tickLeader() {
 	// The first answers to a new leader must come within quorumHeartbeats.
-	if !r.role.raftHeartbeat.TryReset(raftHeartbeatInterval+r.peers.Distance()/quorumHeartbeats, r.now) {
+	if !r.role.raftHeartbeat.TryReset(raftHeartbeatInterval+r.raftDistance()/quorumHeartbeats, r.now) {
 		return
 	}
 	r.tickReservations()

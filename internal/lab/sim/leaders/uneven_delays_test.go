@@ -2,6 +2,7 @@ package leaders
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -31,4 +32,17 @@ func TestFailoversAreInTimeThoughUDPIsLateBesidePromptTCP(t *testing.T) {
 
 func TestFailoversAreInTimeThoughTCPIsLateBesidePromptUDP(t *testing.T) {
 	serveThrough(t, sim.Noise{Lag: 1500 * sim.Milli, Only: onALink})
+}
+
+// A restart's votes go by the connections alone, so its elections must allow for their delay.
+func TestRestartEndsThoughTCPIsLateBesidePromptUDP(t *testing.T) {
+	for _, lag := range []time.Duration{280 * sim.Milli, 400 * sim.Milli, 700 * sim.Milli} {
+		t.Run(lag.String(), func(t *testing.T) {
+			s := scene.NewStory(t)
+			s.Disturb(s.Members, s.Members, sim.Noise{Lag: lag, Only: onALink})
+			s.Blackout()
+			s.PowerOn(s.Members...)
+			s.ExpectServed(s.Clients[0], 2)
+		})
+	}
 }
