@@ -11,5 +11,10 @@ Date: 2027-01-09. Found by the outside check's episode `thin-link` (O270).
 - **Cost.** If a cut meets a large message, that link can stay silent for about 3 s after the cut ends. If the sender of a
   large message dies, its receiver waits 2 s, and not 1 s, before it asks another.
 - **Tests.** `TestALogOnACongestedLinkIsSentOnce`, `TestLinkBearsALongerStallOnlyWhileALargeMessageIsOnItsWay`.
-- **Still open.** The episode still fails with six members under TLS. In the last two runs the server was in time, but
-  the member got two copies. Probes and callers' traffic take about half of the link.
+- **A second fix.** The member still got two copies, since no sender knew of another's. Heartbeats now say to whom a member
+  is sending, and no other sends meanwhile. Probes to and from that member pause too: they took a fifth of the link. The
+  kernel holds 32 KB unsent, and not 128 KB, since a transfer of under 7 KB a second was cut by its write deadline. If a
+  sender's link swallows large packets, a join can now wait 6 s for the next sender.
+  Test: `TestALogThatIsSlowToBeginIsSentOnceAndHasTheLinkToItself`.
+- **Still open.** With six members under TLS, the member was ready after 33, 38 and 39.6 s, and once not within the 40 s.
+  Callers' handshakes take much of the link, and a transfer that is cut begins again.

@@ -16,7 +16,7 @@ const (
 	tcpRTOMinUS = 45
 	// maxUnsentBytes is how much the kernel takes beyond what is in flight. By itself it takes megabytes, and then has a writer
 	// wait until a third of them have gone, which on a thin link would look like a stall.
-	maxUnsentBytes = 128 << 10
+	maxUnsentBytes = 32 << 10
 )
 
 // tuneLink sets a link's socket options. It ignores errors: a kernel without these options recovers more slowly, but

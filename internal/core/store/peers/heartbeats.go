@@ -76,7 +76,7 @@ func (t *Table) SetOwn(heartbeat *msg.Heartbeat) (send bool) {
 
 func hasNews(next, old *msg.Heartbeat) bool {
 	ofStore := next.Proven != old.Proven || next.CanCommit != old.CanCommit || ids.EraOf(next.Term) != ids.EraOf(old.Term)
-	ofMembers := next.Membership != old.Membership || !slices.Equal(next.Direct, old.Direct)
+	ofMembers := next.Membership != old.Membership || !slices.Equal(next.Direct, old.Direct) || !slices.Equal(next.SendingTo, old.SendingTo)
 	ofServers := !slices.Equal(next.Suspects, old.Suspects) || !slices.Equal(next.Released, old.Released)
 	return ofStore || ofMembers || ofServers
 }

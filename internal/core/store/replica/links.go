@@ -26,7 +26,9 @@ func (r *Replica) sendPeer(p *peers.Peer, message *msg.Message) {
 // by every possible detour, which is how members learn which detours work.
 func (r *Replica) sendHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) {
 	r.Send(p.Address, &msg.Message{Heartbeat: heartbeat})
-	r.Send(p.Address, &msg.Message{Probe: &heartbeat.Origin})
+	if r.needsProbes(p) {
+		r.Send(p.Address, &msg.Message{Probe: &heartbeat.Origin})
+	}
 	if r.linkLagsNow(p) {
 		p.Lagged = r.now
 	}

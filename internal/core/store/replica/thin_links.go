@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -23,6 +25,20 @@ func (r *Replica) tickTransfers() {
 	if waits {
 		r.role.transferred = r.now
 	}
+}
+
+// isBeingSentLog reports whether any member is sending a log to p, which is outside Raft. On a congested link p may see nothing
+// of it for seconds, and after a detour its first sender cannot tell either.
+func (r *Replica) isBeingSentLog(p *peers.Peer) bool {
+	return !peers.InRaft(p) && slices.ContainsFunc(r.peers.All, func(q *peers.Peer) bool {
+		return r.peers.Reachable(q) && slices.Contains(q.Heartbeat.SendingTo, p.Address)
+	})
+}
+
+// needsProbes reports whether the link to p must be probed. Probes and their acknowledgements would take a fifth of a thin link, and
+// the store has no use for them while it commits without a member that is being sent a log.
+func (r *Replica) needsProbes(p *peers.Peer) bool {
+	return !r.isBeingSentLog(p) && !r.isBeingSentLog(r.peers.Self) || len(r.peers.Committing()) == 0
 }
 
 // slowedByLink reports whether an append is large, or has queued behind a large message.

@@ -78,3 +78,32 @@ func TestAnAppendOnAThinLinkIsSentOnceAndIsNotTooLate(t *testing.T) {
 		t.Error("the entry was dropped when it arrived")
 	}
 }
+
+// The link is so congested that the receiver sees nothing of the log for 4 s, and so asks every member in turn.
+func TestALogThatIsSlowToBeginIsSentOnceAndHasTheLinkToItself(t *testing.T) {
+	s := newStore(t)
+	s.stop("d:1")
+	s.start("d:1", raftlog.Image{})
+	copies, probes := 0, 0
+	for range 800 {
+		s.now = s.now.Add(5 * time.Millisecond)
+		for _, address := range addresses {
+			p := s.running[address]
+			s.tick(p)
+			p.outbox.Messages = slices.DeleteFunc(p.outbox.Messages, func(m msg.Addressed) bool {
+				if m.Message.JoinReply != nil {
+					copies++
+					p.outbox.Links = movingTo{address, "d:1"}
+				}
+				if m.Message.Probe != nil && copies > 0 && (m.To == "d:1" || address == "d:1") {
+					probes++
+				}
+				return m.Message.JoinReply != nil
+			})
+			s.deliverFrom(p)
+		}
+	}
+	if copies != 1 || probes > 30 {
+		t.Errorf("%d copies of the log were sent, and %d probes beside them", copies, probes)
+	}
+}

@@ -39,16 +39,18 @@ func TestLeaderIsElectedThoughOneVoteIsSlowToSave(t *testing.T) {
 
 // An election and a failover take about ten syncs in a row.
 func TestFailoverIsInTimeThoughItNeedsAnElectionAndOneSlowDisk(t *testing.T) {
-	if *scene.ScenarioSeed != 1 {
-		knownbug.OnlyOnRequest(t) // It shows the bug under most seeds, but not all.
-	}
 	if knownbug.Expect(t, `not served`) {
 		return
 	}
-	s, _ := withSlowFollower(t, 1900*sim.Milli)
-	s.Primary(2).Kill()
-	s.Leader().Kill()
-	s.Get(s.Clients[0], 2)
+	for wait := time.Duration(0); wait < 2*time.Second; wait += 250 * sim.Milli { // It is in time at a few moments of a save.
+		t.Run(wait.String(), func(t *testing.T) {
+			s, _ := withSlowFollower(t, 1900*sim.Milli)
+			s.Run(wait)
+			s.Primary(2).Kill()
+			s.Leader().Kill()
+			s.Get(s.Clients[0], 2)
+		})
+	}
 }
 
 func TestTimestampsStayNearRealTimeThoughAnElectionNeedsOneSlowDisk(t *testing.T) {

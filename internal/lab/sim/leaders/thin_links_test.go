@@ -24,8 +24,25 @@ type linkEnds struct {
 func (l *linkEnds) Sending(to ids.Address) bool { return l.now() < l.sendsUntil[to] }
 func (l *linkEnds) Receiving() bool             { return l.now() < l.receivesUntil }
 
+// receive notes a large message only from its first bytes on. If its sender dies, the receiver goes on expecting it for 2 s.
+func (l *linkEnds) receive(s scene.Scenario, from *sim.Machine, begins, ends time.Duration) {
+	sender := from.Process
+	for at := begins; at < ends; at += 50 * sim.Milli {
+		s.After(at-s.Now(), func() {
+			if from.Process == sender {
+				l.receivesUntil = s.Now() + 2*time.Second
+			}
+		})
+	}
+	s.After(ends-s.Now(), func() {
+		if from.Process == sender {
+			l.receivesUntil = 0
+		}
+	})
+}
+
 // narrowLinks makes each connection between members carry so many bytes a second. A message waits for those before it, to the
-// nearest 16 ms and for 16 s at most.
+// nearest 16 ms and for 16 s at most. It is lost if its sender dies meanwhile.
 func narrowLinks(s scene.Scenario, rate time.Duration) { narrowLinksFrom(s, s.Members, rate) }
 
 func narrowLinksFrom(s scene.Scenario, senders []*sim.Machine, rate time.Duration) {
@@ -39,13 +56,14 @@ func narrowLinksFrom(s scene.Scenario, senders []*sim.Machine, rate time.Duratio
 		for _, to := range s.Members {
 			var idleAt, wait time.Duration
 			for lag := least; lag <= most; lag *= 2 { // Each lag is one binary digit of the wait.
-				s.Disturb([]*sim.Machine{from}, []*sim.Machine{to}, sim.Noise{Lag: lag, Only: func(m *msg.Message) bool {
+				s.Disturb([]*sim.Machine{from}, []*sim.Machine{to}, sim.Noise{Lag: lag, AtSender: true, Only: func(m *msg.Message) bool {
 					if lag == least && onALink(m) {
 						bytes := len(m.Encode())
-						idleAt = max(idleAt, s.Now()) + time.Duration(bytes)*time.Second/rate
+						begins := max(idleAt, s.Now())
+						idleAt = begins + time.Duration(bytes)*time.Second/rate
 						ends[from].sendsUntil[to.Address] = idleAt - 8<<10*time.Second/rate
 						if bytes > 16<<10 {
-							ends[to].receivesUntil = max(ends[to].receivesUntil, idleAt)
+							ends[to].receive(s, from, begins+sim.TolerableDelay, idleAt)
 						}
 						wait = min(idleAt-s.Now(), 2*most-least)
 					}
