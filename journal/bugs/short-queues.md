@@ -55,3 +55,5 @@ is not used, because it would fail CI for that known issue.
 
 [Clients that remember their false alarms](quiet-clients-fed-an-overload.md) do not end the need for the bypass. Without
 it, the ports of 8 packets failed the story of a doubled load under one seed of four.
+
+The scenarios have [since been given the exact port](grants-refilled-a-port.md).

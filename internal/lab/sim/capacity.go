@@ -19,7 +19,7 @@ type Capacity struct {
 	Arrivals bool
 	// LeasesApart lets renewals and grants skip the queue, which is then that of a server's own socket for requests.
 	LeasesApart bool
-	Bypass      *Machine // If set, this machine's messages take another way in.
+	Bypass      *Machine // If set, this member's grants take another way in.
 }
 
 // entriesPerMessage is how many further requests or replies in a message cost as much as another message.
@@ -72,7 +72,7 @@ func (t *throttle) sendDelay(now time.Duration, message *msg.Message, entries in
 // the message is dropped.
 func (m *Machine) receiveThroughQueue(from *Machine, message *msg.Message, entries int, event func(clock.Instant)) {
 	switch w, t := m.World, &m.throttle; {
-	case t.skips(message), from == t.Bypass:
+	case t.skips(message), from == t.Bypass && message != nil && message.Grant != nil:
 		m.receive(message, event)
 	case t.idleAt-w.now <= t.Queue:
 		w.After(t.enqueue(w.now, message, entries), func() { m.receive(message, event) })

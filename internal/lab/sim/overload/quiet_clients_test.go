@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -48,7 +49,7 @@ func withQuietFleets(t *testing.T, story func(*quietFleet)) {
 	}
 }
 
-// limitPorts puts each server behind a port that carries all but one machine's packets, or all if bypass is nil.
+// limitPorts puts each server behind a port that carries all packets but one member's grants, or all if bypass is nil.
 func (f *quietFleet) limitPorts(bypass *sim.Machine) {
 	for _, m := range f.Servers {
 		m.Limit(sim.Capacity{Messages: scene.QuietPacketsPerServer, Queue: f.queue, Arrivals: true, Bypass: bypass})
@@ -119,10 +120,31 @@ func TestShortQueuesDrainAfterAnOverloadOfManyQuietClients(t *testing.T) {
 	withBothOverloads(t, func(f *quietFleet) { f.rounds = 10 * sim.Milli }) // The round that is on its way, and then the call's own.
 }
 
-// The fourth member's grants make each port about 90% busy, and in many runs some port then stays full.
+// The fourth member's grants make each port about 90% busy, and in about one run of 25 an overload then returns.
 func TestOverloadOfManyQuietClientsEndsThoughPortsCarryEveryMembersGrants(t *testing.T) {
 	knownbug.OnlyOnRequest(t)
 	withBothOverloads(t, func(f *quietFleet) { f.limitPorts(nil) })
+}
+
+// Requests leave room for 250 packets a second. Once the losses of an overload were forgotten, grants took all of that.
+func TestGrantsLeaveRoomInASlowPortAfterAnOverload(t *testing.T) {
+	t.Parallel()
+	f := newQuietFleet(t)
+	f.queue = 42 * time.Second / scene.QuietPacketsPerServer
+	f.limitPorts(nil)
+	f.offer(2*time.Second, 2)
+	f.offer(8*time.Second, 1)
+	grants := 0
+	f.Disturb(f.Members, f.Servers, sim.Noise{Only: func(m *msg.Message) bool {
+		if m.Grant != nil {
+			grants++
+		}
+		return false
+	}})
+	f.offer(2*time.Second, 1)
+	each := grants / 2 / len(f.Servers)
+	t.Logf("each port carries %d grants a second", each)
+	f.Expect(each < 220, "each port carries %d grants a second", each)
 }
 
 // withBothOverloads runs the stories of a doubled load and of a lost zone, each after prepare.
