@@ -112,6 +112,9 @@ type storePath struct {
 	since             clock.Instant // Since when no round has been lost, and none has strayed from the others.
 	granted           clock.Instant // When the latest was granted.
 	quickest, slowest time.Duration // Of those rounds.
+
+	queued clock.Instant // When the answer to a mark was last overdue, though grants were coming.
+	cutOff clock.Instant // When grants last were not.
 }
 
 // steadySpread is the share of a round trip by which the rounds on a steady path may differ: one part in four.
@@ -128,4 +131,13 @@ func (p *storePath) noteGranted(now clock.Instant, roundTrip time.Duration, skip
 // steady reports whether rounds are being granted, and have all taken about the same time for as long as a congested server would wait.
 func (p *storePath) steady(now clock.Instant) bool {
 	return p.granted.Within(lease.AdaptiveCap, now) && p.granted.Sub(p.since) >= congestedClaimWait
+}
+
+// watchMarkDelay notes if the store's answer to the server's mark takes far longer than its grants do. A member answers both at
+// once, so the mark has met a queue that grants go round. A reply from another server would most likely be late too.
+func (s *Server) watchMarkDelay() {
+	shown := s.marks.unanswered
+	if shown != 0 && !max(shown, s.path.cutOff).Within(lastChance+s.current.holder.RoundTrip(), s.now) {
+		s.path.queued = s.now
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -16,6 +17,7 @@ type Follower struct {
 
 	sent     ids.Position  // How far the deltas sent to the server go.
 	resendAt clock.Instant // When deltas that the server has not confirmed count as lost.
+	waiting  clock.Instant // Since when some have been unconfirmed.
 }
 
 // Confirmed reports whether the server has confirmed all that it was sent.
@@ -27,6 +29,12 @@ func (to *Follower) Confirmed() bool { return !to.View.Before(to.sent) }
 
 // resendDelay is how long a repeat is put off at a time, while the link to the server still has much to deliver.
 const resendDelay = time.Second
+
+// backoff is the least time until a repeat. A server that stays behind may have a queue, which repeats would feed. So they
+// slow down, until they are as far apart as under the longest lease.
+func (to *Follower) backoff(now clock.Instant) time.Duration {
+	return min(now.Sub(to.waiting)/4, lease.Interval(lease.Max))
+}
 
 // AllowForLink puts off a repeat that is due, if the deltas are still being sent. Their link is then thinner than Transit allows for.
 func (to *Follower) AllowForLink(now clock.Instant, sending func() bool) {
@@ -72,10 +80,13 @@ func (f *Feed) send(now clock.Instant, c *catalog.Catalog, to *Follower, from id
 	if len(deltas) == 0 {
 		return nil
 	}
+	if to.Confirmed() {
+		to.waiting = now
+	}
 	// The server should confirm deltas with the first renewal after their transit time. Only sending all that it lacks
 	// restarts the timer, or a stream of new deltas would keep putting off the resending of a lost one.
 	if from == to.View {
-		to.resendAt = now.Add(interval)
+		to.resendAt = now.Add(max(interval, to.backoff(now)))
 	}
 	to.resendAt, to.sent = to.resendAt.Add(f.Transit(c, from)), c.Changed
 	for len(deltas) > 0 {

@@ -97,3 +97,17 @@ func TestServerThatTheFeedDoesNotReachBackToGetsTheWholeView(t *testing.T) {
 		t.Errorf("the server got %d messages; want the present view", len(got))
 	}
 }
+
+func TestRepeatsSlowDownWhileAServerStaysBehind(t *testing.T) {
+	s := newSource()
+	to := &Follower{View: s.catalog.Changed}
+	s.change()
+	sent := 0
+	for range time.Second / interval {
+		sent += s.catchUp(to)
+		s.now = s.now.Add(interval)
+	}
+	if sent < 10 || sent > 20 {
+		t.Errorf("one delta was sent %d times in a second", sent)
+	}
+}
