@@ -61,6 +61,20 @@ func (j Judge) FailoverPending() bool {
 	})
 }
 
+// SeveralAreReturning reports whether two or more dismissed servers, whose groups are vacant, are running and hear the store.
+// They will register as soon as their messages get through.
+func (j Judge) SeveralAreReturning() bool {
+	returning := map[ids.Address]bool{}
+	for _, c := range j.all {
+		s := j.catalog.Servers[c.Address]
+		absent := s != nil && s.State == catalog.Dismissed && j.catalog.Leads(c.Address) > 0
+		if absent && !c.isolated && j.renewsOnTime(c, nil) {
+			returning[c.Address] = true
+		}
+	}
+	return len(returning) > 1
+}
+
 // IsReady reports whether an incarnation renews on time, and says that it can serve.
 func (j Judge) IsReady(incarnation ids.Incarnation) bool {
 	c := j.byIncarnation[incarnation]
