@@ -610,6 +610,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A crowd of clients kept the members overloaded](bugs/crowd-at-the-members.md)
 - [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
 - [Quiet clients made an overload, and then fed it](bugs/quiet-clients-fed-an-overload.md) (**open**)
+- [An overload at half load passed from server to server](bugs/overload-at-half-load.md) (**open** at 60%)
 - [A slow link was borne after trouble that all had shared](bugs/slow-link-after-shared-trouble.md)
 - [A far server was dismissed for a brief stall](bugs/far-server-dismissed-for-a-stall.md)
 - [Short-lived tenants stopped the balancer](bugs/passing-tenants-stopped-the-balancer.md)
@@ -620,6 +621,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server was revoked for an overload that all servers shared](bugs/all-servers-at-their-limit.md)
 - [A standby took a longer path to the store for an overload](bugs/longer-path-taken-for-overload.md)
 - [Short queues stayed full after an overload](bugs/short-queues.md) (**open**)
+- [Grants filled a slow port again after an overload](bugs/grants-refilled-a-port.md)
 - [One client's idle health watches stopped all failover](bugs/idle-health-watches.md)
 - [One tenant's made-up milestones stalled other tenants' forwarded calls](bugs/made-up-milestones-stalled-forwarding.md)
 - [A key for a few tenants could take all of a server's room for waiting requests](bugs/seventeen-floods-filled-a-server.md)
@@ -659,7 +661,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [gRPC callers stayed unserved after a partition had ended](bugs/healed-cut.md) (**limit**)
 - [Members sent callers to servers that could not answer them](bugs/redirects-to-hidden-servers.md) (**limit**)
 - [TiKV's client was given its hidden server again](bugs/pd-given-hidden-server.md) (**open**)
-- [An agent never had a slow primary replaced](bugs/impatient-agent.md) (**open** for callers that seldom ask)
+- [An agent never had a slow primary replaced](bugs/impatient-agent.md)
+- [A caller that seldom asked needed four calls to have a slow primary replaced](bugs/seldom-and-impatient.md)
 - [The example in C++ could not read a long error](bugs/long-error-in-chunks.md)
 - [An HTTP caller that half-closed its connection was not served](bugs/half-closed-http-caller.md)
 - [A new TiKV client is late if one member's link loses half of its packets](bugs/pd-constructor-on-a-lossy-link.md) (**open**)

@@ -16,3 +16,5 @@ Date: 2027-01-06. Found by an independent tester.
   every 3 s, three waited 9.4 s, one 12.5 s, and two for all of the 31 s; those two were not traced. Left to try: tell
   both standbys as soon as the second slow answer comes. `TestImpatientCallerThatSeldomAsksIsServedThoughThePrimaryIsSlow`
   is expected to fail.
+
+Callers that seldom ask were [mended later](seldom-and-impatient.md).

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -76,12 +75,20 @@ func TestImpatientCallerMovesNoGroupIfThatWouldNotHelp(t *testing.T) {
 }
 
 func TestImpatientCallerThatSeldomAsksIsServedThoughThePrimaryIsSlow(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive))
 	client := s.NewClient()
 	s.Get(client, 2)
 	s.DisturbBoth([]*sim.Machine{s.Primary(2)}, slices.Concat(s.Clients, s.Servers), sim.Noise{Lag: 200 * sim.Milli})
 	s.Expect(askImpatiently(s, client, 250*sim.Milli, 6*time.Second), "not served")
+}
+
+func TestOneSlowAnswerLongAgoMovesNoGroup(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive))
+	client := s.NewClient()
+	s.Get(client, 2)
+	epoch := s.Group(2).Epoch
+	heal := s.DisturbBoth([]*sim.Machine{s.Primary(2)}, slices.Concat(s.Clients, s.Servers), sim.Noise{Lag: 200 * sim.Milli})
+	s.After(500*sim.Milli, heal)
+	s.Expect(askImpatiently(s, client, 250*sim.Milli, 6*time.Second), "not served")
+	s.Expect(s.Group(2).Epoch == epoch, "the group has changed its primary")
 }

@@ -16,13 +16,13 @@ func TestSurgeOfQuietClientsAtModerateLoadEndsSoonAfterTheOutage(t *testing.T) {
 }
 
 func TestSurgeOfQuietClientsAtHalfLoadEndsSoonAfterTheOutage(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It fails only under some seeds.
+	t.Parallel()
 	expectSurgeEnds(t, 0.5)
 }
 
 // The servers are 60% busy before the outage.
 func TestSurgeOfQuietClientsEndsSoonAfterTheOutage(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	knownbug.OnlyOnRequest(t) // It fails only under some seeds.
 	expectSurgeEnds(t, 0.6)
 }
 
