@@ -21,7 +21,8 @@ Date: 2027-01-09. Found by an independent test at scale (P160), and left open by
 - **Tests.** `TestSurgeOfQuietClientsAtHalfLoadEndsSoonAfterTheOutage`,
   `TestServersThatAllHaveQueuesDoNotClaimEachOthersGroups`, `TestFirstServerToRegisterAfterARestartDoesNotGetEveryGroup`
   and `TestRepeatsSlowDownWhileAServerStaysBehind`.
-- **Still open.** At 60% the overload returns in one run of ten. At both loads it begins before the outage: clients that
+- **Still open.** At 60% the overload returns in 9 runs of 40, over four forms of the client.
+  At both loads it begins before the outage: clients that
   have never met a queue send four datagrams for a call that waits 30 ms, which is the price of a quick failover.
 
 | causes mended | runs that fail at 50% | at 60% |

@@ -10,6 +10,8 @@ Date: 2027-01-09. Found in the simulator (P31), and shown on real processes by a
 - **Fix.** One slow answer is enough once 2 s have passed with no quick one. The client repeats its word as soon as the
   standby acknowledges it. The standby counts the wait from the request's arrival. The same run is now served at its
   second call, after 6.4 s.
+- **A wrong first try.** An answer in or after an overload must not count by itself. When it did, the claims that
+  followed brought [the surge at 60%](overload-at-half-load.md) back under five seeds of five.
 - **Cost.** After one slow answer that a caller gave up on, the tenant's next call sends a standby up to two datagrams.
 - **Tests.** `TestImpatientCallerThatSeldomAsksIsServedThoughThePrimaryIsSlow`. `TestOneSlowAnswerLongAgoMovesNoGroup`
   holds the other side.

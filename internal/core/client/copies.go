@@ -122,7 +122,13 @@ func (c *Core) blamesOverload(t *tenant) bool {
 	if primary == nil || !c.overloaded() || c.fallenSilent(primary.address) {
 		return false
 	}
-	allLackLeases := c.outage.since != 0 && !c.outage.since.Within(maxTimeout, c.now)
+	// A standby that has not said that it lacks a lease may be on the store's side of a partition.
+	unheard := func(d *destination) bool { return !d.leaseless }
+	silent := func(d *destination) bool { return unheard(d) && c.missed(d, primaryTries) }
+	if primary.leaseless && c.outage.since != 0 && slices.ContainsFunc(t.Members, silent) {
+		return false
+	}
+	allLackLeases := c.outage.since != 0 && !c.outage.since.Within(maxTimeout, c.now) && !slices.ContainsFunc(t.Members, unheard)
 	return allLackLeases || !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -10,19 +11,24 @@ import (
 // answers is never served. Only its client can know that. So the client tells a standby, which claims the group if it could
 // answer much sooner: see claim.go in package server.
 
+// longestPause is how long a caller may pause between calls, and still count as one that keeps giving up.
+const longestPause = 10 * time.Second
+
 // impatience follows a tenant's callers that give up sooner than the tenant is answered.
 type impatience struct {
-	gaveUp clock.Instant // When a caller last did.
-	since  clock.Instant // The first of an unbroken run of slow answers, while callers kept giving up; or zero.
+	gaveUp        clock.Instant // When a caller last did.
+	since, latest clock.Instant // The first and the latest of an unbroken run of slow answers, while callers kept giving up.
 }
 
 // noteAnswer takes in how long a request took to get values. One that beat firstTimeout leaves a standby nothing to gain.
 func (i *impatience) noteAnswer(now clock.Instant, took time.Duration) {
 	switch {
 	case took <= firstTimeout || !i.gaveUp.Within(replyLife, now):
-		i.since = 0
-	case i.since == 0:
-		i.since = now
+		i.since, i.latest = 0, 0
+	case i.latest.Within(longestPause, now):
+		i.latest = now
+	default:
+		i.since, i.latest = now, now
 	}
 }
 
@@ -34,10 +40,17 @@ func (c *Core) NoteCallerLeft(now clock.Instant, call *Call) {
 }
 
 // impatient reports whether a tenant's answers have been too slow for its callers for some time, and no overload explains that.
-// One such answer is enough if there has been no other, since the standby claims only if it finds the primary slow too.
 func (c *Core) impatient(t *tenant) bool {
 	i := &t.impatience
-	return i.since != 0 && !i.since.Within(replyLife, c.now) && !c.config.Forwarder && !c.overloaded()
+	switch {
+	case !i.latest.Within(longestPause, c.now) || c.config.Forwarder:
+		return false
+	case !c.network.OverloadedSince(i.since): // One answer is enough, since the standby claims only if it finds the primary slow too.
+		return !i.since.Within(replyLife, c.now)
+	}
+	// A few slow primaries look like an overload, but leave their standbys quick.
+	quick := func(d *destination) bool { return !d.Slow() }
+	return i.latest.Sub(i.since) >= replyLife && (!c.overloaded() || slices.ContainsFunc(t.Members, quick))
 }
 
 // tellStandbyIfImpatient sends a trial copy for a tenant that has calls. Its timeouts follow the primary's pace, and would bring none.

@@ -1,0 +1,69 @@
+package routing
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+// twoPrimaries is a client whose two tenants are led by the two servers of one zone. If both are slow, it sees an overload.
+type twoPrimaries struct {
+	scene.Scenario
+	client, zone []*sim.Machine
+	served       map[ids.TenantID]time.Duration // When the latest call began that has been served.
+}
+
+func newTwoPrimaries(t *testing.T, deadline time.Duration) twoPrimaries {
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.Servers = 6 })
+	s.Perform(catalog.Operation{Kind: catalog.Pause})
+	p := twoPrimaries{s, []*sim.Machine{s.NewClient()}, []*sim.Machine{s.Servers[0], s.Servers[3]}, map[ids.TenantID]time.Duration{}}
+	for i, m := range p.zone {
+		tenant := ids.TenantID(2 + i)
+		if s.Primary(tenant) != m {
+			s.Perform(scene.Handover(s.Group(tenant).ID, m))
+		}
+		var ask func()
+		ask = func() {
+			p.client[0].Call(tenant, 1, deadline).Then = func(c *sim.Call) {
+				if c.Outcome == history.Issued {
+					p.served[tenant] = c.Due
+				}
+			}
+			s.After(s.About(300*sim.Milli), ask)
+		}
+		ask()
+	}
+	s.Run(6 * time.Second)
+	return p
+}
+
+func (p twoPrimaries) expectServedAgain() {
+	began := p.Now()
+	p.Await(4*sim.RecoveryLimit, func() bool { return min(p.served[2], p.served[3]) > began })
+	p.T.Logf("served after %v", p.Now()-began)
+	p.Expect(p.Now()-began < sim.RecoveryLimit, "not served in time")
+}
+
+func TestImpatientCallersAreServedThoughTwoPrimariesAreSlow(t *testing.T) {
+	p := newTwoPrimaries(t, 250*sim.Milli)
+	p.DisturbBoth(p.zone, p.Others(slices.Concat(p.zone, p.Members)...), sim.Noise{Lag: 200 * sim.Milli})
+	p.expectServedAgain()
+}
+
+func TestClientLeavesTwoSlowPrimariesThatAreCutOffThoughOnlyStreamsReachTheRest(t *testing.T) {
+	p := newTwoPrimaries(t, sim.NoTimeout)
+	p.DisturbBoth(p.client, p.zone, sim.Noise{Late: 1, Delay: 300 * sim.Milli, Lag: 50 * sim.Milli})
+	p.Run(4 * time.Second)
+	near := slices.Concat(p.zone, p.Members[:1])
+	far := p.Others(slices.Concat(near, p.client)...)
+	p.Cut(near, far)
+	p.DisturbBoth(p.client, far, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m == nil }})
+	p.expectServedAgain()
+}

@@ -1,0 +1,19 @@
+# Two slow primaries passed for an overload of the whole fleet
+
+Date: 2027-01-09. Found by an independent test of the clients (CA3, CA5).
+
+- **How it showed.** Two servers of six were 200 ms from the clients. A third of the tenants of a caller with a deadline
+  of 250 ms got nothing in 90 s. And if two such servers were cut off from the store, a client whose UDP reached only
+  them never found their successors.
+- **Cause.** Late replies from any two servers meant an overload, in which a client tells no standby of its impatience
+  and dials no server. If those two also lacked leases, that meant an outage, so it asked no standby at all. Nothing
+  could then prove it wrong.
+- **Fix.** Both conclusions now need the tenant's standbys. The client stays impatient unless they were slow too, and
+  goes on searching until they have said that they lack leases too. It dials while all that it hears lack leases.
+- **Cost.** In an outage a quiet client asks its standbys until they answer. A simulated crowd sent 3.57 datagrams for
+  each call, against 3.48. That was measured before the fix had its last form.
+- **Tests.** `TestImpatientCallersAreServedThoughTwoPrimariesAreSlow` and
+  `TestClientLeavesTwoSlowPrimariesThatAreCutOffThoughOnlyStreamsReachTheRest`. Under twelve seeds the first is served
+  in 3.5 s at most, where it never was, and the second in 7.7 s, where it took 11 to 38.
+- **Not kept.** A client that searched for as long as any standby was unheard, even an unasked one, brought
+  [the surge at 60%](overload-at-half-load.md) back under ten seeds of ten.
