@@ -38,7 +38,9 @@ func TestStoreKeepsItsLeaderThoughItsMembersPathsHaveJitter(t *testing.T) {
 }
 
 func TestFarServersServeSoonAfterTheyRestart(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	if knownbug.ExpectSlow(t, `after the servers restarted: (LATE|NOT SERVED)`) {
+		return
+	}
 	r := start(t, shape{})
 	if r == nil {
 		return
