@@ -47,6 +47,9 @@ that fails halfway could not begin again at another member, and a slow pipe woul
 | `tenant show` alone, ms | 1,417 | 1,014 | 29 |
 | `tenant list` alone, MiB | 217 | 209 | 54 |
 
+`TestCrowdOfCommandsStallsNoTenantUnderALeaderOfTheFirstRelease` shows the old stall (O116) with a million tenants on
+three busy cores. Its longest call took over 3 s in three runs of four. With today's build it took under 0.1 s in three.
+
 Most of the old `tenant show` was a wait for the primary to report a quiet tenant's load. It now prints the load only if
 the store has it, and names `tso top --tenant` otherwise. The store also has it where the reports prove it zero: the
 group was idle, or the list of busiest tenants had room to spare.
