@@ -16,4 +16,6 @@ Date: 2027-01-07. Found by an independent tester.
   `TestMemberThatLacksATenantSendsTiKVsClientToAnotherThoughEveryDiskIsFull`.
 - **Open.** The same tester showed the cost with one URL. `TestAilingMemberTellsANewClientOfTheOthers`, in
   `internal/api/pd`, is expected to fail. The member could name another as the leader, but that one may be out of the
-  client's reach. It has not been tried.
+  client's reach. It has not been tried. By reading, the client takes a list of members only from an answer that names a
+  leader, and its constructor then asks no other. So if an ailing member accepted all new clients, one with every URL
+  could no longer start with the name of a tenant that this member lacks.

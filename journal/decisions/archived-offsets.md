@@ -23,7 +23,10 @@ forgotten, so there is nothing to wait for.
 
 ## What it costs
 
-- A plain `tso tenant create` can now be refused, if the tenant was once advanced and 100,000 others are.
+- A plain `tso tenant create` can now be refused, if the tenant was once advanced and 100,000 others are (J41).
+  That takes more advanced tenants than 0.1.0 allowed in all, so no sequence of commands that it accepted is refused.
+  Keeping the place would bring the old problem back, and spare places would only move the limit. The fix is the first
+  option above.
 - The archive has a limit too, beyond which a deleted tenant keeps its place as before. No table can do without one.
 - The status lists no deleted tenant's offset. `tso bounds` still covers them all.
 - A member that takes a snapshot must log the advances that it has missed, those of deleted tenants included. It skips

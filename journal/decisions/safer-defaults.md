@@ -63,6 +63,8 @@ But the guide says "allow it two tries", and those end after 1 s. So a documente
 "Calls about members and keyspaces get true answers" was not true. The guess is deleted.
 
 **Cost.** A client with default options and an unknown *name* now spends 100 s in its constructor, where it took 2 s.
+That is J40, and a limit: the constructor's loop looks at no error's code or text, so only a success can end it early,
+and a success says that the keyspace exists.
 
 ## A backup's lock
 
