@@ -15,3 +15,7 @@ Date: 2027-01-05. Found by an independent check of another fix.
 - **A thief's list** (J33), found by reading. A thief that is the last server to have answered is asked each time. By
   answering last, it displaced every honest server's list. The client now keeps the lists of the last two servers, which
   is three more addresses to try: `TestThiefsListOfMembersDisplacesNoHonestServers`.
+- **Late without UDP** (CC4), found by an independent test. That search began only once the check had lapsed, and two
+  clients of 100 then took up to 16 s. Checks now go to all the members that the ticket names, if the client's list is a
+  part of those: `TestChecksGoToEveryMemberOfATicketThatCompletesAPartialList`. The longest wait of 150 clients was then
+  4.2 s. A client with `WithStreamsOnly` has no ticket, and gains nothing.

@@ -38,6 +38,9 @@ const (
 	// make the core look for the new ones.
 	askAgainAfter = 2 * time.Second
 
+	// maxMembers is the size of the largest store, as in package catalog, which clients do not import.
+	maxMembers = 6
+
 	// putOffInterval is the least time between the checks of a client that servers answer without serving it.
 	putOffInterval = time.Second
 )
@@ -247,13 +250,30 @@ func (c *Conn) keepChecking() {
 	}
 }
 
+// checkers returns the members to send checks to. If the core knows only some of those that the ticket names, it returns all.
+func (c *Conn) checkers() []ids.Address {
+	known := *c.store.Load()
+	if c.tickets == nil || c.tickets.Latest() == nil {
+		return known
+	}
+	return completeFrom(c.tickets.Latest(), known)
+}
+
+// completeFrom takes no longer list than a store can have, since the ticket may be a thief's.
+func completeFrom(t *ticket.Held, known []ids.Address) []ids.Address {
+	if t.Outdated() || len(t.Members) <= len(known) || len(t.Members) > maxMembers || len(without(known, t.Members)) > 0 {
+		return known
+	}
+	return t.Members
+}
+
 // checkOnce sends one check, to the next member if the last has not answered, and returns whose turn that was. No call waits
 // for the answer, and the cluster may be in trouble, so silence leads to nothing more.
 func (c *Conn) checkOnce(now clock.Instant, turn int, again bool) int {
 	if again {
 		turn++
 	}
-	members, streamed := *c.store.Load(), c.checks.streamed.Load()
+	members, streamed := c.checkers(), c.checks.streamed.Load()
 	member := members[turn%len(members)]
 	c.checkByDatagram(member, now, 0)
 	if streamed != nil && !again {
@@ -271,7 +291,7 @@ func (c *Conn) checkUntilAnswered(turn int, repeats *pace) int {
 	began, streamTurn := clock.Now(), rand.IntN(1<<16)
 	var dialled clock.Instant
 	for now := began; c.checkDue(now) && c.life.Err() == nil; now = clock.Now() {
-		members, streamed := *c.store.Load(), c.checks.streamed.Load()
+		members, streamed := c.checkers(), c.checks.streamed.Load()
 		silence := now.Sub(max(began, clock.Instant(c.checks.heard.Load())))
 		c.checkByDatagram(members[turn%len(members)], now, silence)
 		stuck := silence >= stuckAfter || now.Sub(began) >= stuckAfter && c.checks.waiting.Load() > 0 && c.checks.list.Load().checked < began

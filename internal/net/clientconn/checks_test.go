@@ -31,3 +31,18 @@ func TestOnlyAMemberThatAnotherHasClearedIsBelieved(t *testing.T) {
 		t.Error("a revoked member is believed, or a server")
 	}
 }
+
+func TestChecksGoToEveryMemberOfATicketThatCompletesAPartialList(t *testing.T) {
+	for name, test := range map[string]struct {
+		named []ids.Address
+		want  int
+	}{
+		"a true list":                {[]ids.Address{"a", "b", "c", "d"}, 4},
+		"one without the known":      {[]ids.Address{"b", "c", "d", "e"}, 1},
+		"one too long for any store": {[]ids.Address{"a", "b", "c", "d", "e", "f", "g"}, 1},
+	} {
+		if got := completeFrom(&ticket.Held{Members: test.named}, []ids.Address{"a"}); len(got) != test.want {
+			t.Errorf("given %s, checks go to %v", name, got)
+		}
+	}
+}
