@@ -476,6 +476,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member that was revoked earlier can strand new clients](bugs/revoked-member-stranded-new-clients.md) (**limit**)
 - [One revoked member's word cleared a server, or itself](bugs/one-members-word.md)
 - [`revoked.crt` counted only from the next start](bugs/revoked-file-read-once.md)
+- [`tso cert revoke` grew slower with every renewal](bugs/slow-revoke-after-renewals.md)
 - [A revoked server still answered clients](bugs/revoked-server.md) (**limit**)
 - [A revoked member misled a starting process or a client](bugs/revoked-member.md) (**limit**)
 - [A revoked member's key could stop a client, or lie to an operator](bugs/revoked-member-stops-client.md) (**limit**)

@@ -125,12 +125,7 @@ func (r revocation) record(ctx context.Context, confirmed []trust.Certificate) e
 	if len(confirmed) == 0 || r.dryRun || r.register == "" {
 		return nil
 	}
-	err := changeRegister(ctx, string(r.register), func() (err error) {
-		for _, c := range confirmed {
-			err = errors.Join(err, r.register.AddRevoked(c))
-		}
-		return err
-	})
+	err := changeRegister(ctx, string(r.register), func() error { return r.register.AddRevoked(confirmed...) })
 	if err != nil {
 		return fmt.Errorf("the cluster now refuses %d key(s) of %v, but recording that failed: %w\nmend that, and repeat the command", len(confirmed), confirmed[0].Identity, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -63,5 +64,20 @@ func TestARevocationReachesTheFileThatTheRegisterLinksTo(t *testing.T) {
 	assert.NoError(Register(dir).AddRevoked(assert.Must(Register(dir).Issued())[0]))
 	if revoked, err := RevokedIn(distributed); err != nil || len(revoked) != 1 {
 		t.Errorf("the file has %d certificates, and %v; want one", len(revoked), err)
+	}
+}
+
+// Each visit to the holder's damaged file gives an error, so the errors count the visits.
+func TestARevocationVisitsAHolderOnceHoweverOftenItWasRenewed(t *testing.T) {
+	register, holder := Register(t.TempDir()), Identity{Role: Client, Name: "app"}
+	authority := assert.Must(OpenAuthority(string(register)))
+	for range 3 {
+		issue(authority, holder)
+	}
+	assert.NoError(os.WriteFile(filepath.Join(register.dirOf(holder), RevokedFile), []byte("garbage"), 0o644))
+
+	err := register.AddRevoked(assert.Must(register.Issued())[0])
+	if err == nil || strings.Count(err.Error(), "is damaged") != 1 {
+		t.Errorf("got %v; want the damage reported once", err)
 	}
 }
