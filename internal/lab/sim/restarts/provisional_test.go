@@ -226,7 +226,7 @@ func TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient(t *testing.T
 
 // The first key is revoked before the member starts, and its disk lacks that. The others revoke the second without it.
 func TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
-	s := scene.NewStory(t)
+	s := scene.NewStory(t, beforeDisklessVoters)
 	s.B.HangDisk()
 	s.Perform(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
 	startInTurn(s.Scenario, s.B)
