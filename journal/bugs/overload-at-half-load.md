@@ -22,6 +22,8 @@ Date: 2027-01-09. Found by an independent test at scale (P160), and left open by
   `TestServersThatAllHaveQueuesDoNotClaimEachOthersGroups`, `TestFirstServerToRegisterAfterARestartDoesNotGetEveryGroup`
   and `TestRepeatsSlowDownWhileAServerStaysBehind`.
 - **Still open.** At 60% the overload returns in 9 runs of 40, over four forms of the client.
+  At 50% it returns in 1 run of 25 since [clients ask their standbys in an outage](two-slow-primaries.md), and in none of
+  25 if they do not behind queues of a second. That would strand a client behind two such servers.
   At both loads it begins before the outage: clients that
   have never met a queue send four datagrams for a call that waits 30 ms, which is the price of a quick failover.
 

@@ -176,6 +176,7 @@ func episodes() []episode {
 		{name: "thin-link", about: "a member with an empty disk and a restarted server fetch 60,000 tenants over a thin link", script: catchUpThinly, shows: thinLinkWorks},
 		{name: "members-late-tcp", about: "TCP between members takes 700 ms longer than UDP, and a primary dies", script: membersTCPIsLate, noOperator: true},
 		{name: "members-jitter", about: "each packet between members takes 0 to 500 ms, and a primary dies", script: membersHaveJitter, noOperator: true},
+		{name: "slow-servers-cut", about: "a zone's servers answer up to 600 ms late, and are cut off; the clients' UDP reaches only them", script: slowServersAreCutOff, onlyUDP: true, noOperator: true, routine: true},
 		{name: "client-lossy", about: "a client machine loses half of its packets each way, and a primary dies", script: clientLosesHalf, shows: bearsLoss, onlyUDP: true},
 		{name: "small-datagrams", about: "datagrams of over 512 bytes are dropped within the cluster; a server is drained, and a zone's servers die", script: onlySmallDatagramsPass, servers: 18, goClients: 6, groups: 900, noOperator: true, extraSlots: 1},
 

@@ -75,3 +75,21 @@ func lateUDP(c *cluster) {
 	sleep(12)
 	serverDies(c)
 }
+
+// To a client, late refusals from all the servers that it hears look like an overload in an outage.
+func slowServersAreCutOff(c *cluster) {
+	slow := those(c.zone(c.primary()), (*machine).isServer)
+	var selectors []string
+	for _, from := range slow {
+		for _, to := range c.clients {
+			selectors = append(selectors, "from "+from.ip+" to "+to.ip)
+		}
+	}
+	c.delay(selectors, func([]byte) time.Duration { return rand.N(600 * time.Millisecond) }, false)
+	sleep(4)
+	rest := except(c.nodes(), slow...)
+	c.blockUDP(c.clients, rest)
+	c.cut(slow, rest)
+	hold()
+	sleep(6)
+}
