@@ -67,3 +67,24 @@ func TestClientLeavesTwoSlowPrimariesThatAreCutOffThoughOnlyStreamsReachTheRest(
 	p.DisturbBoth(p.client, far, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m == nil }})
 	p.expectServedAgain()
 }
+
+func TestBusyClientLeavesSlowServersThatAreCutOffThoughOnlyStreamsReachTheRest(t *testing.T) {
+	const tenants = 300
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.Servers, s.Groups, s.Tenants = 6, 30, tenants })
+	client, slow := []*sim.Machine{s.NewClient()}, []*sim.Machine{s.Servers[0], s.Servers[3]}
+	var calls []*sim.Call
+	offer := func(d time.Duration) {
+		for end := s.Now() + d; s.Now() < end; s.Run(s.About(4 * sim.Milli)) {
+			calls = append(calls, client[0].Call(ids.TenantID(1+s.Rand.IntN(tenants)), 1, sim.RecoveryLimit))
+		}
+	}
+	offer(4 * time.Second)
+	s.Disturb(slow, client, sim.Noise{Late: 1, Delay: 500 * sim.Milli, Lag: 100 * sim.Milli})
+	offer(4 * time.Second)
+	rest := s.Others(slices.Concat(slow, s.Clients)...)
+	s.Cut(slow, rest)
+	s.DisturbBoth(client, rest, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m == nil }})
+	offer(15 * time.Second)
+	late := sim.Where(calls, func(c *sim.Call) bool { return c.Ended && c.Outcome != history.Issued })
+	s.Expect(len(late) == 0, "%d calls were not served in time", len(late))
+}
