@@ -664,7 +664,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [TiKV's client was given its hidden server again](bugs/pd-given-hidden-server.md) (**open**)
 - [An agent never had a slow primary replaced](bugs/impatient-agent.md)
 - [A caller that seldom asked needed four calls to have a slow primary replaced](bugs/seldom-and-impatient.md)
-- [Two slow primaries passed for an overload of the whole fleet](bugs/two-slow-primaries.md)
+- [Two slow primaries passed for an overload of the whole fleet](bugs/two-slow-primaries.md) (**open** for a busy client)
 - [The example in C++ could not read a long error](bugs/long-error-in-chunks.md)
 - [An HTTP caller that half-closed its connection was not served](bugs/half-closed-http-caller.md)
 - [A new TiKV client is late if one member's link loses half of its packets](bugs/pd-constructor-on-a-lossy-link.md) (**open**)

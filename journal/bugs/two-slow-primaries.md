@@ -17,3 +17,8 @@ Date: 2027-01-09. Found by an independent test of the clients (CA3, CA5).
   in 3.5 s at most, where it never was, and the second in 7.7 s, where it took 11 to 38.
 - **Not kept.** A client that searched for as long as any standby was unheard, even an unasked one, brought
   [the surge at 60%](overload-at-half-load.md) back under ten seeds of ten.
+- **Still open.** The run that first showed the partition now waits 6.3 and 8.2 s, where it waited 11 to over 30. But the
+  new episode `slow-servers-cut` has busy clients, and a few of their calls waited 13.1 s, against 20.4 s without the fix.
+  The cause is not traced, and
+  `TestBusyClientLeavesSlowServersThatAreCutOffThoughOnlyStreamsReachTheRest` passes. A client that saw no overload
+  while its relay served only on a stream waited 9.4 and 10.5 s, which is too little evidence to keep that rule.
