@@ -9,7 +9,8 @@ Date: 2027-01-09. Found by a review of the known issues (R5, R84).
   the second only once most live servers say that they have saved a mark of the first. A server that sees an
   announcement fetches and saves its mark at once. Its file lists the announced offset, for a later restore.
 - **Cost.** An advance takes two round trips, a server's sync and a few ticks longer. If most servers' disks hang, or
-  the leader changes, it takes 0.5 s longer. No format changes.
+  the leader changes, it takes 0.5 s longer. No format changes. On one busy machine, 40 commands in a row took 104 to
+  153 ms each, and 33 to 49 ms before.
 - **What no design can fix.** A command must succeed though no server can save, so the wait has a limit. Other commands
   take effect in one entry, and their loss sends no timestamp back, so they do not wait.
 - **Tests.** `TestOldDisksUndoNoAdvanceThoughPowerFailsJustAsItIsConfirmed`,

@@ -24,7 +24,7 @@ import (
 // survivorTimeout is how long an old member has to answer. Under TLS that takes five round trips, of up to 2 s.
 const survivorTimeout = 12 * time.Second
 
-const unknownOrigin = " (restored below cluster version 4, and so of unknown origin; if it has never had these tenants, give --overrule)"
+const unknownOrigin = " (of unknown origin; if it has never had these tenants, give --overrule)"
 
 // Lookout is the client of one restore, which keeps looking for the clusters that it replaces.
 type Lookout struct {
@@ -90,10 +90,12 @@ func (c *Lookout) findTenants(ctx context.Context, address string, b *catalog.Ba
 	if slices.ContainsFunc(ancestry, func(id ids.ClusterID) bool { return slices.Contains(status.Store.Ancestry, id.Hex()) }) {
 		return catalog.Contained
 	}
-	if theirs := c.backupOf(naming, member, found); theirs != nil { // The status of an older release has no ancestry.
-		return theirs.HasTenantsOf(b)
+	for ; ctx.Err() == nil; dial.Sleep(ctx, retryPause) { // A store gives no backup during an election.
+		if theirs := c.backupOf(naming, member, found); theirs != nil { // The status of an older release has no ancestry.
+			return theirs.HasTenantsOf(b)
+		}
 	}
-	return catalog.Lacking
+	return catalog.Undecided
 }
 
 // clusterOf asks a member whether it is of some cluster, and returns the one that it is of, or zero.
@@ -127,7 +129,7 @@ func (c *Lookout) backupOf(ctx context.Context, member tsov1.AdminClient, its id
 		c.backups = map[ids.ClusterID]*catalog.Backup{}
 	}
 	if c.backups[its] == nil {
-		response, _ := callBackup(ctx, services{AdminClient: member}) // The next look tries again.
+		response, _ := callBackup(ctx, services{AdminClient: member}) // The caller tries again.
 		if b, err := backup.Decode(response.GetFile()); err == nil {
 			c.backups[its] = b.Outline()
 		}
