@@ -14,6 +14,7 @@ what each member knows, from the renewals and grants that pass. To ask the produ
 The first version took the guarantees at their word: a restarted member knows after a few renewals. That failed about
 one seed in a hundred, and the product was right. A restarted member cannot tell a server from a clone of its memory, so
 the server must hear both that member and a majority that remembers. The guarantees now say so.
+A member is out of reach for the first second in which its datagrams are blocked, and so cannot tell what it knows.
 
 ## Lag
 

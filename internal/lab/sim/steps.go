@@ -27,6 +27,8 @@ const (
 	greedyLead = 300 * time.Millisecond
 	// fewRenewals is how many renewals a member needs to know what a server takes.
 	fewRenewals = 4
+	// pathChange is how long two members do not hear each other, when their datagrams are blocked and must move to connections.
+	pathChange = time.Second
 )
 
 // steps is what the judge remembers of the last catalog that it has judged. Values are given as times since Origin.
@@ -234,6 +236,11 @@ func (r *SeededRun) majorityKnows(s *serverRecord) bool {
 		return n.count < fewRenewals || n.membership != r.Judge.Membership.Since
 	}
 	return slices.ContainsFunc(r.quorums, func(q *party) bool {
-		return len(q.members) >= r.Majority() && !slices.ContainsFunc(q.members, unsure) && r.linkedSince(q.members) <= cmp.Or(s.dismissing, r.now)
+		since := cmp.Or(s.dismissing, r.now)
+		changesPath := func(t *linkFault) bool {
+			return t.began > since-pathChange && t.healed > since && t.intolerable() && t.liesBetween(q.members)
+		}
+		return len(q.members) >= r.Majority() && !slices.ContainsFunc(q.members, unsure) &&
+			r.linkedSince(q.members) <= since && !slices.ContainsFunc(r.network.history, changesPath)
 	})
 }
