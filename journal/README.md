@@ -361,6 +361,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A failover jumped by seconds after a member's short silence](bugs/jump-after-a-silent-member.md)
 - [A failover jumped by seconds because one member's disk was slow](bugs/jump-after-a-slow-release.md)
 - [Seeded runs judged less than was promised](bugs/weak-judges.md)
+- [Members with slow disks split the vote again and again](bugs/crossed-pre-votes.md)
 - [Each new primary gave greedy tenants a whole budget](bugs/new-budget-at-each-handover.md)
 - [A link's new key looked like its server's death](bugs/new-key-looked-like-a-death.md)
 - [A lossy leader kept a group vacant until the 10 s were over](bugs/lossy-leader-kept-a-group-vacant.md)

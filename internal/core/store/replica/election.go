@@ -92,6 +92,14 @@ func (r *Replica) turnCycle(timeout time.Duration) time.Duration {
 	return timeout + r.raftDistance()*time.Duration(len(r.peers.Members))/2
 }
 
+// outranksRival breaks the tie between two members whose requests for pre-votes have crossed. Slow disks make that likely, since each
+// member times its turns by its own syncs. If each granted the other's, both would vote for themselves, and a bare majority elect nobody.
+// It applies once an election has failed. It then lasts under two turns, so a member that cannot win does not keep all others from it.
+func (r *Replica) outranksRival(rival *peers.Peer, itsLog ids.Position) bool {
+	crossed := r.role.campaigned.Within(r.patience()+r.peers.Distance(), r.now)
+	return crossed && r.elections() > 0 && itsLog == r.log.Last() && r.peers.Self.ID < rival.ID
+}
+
 // HandOverLead asks Raft to make the member that is furthest along the leader. This member must be leading.
 func (r *Replica) HandOverLead() {
 	var successor *peers.Peer

@@ -37,6 +37,7 @@ type role struct {
 	leader *peers.Peer // Nil if there is no leader, or the leader has gone quiet.
 
 	quietSince    clock.Instant // When a leader was last heard, or an election last moved.
+	campaigned    clock.Instant // When this member last asked for pre-votes.
 	looked        clock.Instant // When this member last checked whether it is its turn to campaign.
 	raftHeartbeat clock.Instant // When this member, as leader, last ticked Raft.
 	progress      clock.Instant // When an entry was last applied, or none was waiting.
@@ -112,6 +113,7 @@ func (r *Replica) tickRaft() {
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
 	yields := r.diskLags() && r.role.quietSince.Within(peers.StallLimit, r.now)
 	if myTurn && r.writtenOffVoter() == nil && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
+		r.role.campaigned = r.now
 		_ = r.node.Campaign()
 	}
 }
@@ -155,6 +157,9 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 	case pb.MsgVote, pb.MsgPreVote:
 		last := ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}
 		if r.barredFromLeading(from) || !r.electable(message.GetTerm(), last) {
+			return
+		}
+		if message.GetType() == pb.MsgPreVote && r.outranksRival(from, last) {
 			return
 		}
 	case pb.MsgAppResp:
