@@ -8,7 +8,8 @@ Date: 2027-01-09. Found by an independent test of the operator's tools (XR3).
   cluster version 4 forgets the ancestors whose addresses it takes over.
 - **Fix.** If the status does not settle it, the command takes one backup of the cluster that it has found, and compares
   the ancestries. A cluster that was restored, and does not know its founder, counts until the operator overrules it.
-  So does one that gives no backup in 12 s. The first version asked once, and missed a store that was electing a leader.
+  So does one that gives neither an ancestry nor, in 12 s, a backup.
+  The first version asked once, and missed a store that was electing a leader.
 - **Cost.** An unrelated cluster at the old addresses may be backed up once. If 0.2.0 restored it, the restore needs
   `--overrule`.
 - **What no design can fix.** A receipt of 0.2.0 has no addresses, so its files are the same whether its cluster runs

@@ -95,6 +95,9 @@ func (c *Lookout) findTenants(ctx context.Context, address string, b *catalog.Ba
 			return theirs.HasTenantsOf(b)
 		}
 	}
+	if len(status.Store.Ancestry) > 0 { // It has said what it descends from.
+		return catalog.Lacking
+	}
 	return catalog.Undecided
 }
 
