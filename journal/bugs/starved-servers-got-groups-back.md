@@ -17,3 +17,7 @@ Date: 2027-01-09. Found by runs at the peak on shared VMs, and repeated on one m
 - **Tests.** `TestServerThatKeepsFailingInheritsNoGroupsThoughTheOthersAreFull`,
   `TestSeveralStarvedServersAreGivenNoMoreThanTheyCanCarry` and
   `TestServerThatFailedUnderItsLoadDoesNotGetItBackInAnOverloadedFleet`.
+- **Still open.** Four later runs on a very busy machine waited 5.0 and 7.0 s before
+  [the changes for half load](overload-at-half-load.md), and 14.0 and 8.4 s after them. That is too few to tell whether
+  those changes cost anything here. In the late run a healthy server was left with half the others' load for 70 s, most
+  likely because one bad moment had lowered its capacity.
