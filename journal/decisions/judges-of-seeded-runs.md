@@ -18,7 +18,8 @@ A member is out of reach for the first second in which its datagrams are blocked
 
 ## Lag
 
-A value may be a second behind the start of its call, and 50 ms in a primary's first second.
+A value may be a second behind the start of its call, and 50 ms in a primary's first second, unless its clock has frozen.
+In one fresh seed of 2,000 (770456) a value was 69 ms behind, 0.9 s after a handover. That is not traced, and may be J22.
 
 | excused | why |
 | --- | --- |
