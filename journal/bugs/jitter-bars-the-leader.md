@@ -10,6 +10,9 @@ Date: 2027-01-09. Found by repeated runs of DL1's test, which CI had left out.
   Either rule alone fails the scenario.
   With the second rule, 36 runs of 36 passed on real processes, 12 of them with the first too.
 - **Why order is safe.** Both rules only deliver messages that Raft could have received anyway.
-- **Cost.** Such members send Raft's small messages twice. They bear a leader with poor links until it stalls.
+- **Cost.** Such members send Raft's small messages twice. They bear a leader with poor links for 3 s.
+- **What failed.** At first they bore it until it stalled. An independent test then saw failovers take 12 to 18 s under a
+  leader that lost half of its packets (YD4). So the patience is brief, and ends when a failover waits. The runs above
+  were made before that.
 - **Tests.** `TestFarMembersKeepALeaderThatCommitsThoughItsConnectionsStall`, and
   `TestStoreKeepsItsLeaderThoughItsMembersPathsHaveJitter`, which CI now runs.

@@ -29,7 +29,7 @@
 //
 // The thresholds for silence, lateness and stalls grow with the distance. While a large message crosses a link, its probes may be
 // late, and the store is not stalled for up to 4 s more. Beyond a distance of 200 ms small messages are always hedged, and a
-// leader that commits is followed whatever its links.
+// leader that commits is followed through 3 s of poor links, unless a failover waits.
 //
 // A half-broken member does more harm than a dead one. As leader it gets enough Raft heartbeats through to keep
 // its place, and commits next to nothing. As the last vote of a majority it makes the store look able to accept

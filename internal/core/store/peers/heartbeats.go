@@ -43,6 +43,9 @@ func (t *Table) Accept(p *Peer, heartbeat *msg.Heartbeat, echoed clock.Instant) 
 	if t.LinkWorks(p, t.Self) {
 		p.HearsSelf = t.now
 	}
+	if heartbeat.Healthy {
+		p.WasWell = t.now
+	}
 	return true
 }
 

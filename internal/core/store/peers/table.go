@@ -20,6 +20,7 @@ type Peer struct {
 	Heard     clock.Instant // When that arrived, by any path.
 	FirstSent clock.Instant // When, by its own clock, the peer's present process sent its first fresh heartbeat.
 	HearsSelf clock.Instant // When the peer last said that it hears this member directly.
+	WasWell   clock.Instant // When it last said that it is healthy.
 
 	echo       msg.Origin    // The Origin that this member's heartbeats echo back to the peer.
 	direct     clock.Instant // When a fresh heartbeat last arrived with no detour.

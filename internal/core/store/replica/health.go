@@ -63,8 +63,10 @@ func (r *Replica) barredFromLeading(p *peers.Peer) bool {
 
 // commitsFromAfar reports whether only p's links are poor, p commits all the same, and every majority is far away.
 // An election would then take seconds. With jitter, each member's links look poor in turn, so it would gain nothing.
+// Links that stay poor are not borne, and nor are any while a failover waits.
 func (r *Replica) commitsFromAfar(p *peers.Peer) bool {
-	return r.peers.Far() && p.Heartbeat.CanCommit && p.Heartbeat.SyncTime < peers.SlowSync
+	commits := p.Heartbeat.CanCommit && p.Heartbeat.SyncTime < peers.SlowSync
+	return r.peers.Far() && commits && p.WasWell.Within(2*peers.StallLimit, r.now) && !r.FailoverWaits()
 }
 
 // stalled reports whether entries have been waiting in this member's log for peers.StallLimit, with none applied.

@@ -66,12 +66,25 @@ func TestFailoverIsInTimeThoughALargeCommandMeetsALeaderWithThinLinks(t *testing
 	s.Get(s.Clients[0], 2)
 }
 
-// Jitter reorders segments, so now and then TCP stalls on some connections. Here those are the leader's.
-func TestFarMembersKeepALeaderThatCommitsThoughItsConnectionsStall(t *testing.T) {
+// stallFarLeader delays what the leader of a far-flung store sends on its connections.
+func stallFarLeader(t *testing.T) (_ scene.Scenario, heal func()) {
 	s := scene.NewScenario(t, scene.WithLease(lease.Max))
 	s.Disturb(s.Members, s.Members, sim.Noise{Lag: 300 * sim.Milli})
 	s.Run(10 * time.Second)
 	s.Expect(s.Leader() != nil, "the store has no leader")
-	s.Disturb([]*sim.Machine{s.Leader()}, s.Members, sim.Noise{Lag: 1200 * sim.Milli, Only: onALink})
+	return s, s.Disturb([]*sim.Machine{s.Leader()}, s.Members, sim.Noise{Lag: 1200 * sim.Milli, Only: onALink})
+}
+
+// Jitter reorders segments, so now and then TCP stalls on some connections.
+func TestFarMembersKeepALeaderThatCommitsThoughItsConnectionsStall(t *testing.T) {
+	s, heal := stallFarLeader(t)
+	s.After(500*sim.Milli, heal)
 	expectSteadyLeader(s, 10*time.Second)
+}
+
+func TestFarMembersReplaceALeaderWhoseConnectionsStayPoor(t *testing.T) {
+	s, _ := stallFarLeader(t)
+	poor := s.Leader()
+	s.Run(10 * time.Second)
+	s.Expect(s.Leader() != nil && s.Leader() != poor, "the leader is %v", s.Leader())
 }
