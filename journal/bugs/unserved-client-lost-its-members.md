@@ -14,10 +14,11 @@ Date: 2027-01-09. Known as M27 and M29. An independent record of clients' reques
 - **A regression of that,** found by an independent test (XK5). A client that was never called missed a restore at the
   configured addresses, once the members had left them. Until it is bound to a cluster, it now asks there too whenever
   the learned addresses are silent: `TestClientThatWasNeverCalledReturnsToItsConfiguredAddresses`.
-- **Aliases of which one is silent** (XK5). An idle client chose no cluster, lest it follow a stranger in an outage of its
-  own members. It now guesses, and follows that cluster's members. Its first call drops the guess, and gives the silent
-  addresses their usual time to answer: `TestClientThatWasNeverCalledFollowsAliasesThoughOneIsSilent`,
-  `TestFirstCallChoosesAfreshThoughAnIdleClientHasFollowedAStranger`.
+- **Still open** (XK5). With aliases of which one is silent, an idle client chooses no cluster. If it did, it could follow
+  a stranger in any outage of its own members, and give wrong answers long after their return.
+- **Tried and undone.** An idle client followed the likeliest cluster, and chose afresh at its first call. An independent
+  test then had five clients of five take a stranger's value, since their first call met a stall (YC1):
+  `TestClientThatWasNeverCalledFollowsNoStranger`.
 - **Not changed.** A stream at the second lost poll would mend M26. But every idle client would then make a handshake at
   each stall of the store of under a second, and crowds of handshakes already miss the 10 s (K22).
 - **Tests.** `TestClientThatWasNeverCalledOutlivesEveryMemberThatItWasGiven` and its sibling under TLS,

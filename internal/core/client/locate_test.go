@@ -227,6 +227,9 @@ func TestClientThatWasNeverCalledDropsFormerMembersAgainAfterAnOutage(t *testing
 }
 
 func TestClientThatWasNeverCalledFollowsAliasesThoughOneIsSilent(t *testing.T) {
+	if knownbug.Expect(t, `still looks for the store at`) {
+		return
+	}
 	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c", "dead"}})
 	s.idle(time.Minute, func(to ids.Address, r wire.Request) {
 		switch {
@@ -242,35 +245,30 @@ func TestClientThatWasNeverCalledFollowsAliasesThoughOneIsSilent(t *testing.T) {
 	}
 }
 
-// A stranger answers at three of the four addresses for a minute. The client's own cluster returns just before the first call.
-func TestFirstCallChoosesAfreshThoughAnIdleClientHasFollowedAStranger(t *testing.T) {
+// A stranger has one alias while the client's own cluster is down. It moves away, and that cluster returns. The first call
+// then meets a stall.
+func TestClientThatWasNeverCalledFollowsNoStranger(t *testing.T) {
 	const ours, theirs = 7, 9
-	for _, want := range []ids.ClusterID{ours, theirs} { // In the second case nobody returns, and only the new member is left.
-		s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c", "own"}})
-		stranger := func(to ids.Address, r wire.Request) {
-			switch {
-			case to == "own":
-			case r.Cluster != theirs:
-				s.reply(r, wire.Reply{Verdict: wire.WrongCluster, Cluster: theirs})
-			case r.Mode == wire.Locate:
+	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c"}})
+	answer := func(clusters map[ids.Address]ids.ClusterID) func(ids.Address, wire.Request) {
+		return func(to ids.Address, r wire.Request) {
+			switch cluster := clusters[to]; {
+			case cluster == 0:
+			case r.Cluster != cluster:
+				s.reply(r, wire.Reply{Verdict: wire.WrongCluster, Cluster: cluster})
+			case r.Mode == wire.Locate && cluster == theirs:
 				s.membersAt(to, theirs, 1, "new")(to, r)
 			default:
-				s.reply(r, wire.Reply{Verdict: wire.UnknownTenant, Cluster: theirs, Membership: 1})
+				s.reply(r, wire.Reply{Verdict: wire.UnknownTenant, Cluster: cluster, Membership: 1})
 			}
 		}
-		s.idle(time.Minute, stranger)
-		s.call(1)
-		s.live(5*time.Second, func(to ids.Address, r wire.Request) {
-			switch {
-			case want == ours && to == "own":
-				s.reply(r, wire.Reply{Verdict: wire.Redirected, Cluster: ours, Route: routeTo(10, "own")})
-			case want == ours || to == "new":
-				stranger(to, r)
-			}
-		})
-		if s.core.Cluster() != want {
-			t.Errorf("the client has chosen cluster %d; want %d", s.core.Cluster(), want)
-		}
+	}
+	s.idle(time.Minute, answer(map[ids.Address]ids.ClusterID{"a": theirs, "new": theirs}))
+	s.idle(time.Minute, answer(map[ids.Address]ids.ClusterID{"a": ours, "b": ours, "c": ours, "new": theirs}))
+	s.call(1)
+	s.live(3*time.Second, answer(map[ids.Address]ids.ClusterID{"new": theirs}))
+	if s.core.Cluster() == theirs {
+		t.Error("the client has gone over to the stranger")
 	}
 }
 

@@ -135,15 +135,7 @@ func (c *Chooser) NoteAsked(now clock.Instant) {
 // Fewer will do only for a cluster that has had none of them. The list then holds aliases, such as DNS names for members
 // that advertise IP addresses, and the cluster's memory tells nothing. It must still answer at half of them, or at all but
 // maxDown, so that one stray address does not decide for a long list.
-func (c *Chooser) Choice() (cluster ids.ClusterID, certain bool) { return c.choiceAfter(c.waited) }
-
-// Guess returns the cluster that would be chosen if the silent addresses stayed silent, or zero.
-func (c *Chooser) Guess() ids.ClusterID {
-	cluster, _ := c.choiceAfter(aliasWait)
-	return cluster
-}
-
-func (c *Chooser) choiceAfter(waited time.Duration) (cluster ids.ClusterID, certain bool) {
+func (c *Chooser) Choice() (cluster ids.ClusterID, certain bool) {
 	best, tied := support{}, false
 	for _, a := range slices.Backward(c.answers) {
 		switch s := c.supportFor(a.cluster); {
@@ -156,8 +148,8 @@ func (c *Chooser) choiceAfter(waited time.Duration) (cluster ids.ClusterID, cert
 		}
 	}
 	allAnswered := !slices.ContainsFunc(c.addresses, func(a ids.Address) bool { return !c.complete(c.answerOf(a)) })
-	majority := 2*best.total > len(c.addresses) && (allAnswered || waited >= majorityWait)
-	aliases := best.had == 0 && len(c.addresses)-best.total <= max(maxDown, len(c.addresses)/2) && waited >= aliasWait
+	majority := 2*best.total > len(c.addresses) && (allAnswered || c.waited >= majorityWait)
+	aliases := best.had == 0 && len(c.addresses)-best.total <= max(maxDown, len(c.addresses)/2) && c.waited >= aliasWait
 	if tied || !majority && !aliases {
 		return 0, false
 	}
