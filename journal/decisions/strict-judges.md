@@ -48,3 +48,18 @@ took 9.8 s, on a busy machine. They would fail CI by chance. Each of their two f
 | 10 or 20 million tenants. | Ten is the design, and twenty the hard limit. |
 | Failovers have no jump, or one of 50 ms. | The guarantees' table is right. The changelog now gives its figure. |
 | Two promises of the outside check cite sources that lack them. | Both stay, with true sources. |
+
+## A starved roll (J43)
+
+One run had suggested that 0.2.0 bears starvation worse than 0.1.0. Six members, three servers and their load were put
+on one core, under the race detector, and the members restarted in turn. The machine's other cores were busy.
+
+| build | the longest wait of each run |
+|---|---|
+| 0.1.0 | 11.2, 5.3 and 4.5 s |
+| 0.2.0 | 16.1, 27.4 and 5.6 s |
+| a501682a | 35.0 and 54.0 s; the third also missed the 10 s |
+
+On two cores, 0.2.0 waited 0.1 and 0.2 s, and the newer build 0.2 and 1.1 s. So the suspicion holds: each build needs more
+CPU than the last to recover. The tests keep their four cores, since the race detector multiplies the need. The cause
+is not traced, and belongs with known issue P285.

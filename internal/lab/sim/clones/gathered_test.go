@@ -13,7 +13,7 @@ import (
 // Both clones make an offer before either's next routine round. Under the odd seeds the original has been answered by then.
 func TestClonesWhoseRoundsAreGatheredRepeatNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := scene.NewScenario(t, scene.WithGathering, scene.WithLease(lease.Max), func(s *sim.Setup) { s.Seed += seed })
 			old, process, first, second := restorablePrimary(s)

@@ -127,6 +127,7 @@ func TestProposalsOfAServerCannotStopTheStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := scene.NewScenario(t)
+			s.Run(2 * time.Second) // A new primary raises its ceilings once more than is routine.
 			thief, before := s.Servers[0], s.Catalog().Applied.Revision
 			proposal := &catalog.Proposal{Server: thief.Address, Incarnation: 1, Raise: make([]catalog.Raise, try.raises)}
 			for range try.proposals {
