@@ -341,6 +341,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One slow disk kept the store from electing a leader](bugs/slow-voter.md) (**open**)
 - [No tenant was called unknown while full disks left no leader](bugs/unknown-without-a-leader.md)
 - [One failed disk and a lost zone stopped every failover](bugs/failed-disk-and-lost-zone.md)
+- [A disk was written off by a record that was never committed](bugs/written-off-too-early.md) (**open**)
+- [A new disk was written off in place of the failed one](bugs/new-disk-written-off.md)
+- [A disk that was slow before it hung was recorded late](bugs/slow-then-hung-disk.md)
 - [The store did not restart while TCP was later than UDP](bugs/restart-behind-late-tcp.md)
 - [Two somewhat slow disks stopped every change of members](bugs/slow-disks-stopped-changes.md)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)

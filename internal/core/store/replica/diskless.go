@@ -43,7 +43,9 @@ func (r *Replica) tickDiskless() {
 	}
 	switch {
 	case request.nonce == 0:
-		if r.diskIsFull() && r.catalog.Version >= version.DisklessVoters {
+		// A zone may be lost at any moment, so a slow disk gets little more than its usual time.
+		overdue := max(FullAfter, min(r.log.LastSaveTime(), 2*FullAfter)+peers.StallLimit)
+		if r.log.SavingFor(overdue, r.now) && r.catalog.Version >= version.DisklessVoters {
 			request.nonce = r.newNonce()
 		}
 	case request.recorded == ids.Position{}:

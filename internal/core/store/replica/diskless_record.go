@@ -16,6 +16,8 @@ import (
 // A diskless member (see diskless.go) that stops forgets what it has acknowledged. So while the record names it, its disk is written
 // off: a restart of the store needs a majority of the other disks. That can keep a majority waiting, so the leader narrows the record.
 //
+//   - A restart must heed a record that was never committed, too. So the leader proposes one only if a majority can save it, and
+//     names them all as its savers (see below), in case some have just been lost. It drops those once the record is committed.
 //   - If the member is out of reach, and a majority can save without it, the leader withdraws the record.
 //   - If every commit needs the member, the leader records the rest of that majority as its savers. Each entry is then on all their
 //     disks, or on a majority of disks. A restart that has two savers writes nothing off, since one of the two is not old.
@@ -59,20 +61,23 @@ func disklessRecords(c *catalog.Catalog, entries []*pb.Entry) []catalog.Diskless
 // NextDisklessChange returns the change of the record that this leader should propose, or nil.
 func (r *Replica) NextDisklessChange() *catalog.DisklessChange {
 	for _, p := range r.peers.Members {
-		if r.catalog.AcceptsDiskless(p.Heartbeat.Wanted) && r.peers.Reachable(p) {
-			return p.Heartbeat.Wanted
+		if !r.catalog.AcceptsDiskless(p.Heartbeat.Wanted) || !r.peers.Reachable(p) {
+			continue
+		}
+		change := *p.Heartbeat.Wanted
+		if change.To.Member == "" {
+			return &change
+		}
+		change.To.Savers = r.ableToSaveWithout(p.Address)
+		if len(change.To.Savers) >= r.peers.Majority() {
+			return &change
 		}
 	}
 	record := r.catalog.Diskless
 	if record.Member == "" {
 		return nil
 	}
-	record.Savers = nil
-	for _, p := range r.peers.Members {
-		if p.Address != record.Member && r.peers.Voter(p) && !p.Heartbeat.DiskInDoubt {
-			record.Savers = append(record.Savers, p.Address)
-		}
-	}
+	record.Savers = r.ableToSaveWithout(record.Member)
 	switch missing := r.peers.Majority() - len(record.Savers); {
 	case missing > 1:
 		return nil
@@ -86,6 +91,16 @@ func (r *Replica) NextDisklessChange() *catalog.DisklessChange {
 		return nil
 	}
 	return &catalog.DisklessChange{From: record.Nonce, To: record}
+}
+
+// ableToSaveWithout returns the voters whose disks work, apart from one member.
+func (r *Replica) ableToSaveWithout(member ids.Address) (able []ids.Address) {
+	for _, p := range r.peers.Members {
+		if p.Address != member && r.peers.Voter(p) && !p.Heartbeat.DiskInDoubt {
+			able = append(able, p.Address)
+		}
+	}
+	return able
 }
 
 // limitToSavers lowers an acknowledgement that could commit an entry with the help of a member's memory, to what all the savers
@@ -107,7 +122,8 @@ func (r *Replica) limitToSavers(from *peers.Peer, ack *pb.Message) {
 
 // isWrittenOff reports whether p's disk may lack an entry that it acknowledged, and that the members which are present may lack too.
 func (r *Replica) isWrittenOff(p *peers.Peer, records []catalog.Diskless, present func(*peers.Peer) bool) bool {
-	return !p.Heartbeat.Proven && !p.Heartbeat.WasProven && slices.ContainsFunc(records, func(record catalog.Diskless) bool {
+	caughtUp := p.Heartbeat.Proven || p.Heartbeat.WasProven || p.Heartbeat.Refilled
+	return !caughtUp && slices.ContainsFunc(records, func(record catalog.Diskless) bool {
 		saver := func(q *peers.Peer) bool { return slices.Contains(record.Savers, q.Address) && present(q) }
 		return record.Member == p.Address && r.peers.Count(saver) < 2
 	})

@@ -92,5 +92,5 @@ func (r *Replica) copyPartner(image raftlog.Image, c *catalog.Catalog) {
 	r.config.Log.Warn("no leader can be had without this member, whose disk is empty; copying the latest log", "from", partner.Address)
 	image.HardState.Term = new(max(image.HardState.GetTerm(), term))
 	r.life.Copy()
-	r.log.Enqueue(new(raftlog.Write(image)), func() { r.life.Saved(); r.load(image, c) })
+	r.log.Enqueue(new(raftlog.Write(image)), func() { r.life.Saved(); r.load(image, c); r.start.refilled = true })
 }

@@ -33,6 +33,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	}
 	heartbeat.LostLog = r.log.LostLately(r.now) && r.catalog.Version >= version.LostLogs
 	heartbeat.Diskless, heartbeat.Wanted, heartbeat.SkipsSaves = r.catalog.Diskless, r.wantedDisklessChange(), r.isDiskless()
+	heartbeat.Refilled = r.start.refilled && r.catalog.Version >= version.DisklessVoters
 	heartbeat.SendingTo = r.peers.Addresses(func(p *peers.Peer) bool { return !peers.InRaft(p) && r.config.Outbox.Sending(p.Address) })
 	heartbeat.CopiedDisk = r.hasUnvouchedCopy()
 	heartbeat.Provisional = r.IsProvisional()

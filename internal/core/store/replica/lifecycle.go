@@ -32,6 +32,7 @@ type start struct {
 	provisional     provisional
 	diskless        disklessRequest
 	partnersRecords []catalog.Diskless // Those in the latest log that this member was sent while its own disk was empty.
+	refilled        bool               // It has saved such a log as its own.
 
 	warned    clock.Instant // When a problem with a log was last logged.
 	explained clock.Instant // When warnIfWaiting last logged.

@@ -24,14 +24,19 @@ type failedDisk struct {
 	near, far []*sim.Machine // The first of the near ones leads.
 }
 
+func beforeDiskFails(t *testing.T, members int) failedDisk {
+	s := scene.NewStory(t, scene.WithMembers(members))
+	others := append([]*sim.Machine{s.A}, s.Followers()[1:]...)
+	return failedDisk{s, s.B, slices.Clip(others[:s.Majority()-1]), others[s.Majority()-1:]}
+}
+
 func withFailedDisk(t *testing.T, tell func(failedDisk)) {
 	t.Parallel()
 	scene.ForEvenStores(t, func(t *testing.T, members int) {
-		s := scene.NewStory(t, scene.WithMembers(members))
-		others := append([]*sim.Machine{s.A}, s.Followers()[1:]...)
-		s.B.HangDisk()
+		s := beforeDiskFails(t, members)
+		s.diskless.HangDisk()
 		s.Run(6 * time.Second)
-		tell(failedDisk{s, s.B, slices.Clip(others[:s.Majority()-1]), others[s.Majority()-1:]})
+		tell(s)
 	})
 }
 
@@ -106,6 +111,18 @@ func TestMendedMemberRestartsWhileAZoneIsDown(t *testing.T) {
 		"it stops first":   func(s failedDisk) { s.diskless.Kill(); s.Run(3 * time.Second); s.loseFarMembers() },
 		"on an empty disk": func(s failedDisk) { s.loseFarMembers(); s.diskless.SwapDisk(nil) },
 		"after a blackout": func(s failedDisk) { s.loseFarMembers(); s.Blackout() },
+		"it stops with the zone, and returns on an empty disk": func(s failedDisk) {
+			s.diskless.Kill()
+			s.loseFarMembers()
+			s.diskless.SwapDisk(nil)
+		},
+		"it first returns on the failed disk": func(s failedDisk) {
+			s.loseFarMembers()
+			s.diskless.Kill()
+			s.diskless.Start()
+			s.Run(15 * time.Second)
+			s.diskless.Kill()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withFailedDisk(t, func(s failedDisk) {
@@ -116,6 +133,38 @@ func TestMendedMemberRestartsWhileAZoneIsDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader cannot commit the record, and may not know yet that the zone is lost.
+func TestMendedMemberRestartsThoughAZoneWasLostBeforeItsRecord(t *testing.T) {
+	t.Parallel()
+	for lost := 3 * time.Second; lost < 6*time.Second; lost += 300 * sim.Milli {
+		t.Run(lost.String(), func(t *testing.T) {
+			scene.ForEvenStores(t, func(t *testing.T, members int) {
+				s := beforeDiskFails(t, members)
+				s.diskless.HangDisk()
+				s.Run(lost)
+				s.loseFarMembers()
+				s.diskless.Kill()
+				s.diskless.RepairDisk()
+				s.PowerOn(s.diskless)
+				s.expectFailover()
+			})
+		})
+	}
+}
+
+func TestDiskThatWasSlowBeforeItHungStopsNoFailover(t *testing.T) {
+	t.Parallel()
+	scene.ForEvenStores(t, func(t *testing.T, members int) {
+		s := beforeDiskFails(t, members)
+		s.diskless.SlowDisk(3500 * sim.Milli)
+		s.Run(8 * time.Second)
+		s.diskless.HangDisk()
+		s.Run(7 * time.Second)
+		s.loseFarMembers()
+		s.expectFailover()
+	})
 }
 
 // Three disks of six hold the creation. Two of them stay down, and the third is old.
@@ -173,6 +222,22 @@ func TestMajorityRestartsThoughOneOfItsDisksHadFailed(t *testing.T) {
 		s.blackoutFromWhichAZoneDoesNotReturn()
 		s.ExpectServed(s.Clients[0], 2)
 	})
+}
+
+// An entry may be on the two lost disks and one other, so the two members that never stopped cannot stand in for the diskless one.
+func TestMajorityRestartsThoughTwoOfItsDisksHadFailed(t *testing.T) {
+	if knownbug.Expect(t, `tenant 2 was not served within 10 s`) {
+		return
+	}
+	s := beforeDiskFails(t, 6)
+	failed := []*sim.Machine{s.diskless, s.near[1]}
+	scene.Each(failed, (*sim.Machine).HangDisk)
+	s.Run(9 * time.Second)
+	s.loseFarMembers()
+	scene.Each(failed, (*sim.Machine).Kill)
+	scene.Each(failed, (*sim.Machine).RepairDisk)
+	s.PowerOn(failed...)
+	s.ExpectServed(s.Clients[0], 2)
 }
 
 func TestFailoverIsInTimeThoughADiskFailsAfterAZoneIsLost(t *testing.T) {
