@@ -27,6 +27,9 @@ var copyBugs = []bug{
 	plant("a provisional member believes the others against its own log", "core/store/replica/provisional.go",
 		"slices.Contains(dismissed, s.Incarnation)", "len(dismissed) < 0").
 		caughtBy(simulator+"restarts", "TestProvisionalMemberGrantsToNoServerThatItsOwnLogDismisses"),
+	plant("a provisional member that was diskless goes by its own log", "core/store/replica/provisional.go",
+		"if c.Diskless.Member == r.config.Self {", "if false {").
+		caughtBy(simulator+"restarts", "TestMemberThatWasDisklessGrantsToNoServerThatAnotherLogDismisses"),
 	plant("a provisional member confirms its revoked keys by itself", "core/store/reads/queue.go",
 		"!r.hasKeysOf(own.Provisional)", "false").
 		caughtBy(simulator+"restarts", "TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys"),

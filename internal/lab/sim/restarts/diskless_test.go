@@ -197,6 +197,20 @@ func TestOneOldDiskLosesNothingThoughTheSaversAreCutOffAsTheOthersReturn(t *test
 	})
 }
 
+// For all that the member knows, it has released the server, and the leader has been restored from a snapshot since.
+func TestMemberThatWasDisklessGrantsToNoServerThatAnotherLogDismisses(t *testing.T) {
+	withFailedDisk(t, func(s failedDisk) {
+		scene.Each(s.far, (*sim.Machine).HangDisk)
+		s.diskless.Kill()
+		stallUntilDismissalIsSaved(s.Scenario, s.Servers[0], s.near[1])
+		s.diskless.Start()
+		s.Run(5 * time.Second)
+		dismissed, live := *s.Catalog().Servers[s.Servers[0].Address], *s.Catalog().Servers[s.Servers[1].Address]
+		s.Expect(grantsTo(s.Scenario, s.diskless, live), "the member is not provisional")
+		s.Expect(!grantsTo(s.Scenario, s.diskless, dismissed), "the member granted to a server that it may have released")
+	})
+}
+
 func (s failedDisk) blackoutFromWhichAZoneDoesNotReturn() {
 	s.Blackout()
 	s.diskless.RepairDisk()
