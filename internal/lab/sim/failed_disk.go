@@ -60,7 +60,7 @@ func (m *Machine) votesFromMemory() bool { return m.Member() != nil && m.Member(
 
 // disksSuffice reports whether some members that include a diskless one, or one that was, are as good as any others. While it is
 // diskless they can neither restart the store, nor commit without the savers on record. Once it has stopped, its disk may lack
-// entries, and counts only beside two savers.
+// entries, and counts only beside two savers. That holds only while a committed record names it, and not for a disk that was empty.
 func (w *World) disksSuffice(machines []*Machine) bool {
 	absent := func(m *Machine) bool { return !slices.Contains(machines, m) }
 	latest := machines[0]
@@ -80,6 +80,7 @@ func (w *World) disksSuffice(machines []*Machine) bool {
 		case m == nil || absent(m):
 		case m.votesFromMemory() && slices.ContainsFunc(savers, absent):
 			return false
+		case w.Catalog().Diskless.Member != m.Address || m.Drive.Forgot && !m.Drive.old:
 		case !m.countsAsProven() && len(Where(savers, hasDisk)) < 2 && slices.ContainsFunc(w.membershipsInForce(machines), tooFew):
 			return false
 		}
