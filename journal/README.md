@@ -344,6 +344,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A disk was written off by a record that was never committed](bugs/written-off-too-early.md) (**open**)
 - [A new disk was written off in place of the failed one](bugs/new-disk-written-off.md)
 - [A disk that was slow before it hung was recorded late](bugs/slow-then-hung-disk.md)
+- [A disk that failed before an upgrade was finalized was never recorded](bugs/failed-before-finalize.md)
+- [A diskless member counted as having saved a change of members](bugs/diskless-member-saved.md)
 - [The store did not restart while TCP was later than UDP](bugs/restart-behind-late-tcp.md)
 - [Two somewhat slow disks stopped every change of members](bugs/slow-disks-stopped-changes.md)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)

@@ -39,8 +39,8 @@ acknowledgement counts only for what they have all saved, so any two of them sta
   a majority for its own: `spec/check provisional others_log`.
 - **An era** must be remembered by a majority, so X skips no save of a restart.
 - **An empty member** does not count a written-off disk toward the half or majority whose log it copies.
-- **A change of members** needs no rule. X is like a member whose disk is absent from every restart. The change only drops
-  the savers. The simulator checks this and the last two, and no model does.
+- **A change of members** does not count X as having saved it. X is like a member whose disk is absent from every restart. The
+  change drops the savers. The simulator checks this and the last two, and no model does.
 
 ## What stays open
 

@@ -223,7 +223,7 @@ func (l *Leader) lacksMajority(next catalog.Membership) string {
 // Health does not show this: where half of the disks are full, no majority is quicker, so all count as healthy.
 func (l *Leader) lacksDisks(next catalog.Membership) string {
 	saves := func(address ids.Address) bool {
-		if !l.Peers.HealthyVoter(address) {
+		if !l.Peers.HealthyVoter(address) || l.Peers.At(address).Heartbeat.SkipsSaves {
 			return false
 		}
 		heartbeat := &l.Peers.At(address).Heartbeat

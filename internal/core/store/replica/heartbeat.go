@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
@@ -33,7 +34,11 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	}
 	heartbeat.LostLog = r.log.LostLately(r.now) && r.catalog.Version >= version.LostLogs
 	heartbeat.Diskless, heartbeat.Wanted, heartbeat.SkipsSaves = r.catalog.Diskless, r.wantedDisklessChange(), r.isDiskless()
-	heartbeat.Refilled = r.start.refilled && r.catalog.Version >= version.DisklessVoters
+	heartbeat.AllowsDiskless = r.catalog.Version >= version.DisklessVoters
+	heartbeat.Refilled = r.start.refilled && heartbeat.AllowsDiskless
+	if r.unsaved.some {
+		heartbeat.Membership.Saved = ids.Position{}
+	}
 	heartbeat.SendingTo = r.peers.Addresses(func(p *peers.Peer) bool { return !peers.InRaft(p) && r.config.Outbox.Sending(p.Address) })
 	heartbeat.CopiedDisk = r.hasUnvouchedCopy()
 	heartbeat.Provisional = r.IsProvisional()

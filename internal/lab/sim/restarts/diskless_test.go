@@ -273,3 +273,59 @@ func TestDisklessMemberIsRemoved(t *testing.T) {
 		s.expectFailover()
 	})
 }
+
+func TestDisklessMemberReportsNoChangeOfMembersAsSaved(t *testing.T) {
+	s := beforeDiskFails(t, 6)
+	s.diskless.HangDisk()
+	s.Run(6 * time.Second)
+	s.far[0].PowerOff()
+	s.Run(2 * time.Second)
+	s.Perform(scene.RemoveDead(s.far[0]))
+	s.Run(2 * time.Second)
+	unsaved := func() bool { return slices.Contains(s.Catalog().Membership.Unsaved, s.diskless.Address) }
+	s.Expect(unsaved(), "a disk that saves nothing counts as having saved the change")
+	s.diskless.RepairDisk()
+	s.Until("the mended disk has saved the change", func() bool { return !unsaved() })
+}
+
+func TestRemovalIsRefusedIfADisklessMemberWouldHaveToSaveIt(t *testing.T) {
+	s := beforeDiskFails(t, 6)
+	s.diskless.HangDisk()
+	s.Run(6 * time.Second)
+	s.loseFarMembers()
+	s.Do(5*time.Second, scene.RemoveDead(s.far[0]))
+	s.Expect(s.Catalog().Membership.Has(s.far[0].Address), "a change of members took effect, though only three disks hold it")
+}
+
+func TestDiskThatFailedBeforeTheUpgradeWasFinalizedStopsNoFailover(t *testing.T) {
+	story := scene.NewStory(t, beforeDisklessVoters)
+	s := failedDisk{Story: story, diskless: story.B, far: []*sim.Machine{story.C}}
+	s.diskless.HangDisk()
+	s.Run(6 * time.Second)
+	s.Setup.Version = 0
+	s.Run(time.Second)
+	s.Perform(catalog.Operation{Kind: catalog.Finalize})
+	s.Run(time.Second)
+	s.loseFarMembers()
+	s.expectFailover()
+}
+
+// Before diskless voters, the member would be provisional, and the second case would fail (D35).
+func TestMemberThatStartsOnAFailedDiskStandsInForOneThatHearsNoServer(t *testing.T) {
+	for name, fault := range map[string]func(scene.Story){
+		"a primary dies":          func(s scene.Story) { s.Primary(2).Kill() },
+		"the servers start again": func(s scene.Story) { startInTurn(s.Scenario, s.Servers...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scene.NewStory(t)
+			s.B.HangDisk()
+			startInTurn(s.Scenario, s.Servers...)
+			startInTurn(s.Scenario, s.B)
+			s.Cut(s.Servers, []*sim.Machine{s.C})
+			s.Run(3 * time.Second)
+			s.Get(s.Clients[0], 2)
+			fault(s)
+			s.ExpectServed(s.Clients[0], 2)
+		})
+	}
+}
