@@ -42,11 +42,9 @@ func (c *Clocks) Disagree(now clock.Instant) bool {
 }
 
 // median returns the median of the members' clocks, erring early. It is zero if too few members have been heard.
+// The lower bound would not do, even if the clocks agree: in a bare majority that is the slowest clock.
 func (c *Clocks) median(now clock.Instant) stamp.Timestamp {
 	least, most := c.timeBounds(now)
-	if !disagree(least, most) {
-		return least
-	}
 	return c.middleClock(now, least, most)
 }
 

@@ -82,3 +82,19 @@ func TestTwoFastClocksOfSixDoNotDragARestartFromABareMajority(t *testing.T) {
 	scene.Each(append(slices.Clone(s.Members[:4]), survivor), (*sim.Machine).Start)
 	s.ExpectRealTime()
 }
+
+// A clock that is under a second wrong counts as agreeing with the others, so the servers are not asked.
+func TestBareMajorityOutvotesAClockThatIsUnderASecondWrong(t *testing.T) {
+	scene.ForEvenStores(t, func(t *testing.T, members int) {
+		for _, wrongBy := range []time.Duration{-800 * sim.Milli, 800 * sim.Milli} {
+			t.Run(wrongBy.String(), func(t *testing.T) {
+				s := scene.NewScenario(t, scene.WithMembers(members))
+				s.Leader().SetWall(wrongBy)
+				s.LeaveBareMajority()
+				s.Run(30 * time.Second)
+				lead := s.Get(s.Clients[0], 2).Time().Sub(sim.Origin) - s.Now()
+				s.Expect(lead.Abs() <= sim.MaxStep, "a timestamp is %v ahead", lead)
+			})
+		}
+	})
+}
