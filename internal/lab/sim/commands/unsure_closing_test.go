@@ -1,7 +1,9 @@
 package commands
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -45,6 +47,31 @@ func TestFailoverMovesNoTimeThoughAMemberThatKnowsHasASlowDisk(t *testing.T) {
 		if slow {
 			followers[1].SlowDisk(sim.TolerableSync)
 		}
+		primary.PowerOff()
+		s.FailOver(1, primary)
+		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
+	})
+}
+
+// The restored member sees the server register, as if for the first time, though the server has known a later start of it.
+func TestFailoverMovesNoTimeLongAfterAMemberWasRestoredToAnEarlierStart(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, restored bool) {
+		s := newPunctualScenario(t)
+		member := s.Followers()[0]
+		snapshot := member.Snapshot()
+		for _, m := range append(slices.Clone(s.Servers), member) {
+			m.Kill()
+			m.Start()
+			s.Run(2 * time.Second)
+		}
+		if restored {
+			s.After(2*time.Second, s.Cut([]*sim.Machine{s.Leader()}, []*sim.Machine{member})) // The leader would expose it at once.
+			snapshot.Restore(true)
+		}
+		s.Run(10 * time.Second)
+		primary := s.Primary(1)
+		s.Get(s.Clients[0], 1)
+		sim.Where(s.Followers(), func(m *sim.Machine) bool { return m != member })[0].PowerOff()
 		primary.PowerOff()
 		s.FailOver(1, primary)
 		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
