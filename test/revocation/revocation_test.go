@@ -148,9 +148,10 @@ func TestServerThatIsCutOffFromTheStoreForwardsNothingForARevokedClient(t *testi
 	thief := rig.LoadCredentials(r.Certify(trust.Identity{Role: trust.Client, Name: "thief"}))
 	cutOff := rig.Without(r.Servers(), r.Primary(1))[0]
 	defer r.Network().Cut([]string{cutOff.Address}, r.Store())()
-	r.Revoke(rig.CertificateIn(thief.Dir()), map[string]func() bool{
+	// The command is given copies. Beside the originals it would write a revoked.crt, from which the server could learn.
+	r.Revoke(rig.CertificateIn(r.Steal(thief.Dir()).Dir()), map[string]func() bool{
 		"forwarding": func() bool { return rig.TryHTTP(t, thief, cutOff.Address, rig.TakeTimestamp) == http.StatusOK },
-	})
+	}, "--tls", r.Steal(r.Credentials().Dir()).Dir())
 	if rig.TryHTTP(t, thief, cutOff.Address, rig.TakeTimestamp) == http.StatusForbidden {
 		t.Error("the server heard of the revocation, so it was not cut off")
 	}

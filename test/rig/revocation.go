@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,12 +117,12 @@ func (r *Rig) Steal(dir string) *trust.Credentials {
 }
 
 // Revoke revokes a certificate, and then requires each way in to be shut within the promised time.
-func (r *Rig) Revoke(file string, ways map[string]func() (open bool)) {
+func (r *Rig) Revoke(file string, ways map[string]func() (open bool), flags ...string) {
 	r.T.Helper()
 	for what, open := range ways {
 		Eventually(r.T, "the thief gets in by "+what, open)
 	}
-	r.Operate("cert revoke %s", file)
+	r.Operate("cert revoke %s %s", file, strings.Join(flags, " "))
 	WithholdRevokedFiles(r.Cluster)
 	late := time.Now().Add(Promise)
 	for what, open := range ways {
