@@ -32,10 +32,11 @@ func (i *impatience) noteAnswer(now clock.Instant, took time.Duration) {
 	}
 }
 
-// NoteCallerLeft tells the core that the caller behind a relayed call has given up, though the call goes on.
+// NoteCallerLeft tells the core that a caller has given up. It does not end the call, since a relayed one goes on.
 func (c *Core) NoteCallerLeft(now clock.Instant, call *Call) {
-	if call.tenant != nil {
-		call.tenant.impatience.gaveUp = now
+	if t := call.tenant; t != nil {
+		t.impatience.gaveUp = now
+		t.briefest = shorterPatience(t.briefest, now.Sub(call.began))
 	}
 }
 

@@ -163,3 +163,30 @@ func TestOnlyACallThatHasHadNoAnswerIsHeldUp(t *testing.T) {
 		t.Error("a call that was cut off for 5 s does not count as held up")
 	}
 }
+
+// A limited tenant's server would refuse the request, and the caller would leave before the repeat was answered.
+func TestLargeCallProvesNoPathIfItsCallerCannotWaitTwoRoundTrips(t *testing.T) {
+	for _, deadline := range []time.Duration{350 * ms, 0} {
+		s := begin(t)
+		for range 20 {
+			s.serveAfter(200*ms, false)
+		}
+		if deadline == 0 { // Only an earlier caller shows how long this one will wait.
+			s.pass(6 * time.Second)
+			earlier := s.start(&Call{Tenant: 1, Count: 100})
+			request := s.sentTo("primary")
+			s.pass(200 * ms)
+			s.refuse(request, wire.PathUnproved)
+			s.pass(150 * ms)
+			request = s.sentTo("primary")
+			s.core.NoteCallerLeft(s.at, earlier)
+			s.pass(50 * ms)
+			s.issue(request, 1000)
+		}
+		s.pass(6 * time.Second)
+		s.start(&Call{Tenant: 1, Count: 100, Patience: deadline})
+		if s.sentTo("primary").Unheard {
+			t.Errorf("with a deadline of %v, the call needs two round trips of 200 ms", deadline)
+		}
+	}
+}
