@@ -114,9 +114,13 @@ func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 				return 0, c.explain(ctx.Err()).of(w.call.Tenant, wire.WentBack)
 			}
 		default:
-			c.findMembersIfUnchecked(w.call.Tenant)
+			keepsValues := w.call.Err == nil && c.conn.AwaitsMembers(w.from)
+			c.findMembersIfUnchecked(w.call.Tenant, keepsValues)
 			if ctx.Err() != nil {
 				return 0, fmt.Errorf("tso: no %s, as the store has not confirmed that the process which answered is not revoked: %w", wanted(TenantID(w.call.Tenant)), ctx.Err())
+			}
+			if keepsValues { // New values would be withheld too, and a limited tenant pays for each.
+				continue
 			}
 		}
 		w.call.Impatient, w.call.Repeated = false, true
@@ -131,9 +135,9 @@ func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 	return Timestamp(w.call.First), w.call.Err
 }
 
-func (c *Client) findMembersIfUnchecked(tenant ids.TenantID) {
+func (c *Client) findMembersIfUnchecked(tenant ids.TenantID, awaitsMembers bool) {
 	now := c.beginEvent()
-	if !c.closed && c.conn.LacksCheck(now) {
+	if !c.closed && (awaitsMembers || c.conn.LacksCheck(now)) {
 		c.core.FindMembers(now, tenant)
 	}
 	member := c.core.Store()[0]

@@ -647,6 +647,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A limited tenant paid for values that arrived just after its caller had left](bugs/values-after-the-caller-left.md)
 - [A limited tenant pays for HTTP requests that were abandoned during a pause](bugs/requests-abandoned-in-a-pause.md)
 - [A limited tenant's large call waits until its lost copy is paid for](bugs/large-call-paid-twice.md) (**limit**)
+- [A limited tenant's large call had no time to prove its path](bugs/no-time-to-prove-a-path.md)
+- [A limited tenant paid again and again for values that its client withheld](bugs/withheld-values-were-charged.md)
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
 - [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
 - [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
@@ -717,6 +719,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A leader that was being removed told two members to take over](bugs/two-successors-split-the-vote.md)
 - [Six seeds missed the 10 s, for five causes](bugs/seeds-that-miss.md) (**open**)
 - [Tests that invented a failure, or hid one](bugs/tests-that-hid-or-invented-failures.md)
+- [A test's cut-off server learned of a revocation from a file](bugs/test-left-a-revoked-file.md)
 - [A test's free port was still in use](bugs/probed-port-in-use.md)
 - [The lab's cuts missed a member's forwarder, and never halved the store](bugs/cuts-missed-the-forwarder.md)
 - [A test assumed that its machine never stalls](bugs/test-assumed-no-stall.md)

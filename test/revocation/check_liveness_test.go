@@ -44,3 +44,35 @@ func TestCallThatAwaitsACheckFindsNewMembersThoughAnAnswerIsLost(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The client reaches the servers, and too few members. If it dropped the values and asked again, it would wait 30 s to pay for them.
+func TestCallThatAwaitsACheckIsChargedOnce(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		reached int
+		options []tso.Option
+	}{"no member": {}, "one member": {reached: 1}, "no member on streams": {options: []tso.Option{tso.WithStreamsOnly()}}} {
+		t.Run(name, func(t *testing.T) {
+			config := rig.Secure
+			config.Network = true
+			r := rig.Start(t, rig.Shape{Config: config, Idle: true})
+			client := r.Dial(append(c.options, tso.WithCertificates(r.Credentials().Dir()))...)
+			assert.Must(client.Next(rig.Deadline(t, rig.Promise), 1))
+			r.Operate("tenant limit 1 --values 500")
+			defer r.Operate("tenant limit 1 --values 0")
+			heal := r.Network().Cut([]string{cluster.Clients}, r.Store()[c.reached:])
+			time.Sleep(ticket.CheckLife)
+
+			const partition = 7 * time.Second
+			healing := time.AfterFunc(partition, heal)
+			if _, err := client.Reserve(rig.Deadline(t, partition+rig.Promise), 1, 15_000); err != nil {
+				t.Error(err)
+			}
+			if healing.Stop() {
+				heal()
+				t.Error("the call ended before two members could be asked")
+			}
+		})
+	}
+}

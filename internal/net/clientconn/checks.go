@@ -82,7 +82,7 @@ func (l *revokedList) has(key ids.KeyID) bool {
 }
 
 // Believes reports whether what came from a source can be believed, and waits a while for a check if that takes one. If it
-// returns false, and neither has ctx ended nor the Conn been closed, the caller should ask again.
+// returns false, and neither has ctx ended nor the Conn been closed, the caller should ask again, unless it AwaitsMembers.
 func (c *Conn) Believes(ctx context.Context, from Source) bool {
 	if from == (Source{}) {
 		return true
@@ -130,6 +130,17 @@ func (c *Conn) BelievesMember(from Source, at ids.Address) bool {
 func (c *Conn) LacksCheck(now clock.Instant) bool {
 	list := c.checks.list.Load() // Nil without TLS, where no reply needs a check.
 	return list != nil && !list.checked.Within(ticket.CheckLife, now)
+}
+
+// AwaitsMembers reports whether a reply is undecided for want of members, as a new one would be. If the whole cluster is
+// silent it returns false, since only a new request makes the core try other ways.
+func (c *Conn) AwaitsMembers(from Source) bool {
+	now := clock.Now()
+	if from == (Source{}) || c.life.Err() != nil || !c.handler.Contact().Heard.Within(contactLife, now) {
+		return false
+	}
+	_, final := c.judge(from)
+	return !final && (c.LacksCheck(now) || c.tickets == nil || from.Ticket == c.tickets.Latest())
 }
 
 // Revocations returns how many checks have shown that some further key is revoked.

@@ -1,0 +1,13 @@
+# A limited tenant paid again and again for values that its client withheld
+
+Date: 2027-01-09. Found by an independent test of the client.
+
+- **How it showed.** Under TLS, a client that used half of its tenant's limit was cut off from the members for 35 s,
+  but not from the servers. Afterwards its calls waited up to 17.6 s more.
+- **Cause.** A call that had no revocation check after 2 s dropped its values, and asked again. So the whole backlog
+  was charged every 2 s.
+- **Fix.** While servers answer and too few members do, the call keeps its values, and waits. The client
+  already asks servers for the members meanwhile, in requests that take no values.
+- **Cost.** Such a call's values are from near its start, and not its end. A client that has fallen back on streams and
+  reaches just one member still asks again, since a reply in a datagram is judged otherwise, and might pass.
+- **Test.** `TestCallThatAwaitsACheckIsChargedOnce`.
