@@ -648,6 +648,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A limited tenant pays for HTTP requests that were abandoned during a pause](bugs/requests-abandoned-in-a-pause.md)
 - [A limited tenant's large call waits until its lost copy is paid for](bugs/large-call-paid-twice.md) (**limit**)
 - [A limited tenant's large call had no time to prove its path](bugs/no-time-to-prove-a-path.md)
+- [A large call proved a stream, and was then repeated in a datagram](bugs/repeat-left-the-proved-stream.md)
 - [A limited tenant paid again and again for values that its client withheld](bugs/withheld-values-were-charged.md)
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
 - [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)

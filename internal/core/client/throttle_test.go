@@ -190,3 +190,30 @@ func TestLargeCallProvesNoPathIfItsCallerCannotWaitTwoRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+// UDP is blocked on the way back, so the call has timed out before a stream brings the refusal. That proves only the stream.
+func TestLargeCallIsRepeatedOnlyOnTheStreamThatItHasProved(t *testing.T) {
+	s := begin(t)
+	s.pass(time.Minute)
+	call := s.start(&Call{Tenant: 1, Count: 15_000})
+	for range 10_000 {
+		for _, send := range s.take() {
+			reply := s.values(200)
+			switch r := send.Requests[0]; {
+			case send.To != "primary" || r.Mode == wire.Locate:
+				continue
+			case r.Unheard:
+				reply = wire.Reply{Verdict: wire.Refused, Reason: wire.PathUnproved}
+			case send.Datagram:
+				t.Fatal("the tenant would pay for a datagram whose reply is lost")
+			}
+			if send.Stream {
+				reply.ID = send.Requests[0].ID
+				s.core.Receive(s.at, &reply, true)
+				s.flush()
+			}
+		}
+		s.pass(ms)
+	}
+	s.expect(call, 200)
+}
