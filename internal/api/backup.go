@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/notice"
@@ -110,8 +111,7 @@ func (s *adminService) refuseUnlessLeading(ctx context.Context) error {
 	return nil
 }
 
-// restoreWait is enough for catalog.RestoreWait to pass, even if the monotonic clock runs 5% fast.
-const restoreWait = 15 * time.Second
+const restoreWait = admin.RestoreWait
 
 // This does not compile if restoreWait is too short, since a timestamp cannot be negative.
 const _ = stamp.Timestamp((restoreWait-restoreWait/20)/time.Millisecond)*stamp.Millisecond - catalog.RestoreWait

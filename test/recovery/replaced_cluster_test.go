@@ -6,10 +6,12 @@ import (
 	"maps"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -249,6 +251,30 @@ func TestARestoreIsCalledOffIfTheOldClusterStartsDuringItsWait(t *testing.T) {
 	if groups := next.StatusNow().Groups; len(groups) > 0 {
 		t.Errorf("the new cluster has %d groups", len(groups))
 	}
+}
+
+// A paused command is like one whose link is down: it can call nothing off.
+func TestARestoreTakesNoEffectWhileItsCommandIsOutOfReach(t *testing.T) {
+	rig.LongTest(t)
+	old := rig.Start(t, rig.Shape{Idle: true})
+	next, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, old.TakeBackup()
+	before := old.Get(1)
+	rig.KillAll(old.Processes())
+	old.Tenants = nil
+	words := fmt.Sprintf(rig.RestoreCommand+" --store %s", file, "none", next.StoreFlag())
+	command := exec.CommandContext(t.Context(), rig.Binary, strings.Fields(words)...)
+	next.Must(command.Start())
+	rig.Eventually(t, "the restore waits", func() bool {
+		return slices.ContainsFunc(next.Members(), func(p *cluster.Process) bool { return strings.Contains(p.Log(), "a restore is waiting") })
+	})
+	next.Must(command.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(17 * time.Second)
+	if groups := next.StatusNow().Groups; len(groups) > 0 {
+		t.Errorf("the new cluster has %d groups", len(groups))
+	}
+	next.Must(command.Process.Signal(syscall.SIGCONT))
+	next.Must(command.Wait())
+	next.GetsAbove(before)
 }
 
 func TestADrillLeavesTheLiveClusterAndItsBackupAlone(t *testing.T) {
