@@ -153,11 +153,11 @@ func holds(path string, memory server.Memory) bool {
 }
 
 // keep saves each new Memory until ctx ends. It saves one again if that failed, or if its file has been lost since.
-// It tells next of the last mark that it has tried to save. Next waits until it is time to look again.
-func (f memoryFiles) keep(ctx context.Context, next func(tried catalog.Mark) server.Memory) {
+// It tells next of the last mark that it has tried to save, and whether it could. Next waits until it is time to look again.
+func (f memoryFiles) keep(ctx context.Context, next func(tried catalog.Mark, inFile bool) server.Memory) {
 	var tried server.Memory
 	var lastPath string // Empty after a failure.
-	for memory := next(tried.Mark); ctx.Err() == nil; memory = next(tried.Mark) {
+	for memory := next(tried.Mark, false); ctx.Err() == nil; memory = next(tried.Mark, lastPath != "") {
 		saved := memory.Mark == tried.Mark && memory.Offset == tried.Offset && holds(lastPath, tried)
 		if saved || memory.Mark == (catalog.Mark{}) {
 			continue

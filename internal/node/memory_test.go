@@ -105,7 +105,7 @@ func TestMemoryIsSavedAgainAfterAFailureAndAfterItsFileIsDeleted(t *testing.T) {
 	turns, ended := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(ended)
-		f.keep(t.Context(), func(catalog.Mark) server.Memory {
+		f.keep(t.Context(), func(catalog.Mark, bool) server.Memory {
 			<-turns
 			return server.Memory{Cluster: 1, Mark: catalog.Mark{Digest: 7}}
 		})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/test/rig"
@@ -100,4 +101,21 @@ func TestASecondInitIsHeldToItsServersFiles(t *testing.T) {
 	rig.Rejects(t, r.Cluster, "init --groups 3 --tenants 9", "would send those timestamps back")
 	r.Operate("init --groups 3 --tenants 9 --overrule")
 	r.Get(3)
+}
+
+func TestFailedSavesDoNotEndAnAdvancesWait(t *testing.T) {
+	t.Parallel()
+	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	r.Operate("init --groups 1 --tenants 1")
+	r.AwaitMemories()
+	for _, p := range r.Servers()[1:] {
+		dir := rig.StateDirOf(p)
+		rig.Eventually(t, "a file is in the directory's way", func() bool { return os.RemoveAll(dir) == nil && os.WriteFile(dir, nil, 0o600) == nil })
+	}
+	to := r.Get(1) + rig.Hour
+	began := time.Now()
+	r.Operate("tenant advance 1 --to %d", to)
+	if took := time.Since(began); took < 500*time.Millisecond {
+		t.Errorf("the advance was confirmed after %v, though only one server has saved it", took)
+	}
 }

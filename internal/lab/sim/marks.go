@@ -27,7 +27,7 @@ func (m *Machine) saveMemory(s *server.Server) {
 		m.file.saved = s.Memory()
 	}
 	m.file.written = now
-	s.NoteSaved(s.Memory().Mark)
+	s.NoteSave(s.Memory().Mark, true)
 }
 
 // HangFile makes a server's saves hang for good.
