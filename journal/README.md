@@ -272,7 +272,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Old copies of directories were trusted if no server had its file](bugs/copies-without-a-witness.md) (**limit** in part)
 - [An old copy passed for the original if it was put back over it](bugs/copy-over-its-original.md)
 - [A server that had been down vouched for old copies](bugs/stale-server-vouched-for-copies.md)
+- [Marks that showed copies to be old vouched for them](bugs/later-marks-vouched-for-copies.md)
 - [An advance was confirmed before any server had saved it](bugs/advance-was-in-no-file.md)
+- [A save that failed counted toward an advance](bugs/failed-save-counted.md)
 - [Removing a member declared its disk destroyed](bugs/removal-assumed-a-disk-destroyed.md)
 - [A restart counted members whose logs it had not compared](bugs/restart-compared-too-little.md)
 - [A late call for votes added up two forgotten votes](bugs/vote-from-an-earlier-life.md)
@@ -434,6 +436,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The restore of a drill's backup left the live cluster free to return](bugs/drills-backup-restored-for-real.md)
 - [A replaced store served on if only a minority heard its successor](bugs/minority-heard-the-successor.md)
 - [A restore that was said to be refused took effect](bugs/restore-called-off-too-late.md)
+- [A restore took effect because its cancellation was lost](bugs/restore-outlived-its-command.md)
 - [A restore did not say that it had left no receipt](bugs/missing-receipt-went-unsaid.md)
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)

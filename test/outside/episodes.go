@@ -112,6 +112,7 @@ func episodes() []episode {
 		{name: "old-store", about: "every machine loses power, and every member starts from an old disk", script: allDisksOld(false), shows: serverRemembers, noOperator: true, dialled: true},
 		{name: "old-store-one-witness", about: "the same, and only one server still has its file", script: allDisksOld(true), shows: serverRemembers, noOperator: true, dialled: true},
 		{name: "old-store-stale-server", about: "the same, and that server has been down since the copies were made", script: staleServerVouches, shows: serverRemembers, noOperator: true, dialled: true},
+		{name: "old-store-later-marks", about: "the same, but most servers outlive the copies and die before the commands; they start first", script: laterMarksVouch, shows: serverRemembers, noOperator: true, dialled: true},
 		{name: "old-store-at-once", about: "power fails just as an advance is confirmed, and every member starts from a snapshot", script: powerFailsAtAnAdvance, shows: serverRemembers, noOperator: true, dialled: true},
 		{name: "old-store-one-disk", about: "all but one member restart from old disks; that one starts later, and no server runs", script: oneDiskIsNotOld, shows: haltsGoneBack, noOperator: true, dialled: true},
 		{name: "server-files", about: "servers start with missing, damaged and old files, and on full and hung disks", script: serverFilesFail, shows: fileIsOptional, dialled: true},

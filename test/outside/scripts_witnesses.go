@@ -12,6 +12,17 @@ func staleServerVouches(c *cluster) {
 	c.expectHaltOn(old)
 }
 
+// Most servers' files are later than the copies, and yet lack the commands.
+func laterMarksVouch(c *cluster) {
+	old := each(c.members, c.copyDisk)
+	sleep(3)
+	ignorant := c.servers[:len(c.servers)/2+1]
+	c.kill(ignorant...)
+	c.confirmLasting()
+	c.powerOff(c.nodes()...)
+	c.expectHaltOn(old, ignorant...)
+}
+
 func powerFailsAtAnAdvance(c *cluster) {
 	old := each(c.members, c.snapshotDisk)
 	c.insist(c.leap(kept))
@@ -20,10 +31,16 @@ func powerFailsAtAnAdvance(c *cluster) {
 }
 
 // expectHaltOn starts a stopped cluster on old disks, and in the end on its present ones, so nothing may be lost.
-func (c *cluster) expectHaltOn(old []image) {
+// Any early servers start well before the rest.
+func (c *cluster) expectHaltOn(old []image, early ...*machine) {
 	present := each(c.members, c.snapshotDisk)
 	c.putDisks(old)
 	wentBack := c.now()
+	if len(early) > 0 {
+		c.boot(early...)
+		c.boot(c.members...)
+		sleep(8)
+	}
 	c.boot(c.nodes()...)
 	c.expectHalt(serverRemembers, wentBack)
 	c.kill(c.members...)

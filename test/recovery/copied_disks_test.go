@@ -3,11 +3,13 @@ package recovery
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/test/rig"
 )
 
@@ -159,4 +161,47 @@ func TestMovedStoreNeedsNoOperatorThoughItsServersLeftFirstAndOneIsLost(t *testi
 	copyDirectories(r, r.Members())()
 	r.RestartWithout(r.Servers()[:1], 1)
 	r.GetsAbove(before)
+}
+
+func TestServersThatOutlivedTheCopiesDoNotVouchForThem(t *testing.T) {
+	rig.LongTest(t)
+	r := stoppedCluster(t)
+	putBack := copyDirectories(r, r.Members())
+	r.RestartWithout(nil, 1)
+	r.AwaitMemories()
+	ignorant := r.Servers()[:2]
+	rig.KillAll(ignorant)
+	r.Get(1)
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	before := r.Get(1)
+	rig.KillAll(r.Processes())
+	putBack()
+	for _, p := range slices.Concat(r.Members(), ignorant) {
+		r.Must(p.Start())
+	}
+	if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
+		t.Fatalf("tenant 1 had %d, and then %s", before, got)
+	}
+	r.Prints("status", "data directory is a copy")
+}
+
+func TestMovedStoreNeedsNoOperatorThoughMostServersHadJustRetired(t *testing.T) {
+	if knownbug.ExpectSlow(t, `the store waits on its copies`) {
+		return
+	}
+	r := stoppedCluster(t)
+	r.RestartWithout(nil, 1)
+	for _, p := range r.Servers()[1:] {
+		_, err := p.Terminate(rig.Deadline(t, rig.Patience))
+		r.Must(err)
+	}
+	rig.KillAll(r.Processes())
+	copyDirectories(r, r.Members())()
+	for _, p := range slices.Concat(r.Members(), r.Servers()[:1]) {
+		r.Must(p.Start())
+	}
+	if _, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err != nil {
+		rig.AwaitLog(t, r.Members()[0], "are copies")
+		t.Fatalf("the store waits on its copies: %v", err)
+	}
 }

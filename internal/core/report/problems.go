@@ -184,6 +184,6 @@ const (
 	// CopiedDisk is what a member remembers, if it is a witness only because its disk may be an old copy.
 	CopiedDisk = "that its data directory was copied"
 	// VouchForCopies says how to end the wait for such members.
-	VouchForCopies = "Start most of the servers with their files, or the other members. If the copies were made after their members last ran, " +
-		"run `tso member overrule` for one of those"
+	VouchForCopies = "Start most of the servers with their files, or the other members. Files that are later than the copies do not help. " +
+		"If the copies were made after their members last ran, run `tso member overrule` for one of those"
 )

@@ -17,8 +17,10 @@ import (
 // copiedDisk is what a member knows of where its disk came from.
 type copiedDisk struct {
 	copied  bool
-	vouched bool          // By servers' marks, or an operator. That goes for the other members' copies too.
+	vouched bool          // By an operator. That goes for the other members' copies too.
 	marked  []ids.Address // Those of the catalog's last servers that have shown a mark.
+	enough  bool          // Those are most of them.
+	latest  ids.Position  // Of the latest mark that any server has shown.
 }
 
 // NoteCopiedDisk says that this member has started on a copy of a data directory.
@@ -30,22 +32,33 @@ func (r *Replica) NoteCopiedDisk() {
 // they remember it. A single mark is too little, since its server may have been down ever since the copies were made.
 func (r *Replica) countMarkForCopies(from ids.Address, mark catalog.Mark) {
 	disk := &r.hearsay.disk
-	if r.Serving() || disk.vouched || slices.Contains(disk.marked, from) || !r.catalog.Signed(mark) {
+	if r.Serving() || r.copiesAreVouchedFor() || !r.catalog.Signed(mark) {
+		return
+	}
+	disk.latest = ids.Later(disk.latest, mark.Position)
+	if slices.Contains(disk.marked, from) {
 		return
 	}
 	if last := r.catalog.LastServers(); slices.Contains(last, r.catalog.Servers[from]) {
 		disk.marked = append(disk.marked, from)
-		disk.vouched = 2*len(disk.marked) > len(last)
+		disk.enough = 2*len(disk.marked) > len(last)
 	}
 }
 
+// copiesAreVouchedFor takes no server's word while a mark lies beyond every log. That shows that the store went on, and it may have
+// outlived those servers.
+func (r *Replica) copiesAreVouchedFor() bool {
+	disk := &r.hearsay.disk
+	return disk.vouched || disk.enough && !r.bestLog().Before(disk.latest)
+}
+
 func (r *Replica) hasUnvouchedCopy() bool {
-	return r.hearsay.disk.copied && !r.hearsay.disk.vouched && !r.life.IsProven() && !r.life.WasProven()
+	return r.hearsay.disk.copied && !r.copiesAreVouchedFor() && !r.life.IsProven() && !r.life.WasProven()
 }
 
 // copiesInDoubt returns the members whose copies a restart must wait on.
 func (r *Replica) copiesInDoubt() (copies []ids.Address) {
-	if r.Serving() || r.hearsay.disk.vouched {
+	if r.Serving() || r.copiesAreVouchedFor() {
 		return nil
 	}
 	present := func(p *peers.Peer) bool { return r.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis }
@@ -61,9 +74,12 @@ func (r *Replica) copiesInDoubt() (copies []ids.Address) {
 }
 
 // vouchForCopies takes an operator's word for the copies, if any of some addresses has one, and returns the other addresses.
+// Once most servers have shown their marks, to overrule one of them also accepts that the copies are old.
 func (r *Replica) vouchForCopies(addresses []ids.Address) []ids.Address {
 	copies := r.copiesInDoubt()
 	others := slices.DeleteFunc(slices.Clone(addresses), func(a ids.Address) bool { return slices.Contains(copies, a) })
-	r.hearsay.disk.vouched = r.hearsay.disk.vouched || len(others) < len(addresses)
+	disk := &r.hearsay.disk
+	namesServer := slices.ContainsFunc(addresses, func(a ids.Address) bool { return slices.Contains(disk.marked, a) })
+	disk.vouched = disk.vouched || len(others) < len(addresses) || disk.enough && namesServer
 	return others
 }
