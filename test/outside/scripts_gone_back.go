@@ -123,10 +123,14 @@ func leaderIsDoubled(c *cluster) {
 // A lone witness starts before the other servers, which could know no better than to serve.
 func allDisksOld(oneWitness bool) func(*cluster) {
 	return func(c *cluster) {
-		old := each(c.members, c.copyDisk)
+		save := c.copyDisk
+		if oneWitness { // Copies would wait for most servers, with or without that witness.
+			save = c.snapshotDisk
+		}
+		old := each(c.members, save)
 		c.confirmLasting()
 		c.powerOff(c.nodes()...)
-		present := each(c.members, c.snapshotDisk) // They stand for the originals.
+		present := each(c.members, save)
 		c.putDisks(old)
 		wentBack := c.now()
 		if oneWitness {
