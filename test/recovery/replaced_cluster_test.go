@@ -263,6 +263,7 @@ func TestARestoreTakesNoEffectWhileItsCommandIsOutOfReach(t *testing.T) {
 	old.Tenants = nil
 	words := fmt.Sprintf(rig.RestoreCommand+" --store %s", file, "none", next.StoreFlag())
 	command := exec.CommandContext(t.Context(), rig.Binary, strings.Fields(words)...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // A paused process gets SIGHUP if its group is orphaned.
 	next.Must(command.Start())
 	rig.Eventually(t, "the restore waits", func() bool {
 		return slices.ContainsFunc(next.Members(), func(p *cluster.Process) bool { return strings.Contains(p.Log(), "a restore is waiting") })

@@ -104,18 +104,14 @@ func TestASecondInitIsHeldToItsServersFiles(t *testing.T) {
 }
 
 func TestFailedSavesDoNotEndAnAdvancesWait(t *testing.T) {
-	t.Parallel()
-	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
-	r.Operate("init --groups 1 --tenants 1")
-	r.AwaitMemories()
-	for _, p := range r.Servers()[1:] {
-		dir := rig.StateDirOf(p)
-		rig.Eventually(t, "a file is in the directory's way", func() bool { return os.RemoveAll(dir) == nil && os.WriteFile(dir, nil, 0o600) == nil })
+	r := stoppedCluster(t)
+	for _, p := range r.Servers() {
+		p.Args = append(p.Args, "--data", os.DevNull+"/tso")
 	}
-	to := r.Get(1) + rig.Hour
+	to := r.RestartWithout(nil, 1) + rig.Hour
 	began := time.Now()
 	r.Operate("tenant advance 1 --to %d", to)
 	if took := time.Since(began); took < 500*time.Millisecond {
-		t.Errorf("the advance was confirmed after %v, though only one server has saved it", took)
+		t.Errorf("the advance was confirmed after %v, though no server has saved it", took)
 	}
 }
