@@ -45,7 +45,7 @@ var testedBugs = []bug{
 	// Leases and clocks.
 	plant("a restart of a bare majority takes the slower clock", "core/store/walltime/median.go",
 		"return latest, most.Time().Sub(latest.Time())", "return min(least, latest), 0").
-		and("core/store/walltime/median.go", "return c.middleClock(now, least, most)", "return least").
+		and("core/store/walltime/median.go", "return c.middleClock(now, least, most)", "return min(least, most)").
 		caughtBy(simulator+"clocks", "TestServersThatShareARevertedMembersClockSendNothingBack"),
 	plant("a restore does not wait until the time is certain", "core/store/walltime/stamp.go",
 		"if !command.BoundsThePast() {", "if true {").
