@@ -67,7 +67,8 @@ func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
 	}
 	allowed := NearRealTime
 	g := r.steps.groups[r.steps.owners.Of(ids.TenantID(call.Tenant))]
-	isNew := g != nil && g.primary != nil && g.primary.machine == server && r.now-g.promoted < newPrimaryFor
+	isNew := g != nil && g.primary != nil && g.primary.machine == server && r.now-g.promoted < newPrimaryFor &&
+		stamp.Timestamp(call.First) > g.floor
 	if isNew && server.thawed < g.promoted { // The lag of a clock that has frozen since is not the failover's.
 		allowed = MaxStep
 	}

@@ -43,8 +43,9 @@ type steps struct {
 type groupRecord struct {
 	reached  time.Duration // The highest floor, closing ceiling or value that the group has had.
 	epoch    ids.Epoch
-	promoted time.Duration // When that epoch began.
-	primary  *serverRecord // Nil while the group has none.
+	promoted time.Duration   // When that epoch began.
+	floor    stamp.Timestamp // Its floor then. No value up to that is of this epoch.
+	primary  *serverRecord   // Nil while the group has none.
 }
 
 // serverRecord is of one incarnation.
@@ -124,11 +125,11 @@ func (r *SeededRun) judgeSteps(c *catalog.Catalog) {
 	}
 	r.noteDeleted(c)
 	for _, g := range groups {
-		record := &groupRecord{reached: startOf(g), epoch: g.Epoch, promoted: r.now}
+		record := &groupRecord{reached: startOf(g), epoch: g.Epoch, promoted: r.now, floor: g.Floor}
 		if before := s.groups[g.ID]; before != nil {
 			record.reached = max(record.reached, before.reached)
 			if before.epoch == g.Epoch {
-				record.promoted = before.promoted
+				record.promoted, record.floor = before.promoted, before.floor
 			}
 		}
 		if g.Primary != "" {
