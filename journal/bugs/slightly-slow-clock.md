@@ -1,6 +1,6 @@
 # One clock that was under a second slow held every timestamp back
 
-Date: 2027-01-09. Found by the simulator's [judge of lag](weak-judges.md), in seeds 770456, 7100004105 and 7100007795.
+Date: 2027-01-09. Found by the simulator's [judge of lag](weak-judges.md), in four of about 20,000 seeds, such as 770456.
 
 - **How it showed.** Timestamps were up to a second behind while one member was out of reach and another's wall clock was
   slow by as much. That breaks promise 9. It was seen just after a handover only because the judge is strictest then.

@@ -14,18 +14,20 @@ what each member knows, from the renewals and grants that pass. To ask the produ
 The first version took the guarantees at their word: a restarted member knows after a few renewals. That failed about
 one seed in a hundred, and the product was right. A restarted member cannot tell a server from a clone of its memory, so
 the server must hear both that member and a majority that remembers. The guarantees now say so.
-A member is out of reach for the first second in which its datagrams are blocked, and so cannot tell what it knows.
+A member is unheard for the first second in which its datagrams are blocked, and so cannot tell what it knows. The promise
+has no such exception, so that is known issue J51.
 
 ## Lag
 
 A value may be a second behind the start of its call, and 50 ms in a primary's first second, unless its clock has frozen.
-In one fresh seed of 2,000 (770456) a value was 69 ms behind, 0.9 s after a handover. That is not traced, and may be J22.
+The 50 ms apply to values above the new primary's floor, since any other is an earlier primary's, and was only slow to arrive.
+They found [a slow clock that was not outvoted](../bugs/slightly-slow-clock.md).
 
 | excused | why |
 | --- | --- |
-| No majority has been up and linked to the server, from 3 s before the call until its end. | The store cannot save for it: D1, D19. |
+| No majority has been up and linked to the server, from 3 s before the call until its end. | The store cannot save for it: D1, D19, J52. |
 | That majority came together in the last 10 s, and has in fact saved nothing for a while. | An election without UDP took 3.3 s in one seed. |
-| As much as two members' wall clocks have been behind. | Real time is by most of the store's clocks. |
+| As much as two members' wall clocks have been behind, or one member's and two servers'. | Real time is by most of the store's clocks, and the servers vote in a bare majority. |
 | As much as faults have delayed the way to the server. | A far server lags by half its round trip. |
 | The simulator has biased the server's time. | That is a trick to expose lost floors, and no fault. |
 

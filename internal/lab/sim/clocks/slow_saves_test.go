@@ -6,6 +6,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -31,5 +33,21 @@ func TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow(t *testing.T) {
 			lag := call.Received - stamp.Timestamp(call.First).Time().Sub(sim.Origin)
 			s.Expect(call.Outcome != history.Issued || lag < 2*time.Second, "a timestamp is %v behind real time: %v", lag, call)
 		}
+	})
+}
+
+// The server keeps its lease, but nothing that it proposes arrives.
+func TestTimestampsStayNearRealTimeThoughAServersRaisesAreLost(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	staysNearRealTime(scene.NewScenario(t), func(s scene.Scenario) {
+		proposals := func(m *msg.Message) bool { return m != nil && m.Proposal != nil }
+		heal := s.Disturb(s.Servers, s.Members, sim.Noise{Loss: 1, Only: proposals})
+		for range 10 {
+			s.Run(time.Second)
+			s.Get(s.Clients[0], 2)
+		}
+		heal()
 	})
 }

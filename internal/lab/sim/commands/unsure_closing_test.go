@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -33,17 +34,22 @@ func TestFailoverMovesNoTimeThoughAMemberHasJustStalled(t *testing.T) {
 	})
 }
 
+// restartOutOfReach leaves a member that does not know what a server took.
+func restartOutOfReach(s scene.Scenario, member, server *sim.Machine) {
+	s.Cut([]*sim.Machine{server}, []*sim.Machine{member})
+	member.Kill()
+	member.Start()
+	s.Until("the member has joined", member.Member().Serving)
+	s.Run(500 * sim.Milli)
+}
+
 // Three members know what the server took. The fourth has restarted, and releases the server before the slowest of them.
 func TestFailoverMovesNoTimeThoughAMemberThatKnowsHasASlowDisk(t *testing.T) {
 	scene.WithAndWithout(t, func(t *testing.T, slow bool) {
 		s := newPunctualScenario(t)
 		primary, followers := s.Primary(1), s.Followers()
 		s.Get(s.Clients[0], 1)
-		s.Cut([]*sim.Machine{primary}, followers[:1])
-		followers[0].Kill()
-		followers[0].Start()
-		s.Until("the member has joined", followers[0].Member().Serving)
-		s.Run(500 * sim.Milli)
+		restartOutOfReach(s, followers[0], primary)
 		if slow {
 			followers[1].SlowDisk(sim.TolerableSync)
 		}
@@ -76,4 +82,21 @@ func TestFailoverMovesNoTimeLongAfterAMemberWasRestoredToAnEarlierStart(t *testi
 		s.FailOver(1, primary)
 		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
 	})
+}
+
+// Three members know what the server took, and one of them is unheard until its heartbeats have moved to TCP.
+func TestFailoverMovesNoTimeThoughUDPIsBlockedJustThenAtAMemberThatKnows(t *testing.T) {
+	if knownbug.Expect(t, `from real time`) {
+		return
+	}
+	s := newPunctualScenario(t)
+	s.Setup.Fallback = true
+	primary, followers := s.Primary(1), s.Followers()
+	s.Get(s.Clients[0], 1)
+	restartOutOfReach(s, followers[0], primary)
+	primary.PowerOff()
+	s.Run(100 * sim.Milli)
+	s.DisturbBoth(followers[1:2], s.Members, sim.Noise{Loss: 1, Only: sim.Datagrams})
+	s.FailOver(1, primary)
+	(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
 }
