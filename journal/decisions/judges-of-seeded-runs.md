@@ -29,7 +29,7 @@ They found [a slow clock that was not outvoted](../bugs/slightly-slow-clock.md).
 | That majority came together in the last 10 s, and has in fact saved nothing for a while. | An election without UDP took 3.3 s in one seed. |
 | As much as two members' wall clocks have been behind, or one member's and two servers'. | Real time is by most of the store's clocks, and the servers vote in a bare majority. |
 | As much as faults have delayed the way to the server. | A far server lags by half its round trip. |
-| The simulator has biased the server's time. | That is a trick to expose lost floors, and no fault. |
+| The simulator has biased the server's time back. | That is a trick to expose lost floors, and no fault. |
 
 The first two rows are wider than the promise, since they last for 3 s after the store can save again.
 Scenarios in `clocks` judge the wait of 3 s itself. An advanced tenant's lag is judged without its offset.

@@ -62,7 +62,7 @@ func (r *SeededRun) judgeLag(call history.Call) {
 
 // mayLag returns how far behind true time a server's answer to a call may be.
 func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
-	if server.TimeBias != 0 || !r.couldSave(server, call.Sent-saveWait) {
+	if server.TimeBias < 0 || !r.couldSave(server, call.Sent-saveWait) {
 		return never
 	}
 	allowed := NearRealTime
