@@ -79,14 +79,19 @@ func TestAnAppendOnAThinLinkIsSentOnceAndIsNotTooLate(t *testing.T) {
 	}
 }
 
-// The link is so congested that the receiver sees nothing of the log for 4 s, and so asks every member in turn.
-func TestALogThatIsSlowToBeginIsSentOnceAndHasTheLinkToItself(t *testing.T) {
+// The link is so congested that the receiver sees the first bytes of the log, and then nothing for 4 s.
+func TestALogThatHasBegunToArriveIsSentOnceAndHasTheLinkToItself(t *testing.T) {
 	s := newStore(t)
 	s.stop("d:1")
 	s.start("d:1", raftlog.Image{})
 	copies, probes := 0, 0
 	for range 800 {
 		s.now = s.now.Add(5 * time.Millisecond)
+		joiner := s.running["d:1"]
+		joiner.outbox.Links = nil
+		if copies > 0 && joiner.peers.Receiving == 0 {
+			joiner.outbox.Links = movingTo{"d:1", "d:1"}
+		}
 		for _, address := range addresses {
 			p := s.running[address]
 			s.tick(p)
