@@ -303,6 +303,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Nothing failed over if the store's members were far apart](bugs/far-members.md) (**open**)
 - [The store kept electing on links that were late, thin or had jitter](bugs/elections-on-poor-links.md)
 - [Several members sent their copies over one thin link](bugs/copies-on-a-thin-link.md) (**open**)
+- [One stuck link kept a restarted member from rejoining](bugs/stuck-link-held-up-a-join.md)
 - [A member stalled while it passed on a large log](bugs/relayed-log.md)
 - [Small datagrams hid the loss of members' heartbeats](bugs/small-datagrams-hid-lost-heartbeats.md)
 - [A far member did not stand in for a near one that was of no use](bugs/useless-near-member.md)

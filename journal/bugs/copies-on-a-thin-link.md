@@ -13,8 +13,8 @@ Date: 2027-01-09. Found by the outside check's episode `thin-link` (O270).
 - **Tests.** `TestALogOnACongestedLinkIsSentOnce`, `TestLinkBearsALongerStallOnlyWhileALargeMessageIsOnItsWay`.
 - **A second fix.** The member still got two copies, since no sender knew of another's. Heartbeats now say to whom a member
   is sending, and no other sends meanwhile. Probes to and from that member pause too: they took a fifth of the link. The
-  kernel holds 32 KB unsent, and not 128 KB, since a transfer of under 7 KB a second was cut by its write deadline. If a
-  sender's link swallows large packets, a join can now wait 6 s for the next sender.
-  Test: `TestALogThatIsSlowToBeginIsSentOnceAndHasTheLinkToItself`.
+  kernel holds 32 KB unsent, and not 128 KB, since a transfer of under 7 KB a second was cut by its write deadline.
+  The rule that no other member sends [was undone](stuck-link-held-up-a-join.md).
+  Test: `TestALogThatHasBegunToArriveIsSentOnceAndHasTheLinkToItself`.
 - **Still open.** With six members under TLS, the member was ready after 33, 38 and 39.6 s, and once not within the 40 s.
-  Callers' handshakes take much of the link, and a transfer that is cut begins again.
+  Callers' handshakes take much of the link, and a transfer that is cut begins again. Those runs had the undone rule.

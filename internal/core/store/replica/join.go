@@ -81,7 +81,7 @@ func (r *Replica) nextDonor(among []*peers.Peer) *peers.Peer {
 func (r *Replica) handleJoin(p *peers.Peer, join *msg.Join) (forward *catalog.Command) {
 	bytes := time.Duration(r.catalog.ApproximateBytes())
 	transit := max(bytes*logTransitPerByte, min(bytes*thinTransitPerByte, firstBytesTimeout))
-	onItsWay := p.LogSentAt.Within(transit, r.now) || r.config.Outbox.Sending(p.Address) || r.isBeingSentLog(p)
+	onItsWay := p.LogSentAt.Within(transit, r.now) || r.config.Outbox.Sending(p.Address)
 	switch {
 	case join.Nonce == 0: // The sender is in Raft already, and needs only a later log. That comes from memory, however slow the disk.
 		if !onItsWay && (!r.Leading() || r.log.LastSaved().Term == r.log.Term()) {
@@ -107,7 +107,7 @@ func (r *Replica) applyBoot(boot *catalog.Boot) {
 		return
 	}
 	p.LogSentAt = r.now
-	if p.Joining == boot.Nonce && !r.isBeingSentLog(p) && !r.config.Outbox.Sending(p.Address) {
+	if p.Joining == boot.Nonce && !r.config.Outbox.Sending(p.Address) {
 		p.Joining = 0
 		r.sendLog(p)
 	}

@@ -27,8 +27,8 @@ func (r *Replica) tickTransfers() {
 	}
 }
 
-// isBeingSentLog reports whether any member is sending a log to p, which is outside Raft. On a congested link p may see nothing
-// of it for seconds, and after a detour its first sender cannot tell either.
+// isBeingSentLog reports whether any member says that it is sending a log to p, which is outside Raft. That member's link may be
+// stuck, so this is no reason for another to withhold its own log.
 func (r *Replica) isBeingSentLog(p *peers.Peer) bool {
 	return !peers.InRaft(p) && slices.ContainsFunc(r.peers.All, func(q *peers.Peer) bool {
 		return r.peers.Reachable(q) && slices.Contains(q.Heartbeat.SendingTo, p.Address)

@@ -140,3 +140,16 @@ func TestLargeCommandEndsThoughItTakesSevenSecondsToCrossTheLinks(t *testing.T) 
 	s.Run(time.Second)
 	s.Expect(s.Try(20*time.Second, createRandom(s, 20_000)), "the command did not end")
 }
+
+// One member's link swallows large packets, so that member has much to deliver for as long as the fault lasts.
+func TestMemberRejoinsThoughOneLinkToItIsStuck(t *testing.T) {
+	s := scene.NewScenario(t)
+	followers := s.Followers()
+	stuck, joiner := followers[0], followers[1]
+	stuck.Member().Outbox.Links = &linkEnds{now: s.Now, sendsUntil: map[ids.Address]time.Duration{joiner.Address: s.Now() + time.Hour}}
+	s.Disturb([]*sim.Machine{stuck}, []*sim.Machine{joiner}, sim.Noise{Stall: true, Only: onALink})
+	joiner.Kill()
+	joiner.Start()
+	s.Run(2 * time.Second)
+	s.Expect(joiner.Member().Serving(), "the member has not rejoined")
+}
