@@ -69,3 +69,11 @@ so cannot join until the connections work. That remains.
 Half of all runs gathered their rounds already, by a lower threshold. One in forty now has 16 to 20 servers and the real
 threshold. Service is owed within the documented 2%, 25 ms and 100 ms. But the sluggish links added 7 ms on average, and
 25 ms only at most. Half of them now add 25 ms to every message.
+
+## Seeds that are not traced
+
+Four of about 34,000 fresh seeds still failed at 71f82ba8. None gave a wrong answer.
+
+- 7100030188 and 7100032083 miss the 10 s. In the first, a restart of the store, a failover and a handover follow each
+  other, with syncs of 100 ms and 400 tenants.
+- 7100032051 and 7100032378 jump further than they may, by 11 and 56 ms.
