@@ -12,7 +12,7 @@ settles those of the outside check and of CI (J37, J39, OC2), and fifteen disagr
 | Six scripts waived the lag for their whole run, also where one member froze. | The judge derives the excuse from the record. It holds while failed disks leave no majority that can save, and for a second more. A freeze excuses nothing. |
 | Episodes with most clocks wrong waived real time for their whole run. | The waiver begins when the clocks go wrong. It lasts, since so does their effect. |
 | The breach of promise 18 was planted in a real group. If a command touched that, the run was invalid (OC2). | It has a group of its own. |
-| A tenant that the balancer moved on, 20 s after an operator's move, counted as an undone command. | The judge reads `tso events`. Only the balancer's transfer of that tenant, out of that group, between the command and the status, explains it. |
+| A tenant that the balancer moved on, 20 s after an operator's move, counted as an undone command. | The judge reads `tso events`. Only the balancer's transfer of that tenant, out of that group, after those 20 s and before the status, explains it. |
 
 Two things stay.
 

@@ -222,7 +222,7 @@ func (j *judge) judgeSamples() {
 				got = s.limits[f.tenant]
 			}
 			if by != nil {
-				held := fmt.Sprint(got) == want || f.name == "group" && j.balancerMoved(f.tenant, want, span{by.sent, s.done})
+				held := fmt.Sprint(got) == want || f.name == "group" && j.balancerMoved(f.tenant, want, span{by.sent + balancerCooldown, s.done})
 				j.count(staysDone, held, func() string {
 					return fmt.Sprintf("the status at %.3f s has %s = %v after %v", s.done.Seconds(), f.name, got, by)
 				})
@@ -230,6 +230,9 @@ func (j *judge) judgeSamples() {
 		}
 	}
 }
+
+// balancerCooldown is how long the balancer leaves a group alone after an operator has moved it.
+const balancerCooldown = 20 * time.Second
 
 // balancerMoved reports whether the balancer took a tenant out of a group in some time.
 func (r *record) balancerMoved(tenant uint64, from string, during span) bool {

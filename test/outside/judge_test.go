@@ -201,11 +201,11 @@ func TestOnlyTheBalancersOwnTransferMayFollowAConfirmedMove(t *testing.T) {
 		{"merged its group", transfer{Time: start.Add(time.Second / 2), Groups: []uint64{7, 1}}, true},
 		{"moved another tenant", transfer{Time: start.Add(time.Second / 2), Groups: []uint64{7, 1}, Tenants: []json.Number{"2"}}, false},
 		{"merged another group", transfer{Time: start.Add(time.Second / 2), Groups: []uint64{8, 1}}, false},
-		{"acted before the move", transfer{Time: start.Add(-time.Second), Groups: []uint64{7, 1}}, false},
+		{"acted within 20 s of the move", transfer{Time: start.Add(-time.Second), Groups: []uint64{7, 1}}, false},
 		{"acted only later", transfer{Time: start.Add(5 * time.Second), Groups: []uint64{7, 1}}, false},
 	} {
 		r, moved := calmRecord(), move(1, 7)
-		moved.confirmed = true
+		moved.sent, moved.confirmed = -balancerCooldown, true
 		r.commands, r.balanced = append(r.commands, moved), []transfer{c.transfer}
 		if held := judgeRecord(r, verdict{}).breaches(staysDone) == 0; held != c.explains {
 			t.Errorf("a moved tenant is in another group, and the balancer %s: held = %v; want %v", c.name, held, c.explains)
