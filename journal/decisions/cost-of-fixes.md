@@ -42,3 +42,18 @@ benchmark's own clients skip the guard, so its cost to a Go program is not measu
 | through an agent, median ms | 1.7, 1.8, 1.7 | 2.0, 2.3, 2.0 |
 | the same, p99 | 4.1, 4.4, 4.2 | 5.6, 6.2, 4.9 |
 | the agent's CPU for a call, µs | 13.5, 13.7, 13.5 | 14.3, 14.9, 14.3 |
+
+## Starved servers, before and after the fixes for overload
+
+The case of P285 ran twelve times at each commit, four at once on an otherwise idle machine, at 28,000 calls a second.
+**It may have become worse.** The host's speed decided much: all of 38effbfb's late runs were in one batch.
+
+| | 38effbfb | 2e6a1b11 |
+|---|---|---|
+| runs with a wait of over 10 s | 4 | 5 |
+| the longest wait, s: least, median, most | 2.2, 7.2, 15.8 | 7.2, 9.4, 15.8 |
+| p99, s: the same | 0.2, 0.9, 3.6 | 1.1, 2.9, 4.7 |
+
+Four of the fixes were then switched off, each alone and all together, in six shorter runs each: the client's longer
+patience, a queued standby's wait, the slower repeats of deltas, and the spared grants. The medians of the longest wait
+were 7.6 to 11.0 s, against 8.1 s with all on. So none of them stands out from the noise.
