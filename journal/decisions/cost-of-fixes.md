@@ -57,3 +57,14 @@ The case of P285 ran twelve times at each commit, four at once on an otherwise i
 Four of the fixes were then switched off, each alone and all together, in six shorter runs each: the client's longer
 patience, a queued standby's wait, the slower repeats of deltas, and the spared grants. The medians of the longest wait
 were 7.6 to 11.0 s, against 8.1 s with all on. So none of them stands out from the noise.
+
+## With a voter that needs no disk, and the fixes for overload
+
+The first two commands again, in the same way. These fixes added no cost that shows.
+
+| | e7d5cee1 | 4e4073e6 |
+|---|---|---|
+| a call, median ms | 0.81, 0.75, 0.73 | 0.73, 0.74, 0.75 |
+| the same, p99 | 2.0, 1.8, 1.6 | 1.6, 1.7, 1.6 |
+| through an agent, median ms | 2.0, 1.9, 1.9 | 2.0, 2.1, 2.1 |
+| the same, p99 | 5.1, 4.4, 4.8 | 4.9, 4.8, 5.3 |
