@@ -205,3 +205,26 @@ func TestMovedStoreNeedsNoOperatorThoughMostServersHadJustRetired(t *testing.T) 
 		t.Fatalf("the store waits on its copies: %v", err)
 	}
 }
+
+// The third member outlives the two servers, so their marks do not lie beyond every log.
+func TestServersThatOutlivedTheCopiesDoNotVouchBesideALaterLog(t *testing.T) {
+	rig.LongTest(t)
+	r := stoppedCluster(t)
+	putBack := copyDirectories(r, r.Members()[:2])
+	r.RestartWithout(nil, 1)
+	r.AwaitMemories()
+	ignorant := r.Servers()[:2]
+	rig.KillAll(ignorant)
+	time.Sleep(15 * time.Second) // They are then no longer among the servers that ran last.
+	r.Members()[2].Kill()
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	before := r.Get(1)
+	rig.KillAll(r.Processes())
+	putBack()
+	for _, p := range slices.Concat(r.Members()[:3], ignorant) {
+		r.Must(p.Start())
+	}
+	if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
+		t.Fatalf("tenant 1 had %d, and then %s", before, got)
+	}
+}

@@ -21,18 +21,20 @@ type copiedDisk struct {
 	marked  []ids.Address // Those of the catalog's last servers that have shown a mark.
 	enough  bool          // Those are most of them.
 	latest  ids.Position  // Of the latest mark that any server has shown.
+	end     ids.Position  // Of the copy's log. The member may take a later one before the store restarts.
 }
 
 // NoteCopiedDisk says that this member has started on a copy of a data directory.
 func (r *Replica) NoteCopiedDisk() {
 	r.hearsay.disk.copied = len(r.catalog.Groups) > 0 && r.catalog.Version >= version.Witnesses
+	r.hearsay.disk.end = r.log.Last()
 }
 
 // countMarkForCopies takes the word of most of the servers that ran when this member's log ended. If the store went on after that,
 // they remember it. A single mark is too little, since its server may have been down ever since the copies were made.
 func (r *Replica) countMarkForCopies(from ids.Address, mark catalog.Mark) {
 	disk := &r.hearsay.disk
-	if r.Serving() || r.copiesAreVouchedFor() || !r.catalog.Signed(mark) {
+	if r.Serving() || !r.catalog.Signed(mark) {
 		return
 	}
 	disk.latest = ids.Later(disk.latest, mark.Position)
@@ -45,11 +47,11 @@ func (r *Replica) countMarkForCopies(from ids.Address, mark catalog.Mark) {
 	}
 }
 
-// copiesAreVouchedFor takes no server's word while a mark lies beyond every log. That shows that the store went on, and it may have
-// outlived those servers.
+// copiesAreVouchedFor takes no server's word while a mark lies beyond this member's copy. That shows that the store went on, and
+// it may have outlived those servers. A majority of the disks hold every mark, so copies of a stopped store pass.
 func (r *Replica) copiesAreVouchedFor() bool {
 	disk := &r.hearsay.disk
-	return disk.vouched || disk.enough && !r.bestLog().Before(disk.latest)
+	return disk.vouched || disk.enough && !disk.end.Before(disk.latest)
 }
 
 func (r *Replica) hasUnvouchedCopy() bool {
