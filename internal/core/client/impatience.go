@@ -35,6 +35,9 @@ func (i *impatience) noteAnswer(now clock.Instant, took time.Duration) {
 // NoteCallerLeft tells the core that a caller has given up. It does not end the call, since a relayed one goes on.
 func (c *Core) NoteCallerLeft(now clock.Instant, call *Call) {
 	if t := call.tenant; t != nil {
+		if !t.impatience.gaveUp.Within(longestPause, now) {
+			t.briefest = 0
+		}
 		t.impatience.gaveUp = now
 		t.briefest = shorterPatience(t.briefest, now.Sub(call.began))
 	}

@@ -217,3 +217,19 @@ func TestLargeCallIsRepeatedOnlyOnTheStreamThatItHasProved(t *testing.T) {
 	}
 	s.expect(call, 200)
 }
+
+func TestLargeCallProvesItsPathThoughAnotherCallerWasHasty(t *testing.T) {
+	for _, c := range []struct{ after, deadline time.Duration }{{6 * time.Second, time.Minute}, {time.Minute, 0}} {
+		s := begin(t)
+		hasty := s.start(&Call{Tenant: 1, Count: 1})
+		request := s.sentTo("primary")
+		s.pass(ms)
+		s.core.NoteCallerLeft(s.at, hasty)
+		s.issue(request, 1000)
+		s.pass(c.after)
+		s.start(&Call{Tenant: 1, Count: 100, Patience: c.deadline})
+		if !s.sentTo("primary").Unheard {
+			t.Errorf("%v later, a call with a deadline of %v proves no path", c.after, c.deadline)
+		}
+	}
+}
