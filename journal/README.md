@@ -442,6 +442,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
 - [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)
+- [Later marks still vouched for old copies](bugs/marks-beside-a-later-log.md)
 
 ### Second stores, and clients that follow a change of members
 
@@ -658,6 +659,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
 - [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
 - [A limited tenant paid for every repeat whose reply was lost](bugs/limit-paid-for-lost-replies.md)
+- [One hasty caller ended a tenant's proofs of its path for good](bugs/one-hasty-caller.md)
 
 ### HTTP, gRPC, PD's protocol and the agent
 
@@ -731,6 +733,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Scenarios that still fail under some seeds](decisions/scenarios-that-fail-by-chance.md) (**open**)
 - [CI filled the disk](bugs/ci-filled-the-disk.md)
 - [CI caught an early report of a save only by chance](bugs/early-save-caught-by-chance.md)
+- [A test's server found the file of an earlier test's](bugs/files-left-by-tests.md)
 
 ## Words that have changed
 

@@ -319,6 +319,12 @@ func (c *Cluster) Close() error {
 	for _, p := range slices.Backward(slices.Concat(c.Outsiders(), c.Processes(), c.Agents())) {
 		p.Kill()
 	}
+	for _, p := range c.Servers() { // One that cannot write its own directory leaves a file here, for any later server at its port.
+		left, _ := filepath.Glob(fmt.Sprintf("/var/tmp/tso-%d/%s@*.memory", os.Geteuid(), strings.ReplaceAll(p.Address, ":", "_")))
+		for _, path := range left {
+			os.Remove(path)
+		}
+	}
 	if c.network != nil {
 		c.network.close()
 	}
