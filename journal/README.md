@@ -734,6 +734,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [CI filled the disk](bugs/ci-filled-the-disk.md)
 - [CI caught an early report of a save only by chance](bugs/early-save-caught-by-chance.md)
 - [A test's server found the file of an earlier test's](bugs/files-left-by-tests.md)
+- [A test's forked child hung under the address sanitizer](bugs/fork-under-the-sanitizer.md)
 
 ## Words that have changed
 
