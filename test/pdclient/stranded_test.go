@@ -13,6 +13,7 @@ import (
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
@@ -107,6 +108,7 @@ func TestRemovedMemberSendsNoNewClientToADeadMember(t *testing.T) {
 	for range 30 {
 		client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, []string{removed.Address}, pd.SecurityOption{}, opt.WithMaxErrorRetry(3))
 		r.must(err)
+		client = safepd.Wrap(r.within(time.Hour), client)
 		r.must(r.ask(r.within(promise), client, 0, 1))
 		client.Close()
 	}
