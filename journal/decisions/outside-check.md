@@ -990,3 +990,12 @@ were right again, and that wait is not traced. No timestamp followed the jump.
 
 **`replace-returns`** was starved again. Its tenant left its group between 34.2 and 35.2 s, for a third group and not its
 former one. The leader logged one operation of the balancer at 34.6 s. The judge should read the events.
+
+## The check with seed 61
+
+Date: 2027-01-09
+
+Commit b9157dd6 ran every episode, but **in only one shape,** `4+tls`, with release 0.2.0 as `-older`: 167 runs, 12 million
+answers and 19,169 confirmed commands. 163 runs held, seven of them once repeated for lack of CPU. Four broke, as with
+seed 59: `old-membership-unseen` (R5, the only duplicates), `strict-restart` (M66), `clock-wrong-source` (K69) and
+`thin-link` (O270). [The stricter judge](strict-judges.md) broke no further run.
