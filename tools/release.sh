@@ -2,7 +2,7 @@
 # Builds the release that the checked-out commit is tagged as: archives for Linux and macOS, and their checksums, in dist/.
 # It needs Go, and a Git clone that has a remote. It publishes nothing. CONTRIBUTING.md has the steps of a release.
 #
-#   tools/release.sh              the commit must have a tag such as v0.2.0, and the tree must be clean
+#   tools/release.sh              the commit must have a tag such as v0.3.0, and the tree must be clean
 #   tools/release.sh --snapshot   any commit; arguments go to `goreleaser release`
 set -eu
 cd "$(dirname "$0")/.."

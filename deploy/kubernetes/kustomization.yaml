@@ -3,4 +3,4 @@ kind: Kustomization
 namespace: tso # It is part of every address, and so of every certificate.
 resources: [store.yaml, server.yaml]
 images:
-  - {name: tso, newName: registry.example.com/tso, newTag: v0.2.0}
+  - {name: tso, newName: registry.example.com/tso, newTag: v0.3.0}

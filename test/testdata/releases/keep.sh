@@ -1,7 +1,7 @@
 #!/bin/sh
 # Keeps what later builds are tested against, in a directory beside this script. Run it last before a release is tagged.
 #
-#   test/testdata/releases/keep.sh v0.2.0
+#   test/testdata/releases/keep.sh v0.3.0
 #
 # Never run it again for a release that has been published: a test that fails against that release has found a change
 # that lacks its gate.
