@@ -132,3 +132,19 @@ func TestAKeyOfAnotherClusterIsRefusedAndWithholdsNoSecret(t *testing.T) {
 		t.Errorf("a ticket that the key could have made: %v; want %v", err, ErrRetired)
 	}
 }
+
+// A thief needs no request's ID to suggest an IP, once it has been asked for one. So it could mislead the client for as long
+// as replies under the old ticket were opened.
+func TestRenewalEndsRepliesUnderTheOldTicketOnlyIfARevokedKeyKnowsIt(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		s := newFixture()
+		late := assert.Must(s.answer(s.server, s.client.Seal(nil, request, false)))
+		if revoked {
+			s.revoke(s.member, serverKey)
+		}
+		s.client.put(assert.Must(newHeld(s.issue(), time.Now())))
+		if _, _, err := s.client.Open(late); (err != nil) != revoked {
+			t.Errorf("with the server revoked %v, its reply under the old ticket gave the error %v", revoked, err)
+		}
+	}
+}

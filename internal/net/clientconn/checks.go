@@ -198,10 +198,8 @@ func (l *revokedList) passes(t *ticket.Held) bool {
 	if len(l.keys) == 0 || l.passed.Load() == t {
 		return true
 	}
-	for _, key := range l.keys {
-		if _, found := slices.BinarySearch(t.Revoked, key); !found {
-			return false
-		}
+	if t.LacksAnyOf(l.keys) {
+		return false
 	}
 	l.passed.Store(t)
 	return true
