@@ -12,3 +12,7 @@ Date: 2027-01-09. Found by an independent test of the clients (CL7).
   s.
 - **Tests.** `TestClientWithAliasesChoosesItsClusterThoughItsCallsAreBrief`.
   `TestClientThatCannotChooseStopsAskingSoonAfterItsLastCall` bounds the cost.
+- **A lead that was not taken.** The chooser's answers never lapse. So a client that has heard one cluster at an address,
+  which then falls silent, may not choose another that a new client would. But it cannot tell a replaced cluster from
+  one that is only down, and a lapse would hand it to a stranger in an outage. That would trade a refusal for a wrong
+  answer. `TestOutageDoesNotHandTheChoiceToAStranger` keeps it so.

@@ -49,7 +49,8 @@ func distinct(addresses []ids.Address) []ids.Address {
 	return slices.Compact(slices.Sorted(slices.Values(addresses)))
 }
 
-// Chooser collects the answers about one list of addresses.
+// Chooser collects the answers about one list of addresses. An answer lasts until another comes from the same address. If silence
+// ended it, an outage of the right cluster would hand the choice to a stranger.
 type Chooser struct {
 	addresses []ids.Address
 	answers   []*answer // The latest of each process, oldest first.

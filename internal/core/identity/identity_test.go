@@ -88,3 +88,14 @@ func TestPauseDoesNotCountAsWaiting(t *testing.T) {
 		t.Errorf("the choice is %d, though the other addresses were asked only twice", cluster)
 	}
 }
+
+func TestOutageDoesNotHandTheChoiceToAStranger(t *testing.T) {
+	c := chooserFor("abc", said{"a", ours, "abc"})
+	keepAsking(c, time.Hour)
+	for _, address := range c.Addresses() {
+		c.Hear("c", theirs, address, address != "a")
+	}
+	if cluster, _ := c.Choice(); cluster != ours {
+		t.Errorf("the choice is %d", cluster)
+	}
+}
