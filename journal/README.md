@@ -490,6 +490,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One revoked member's word cleared a server, or itself](bugs/one-members-word.md)
 - [`revoked.crt` counted only from the next start](bugs/revoked-file-read-once.md)
 - [`tso cert revoke` grew slower with every renewal](bugs/slow-revoke-after-renewals.md)
+- [A revoked key could go on suggesting IPs to a client](bugs/replies-under-the-old-ticket.md)
 - [A revoked server still answered clients](bugs/revoked-server.md) (**limit**)
 - [A revoked member misled a starting process or a client](bugs/revoked-member.md) (**limit**)
 - [A revoked member's key could stop a client, or lie to an operator](bugs/revoked-member-stops-client.md) (**limit**)
