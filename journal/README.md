@@ -369,6 +369,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A failover jumped by seconds after a member's short silence](bugs/jump-after-a-silent-member.md)
 - [A failover jumped by seconds because one member's disk was slow](bugs/jump-after-a-slow-release.md)
 - [A restored member never learned what some servers took](bugs/jump-after-a-restored-member.md)
+- [A failover jumped by seconds while a member's heartbeats moved to TCP](bugs/jump-while-heartbeats-move.md)
+- [The servers' votes put the store's time ahead by their round trip](bugs/servers-votes-ran-ahead.md)
 - [One clock that was under a second slow held every timestamp back](bugs/slightly-slow-clock.md)
 - [Seeded runs judged less than was promised](bugs/weak-judges.md)
 - [Members with slow disks split the vote again and again](bugs/crossed-pre-votes.md)

@@ -120,3 +120,16 @@ for seconds. Where we followed that up, it came from the late replies of a serve
 just after an outage. It slows the search, so it costs most where UDP is blocked. In most of the others, a restart of the
 store had taken the first 3 to 4 s. None of these is traced further. Nor are seeds 494341931318058 and 62959383180679,
 which took 9.3 and 9.6 s at 0d375532: each had a restart on slow disks, and then primaries that failed.
+
+## The sweeps before 0.3.0
+
+Date: 2027-01-09
+
+These seeds miss at 2732d27b. Each was traced through the late client's datagrams, and all are **open**, as part of P65.
+
+- **7100032083.** A restart of the store and a failover took 6.3 s. The late client had no UDP, and the outage had used up
+  its tokens. In the next 3.6 s it sent 13 datagrams for its calls, and only one went to the one live server. No answer to
+  that came. The rest went to members, and to the dead servers on its routes, while operators moved its tenants four times.
+- **7100030188.** A restart and a failover took 7.2 s. The late tenant was one of dozens for which its client waited. It then
+  asked four times through a forwarder that kept pausing, and turned to the primary just after a drain had sealed the group.
+- **8100002548.** A backlog of calls for 65,536 values, whose tenant kept moving: see [above](#a-longer-hunt).

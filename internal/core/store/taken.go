@@ -22,7 +22,7 @@ func (m *Member) addTaken(d *catalog.Dismissal) (ready bool) {
 	for _, incarnation := range d.Incarnations {
 		taken, know := pollTaken(m.peers.Members, m.catalog.Membership.Since, incarnation)
 		mayKnow := m.peers.Count(func(p *peers.Peer) bool {
-			return m.peers.HeardLately(p) && !slices.Contains(p.Heartbeat.Released, incarnation)
+			return m.peers.Reachable(p) && !slices.Contains(p.Heartbeat.Released, incarnation)
 		})
 		switch {
 		case know >= m.peers.Majority():

@@ -31,7 +31,7 @@ var bugs = []bug{
 	plant("a restart of a bare majority takes the faster clock", "core/store/walltime/median.go",
 		"latest := min(most, least+catalog.ClockSkew)", "least, most = medianBounds(c.memberClocks(now), len(c.members)); latest := max(least, most)"),
 	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/walltime/servers.go",
-		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, min(servers, 1))").
+		"max(servers, 2)", "min(servers, 1)").
 		and("core/store/walltime/median.go", "return clamp(c.serverMedian.least), clamp(c.serverMedian.most)", "return clamp(c.serverMedian.least), clamp(c.serverMedian.least)"),
 	plant("a tenant may take any share of its group's values", "core/allocator/share.go",
 		"if (taken+count)*contended > min(share, shareOfRoom) {", "if false {"),

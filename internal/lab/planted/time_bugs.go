@@ -15,4 +15,10 @@ var timeBugs = []bug{
 		and("core/server/passed.go", "p.SkipTo(s.realTime())", "p.SkipTo(0)"),
 	plant("a failover waits only a moment for a member that knows what was taken", "core/store/taken.go",
 		"2 * lease.AdaptiveCap", "lease.Min / 3").caughtBy(simulator+"commands", "TestFailoverMovesNoTimeThoughAMemberThatKnowsHasASlowDisk"),
+	plant("a failover does not wait for a member whose heartbeats are moving to TCP", "core/store/taken.go",
+		"m.peers.Reachable(p)", "m.peers.HeardLately(p)").
+		caughtBy(simulator+"commands", "TestFailoverMovesNoTimeThoughUDPIsBlockedJustThenAtAMemberThatKnows"),
+	plant("a server's clock is dated only from the question", "core/store/walltime/servers.go",
+		"least: Reading{wall, now}", "least: Reading{wall, asked}").
+		caughtBy(simulator+"commands", "TestHandoverMovesNoTimeThoughServersMustOutvoteAFastClock"),
 }

@@ -62,7 +62,7 @@ func TestRestoreWaitsUntilMostServersSettleADisagreement(t *testing.T) {
 		if c.Stamp(someInstant, restore, new(Stopwatch)) || !c.WantsServer(someInstant, s.Incarnation) {
 			t.Fatalf("after %d answers the restore has a time, or the next server is not asked", i)
 		}
-		c.NoteServer(s.Incarnation, someInstant, someTime)
+		c.NoteServer(someInstant, s.Incarnation, someInstant, someTime)
 		c.Tally(someInstant, slices.Values(servers), nil)
 	}
 	if !c.Stamp(someInstant, restore, new(Stopwatch)) || restore.Time != someTime {

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// bounds are the least and the most that a median can be.
+// bounds are the least and the most that a clock, or a median of clocks, can read.
 type bounds struct{ least, most Reading }
 
 // Server is one incarnation of a server that the member knows of.
@@ -21,14 +21,15 @@ type Server struct {
 
 // WantsServer reports whether a server should be asked for its wall clock, which may have to settle a disagreement.
 func (c *Clocks) WantsServer(now clock.Instant, incarnation ids.Incarnation) bool {
-	return c.Disagree(now) && !c.servers[incarnation].At.Within(Timeout/5, now)
+	return c.Disagree(now) && !c.servers[incarnation].most.At.Within(Timeout/5, now)
 }
 
-// NoteServer takes in a server's wall clock. The server read its clock after it was asked, so dating the
-// reading from then can only make the clock seem ahead, and only by a round trip.
-func (c *Clocks) NoteServer(incarnation ids.Incarnation, asked clock.Instant, wall stamp.Timestamp) {
+// NoteServer takes in a server's wall clock. The server read it between being asked and now. Dated from now, the reading errs
+// early, and dated from the question it errs late.
+func (c *Clocks) NoteServer(now clock.Instant, incarnation ids.Incarnation, asked clock.Instant, wall stamp.Timestamp) {
 	if asked > c.forgot {
-		c.servers[incarnation] = Reading{min(wall, stamp.Max), asked}
+		wall = min(wall, stamp.Max)
+		c.servers[incarnation] = bounds{least: Reading{wall, now}, most: Reading{wall, asked}}
 	}
 }
 
@@ -43,18 +44,21 @@ func (c *Clocks) Tally(now clock.Instant, known iter.Seq[Server], listed map[ids
 		c.serverMedian = bounds{}
 		return
 	}
-	var walls []stamp.Timestamp
+	var early, late []stamp.Timestamp
 	voted, unlisted := map[ids.Address]bool{}, map[ids.Address]bool{}
 	for s := range known {
-		if wall := c.servers[s.Incarnation].Extrapolate(now); wall != 0 && !voted[s.Address] {
-			voted[s.Address], walls = true, append(walls, wall)
+		if wall := c.servers[s.Incarnation].most.Extrapolate(now); wall != 0 && !voted[s.Address] {
+			voted[s.Address], late = true, append(late, wall)
+			early = append(early, c.servers[s.Incarnation].least.Extrapolate(now))
 		}
 		if listed[s.Address] == nil && (voted[s.Address] || s.Heard.Within(Timeout, now)) {
 			unlisted[s.Address] = true
 		}
 	}
 	servers := len(listed) + len(unlisted)
-	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
+	voters := max(servers, 2) // Not even a cluster's only server decides alone.
+	least, _ := medianBounds(early, voters)
+	_, most := medianBounds(late, voters)
 	// If a vote is lost, the last decision stands until it is too old.
 	decided := func(least, most stamp.Timestamp) bool { return most != 0 && !disagree(least, most) }
 	if last := c.serverMedian; decided(least, most) || !decided(last.least.Extrapolate(now), last.most.Extrapolate(now)) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -86,9 +87,6 @@ func TestFailoverMovesNoTimeLongAfterAMemberWasRestoredToAnEarlierStart(t *testi
 
 // Three members know what the server took, and one of them is unheard until its heartbeats have moved to TCP.
 func TestFailoverMovesNoTimeThoughUDPIsBlockedJustThenAtAMemberThatKnows(t *testing.T) {
-	if knownbug.Expect(t, `from real time`) {
-		return
-	}
 	s := newPunctualScenario(t)
 	s.Setup.Fallback = true
 	primary, followers := s.Primary(1), s.Followers()
@@ -97,6 +95,55 @@ func TestFailoverMovesNoTimeThoughUDPIsBlockedJustThenAtAMemberThatKnows(t *test
 	primary.PowerOff()
 	s.Run(100 * sim.Milli)
 	s.DisturbBoth(followers[1:2], s.Members, sim.Noise{Loss: 1, Only: sim.Datagrams})
+	s.FailOver(1, primary)
+	(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
+}
+
+// The servers vote on which member's clock is right, and their answers take a while.
+func TestHandoverMovesNoTimeThoughServersMustOutvoteAFastClock(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, fast bool) {
+		s := newPunctualScenario(t)
+		s.LeaveBareMajority()
+		s.Disturb(s.Members, s.Servers, sim.Noise{Lag: 150 * sim.Milli, Only: func(m *msg.Message) bool { return m != nil && m.ClockQuery != nil }})
+		if fast {
+			s.Follower().SetWall(sim.Day)
+		}
+		s.Run(2 * time.Second)
+		s.Perform(scene.Handover(s.Group(1).ID, s.Standby(1)))
+		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1, 2}}).expectNoShift()
+	})
+}
+
+// Three members know what the server took, but the leader cannot hear one of them.
+func TestFailoverMovesNoTimeThoughAMemberThatKnowsIsCutOff(t *testing.T) {
+	if knownbug.Expect(t, `a timestamp was .* from real time`) {
+		return
+	}
+	s := newPunctualScenario(t)
+	primary, followers := s.Primary(1), s.Followers()
+	s.Get(s.Clients[0], 1)
+	restartOutOfReach(s, followers[0], primary)
+	s.Cut(followers[1:2], s.Others(followers[1]))
+	primary.PowerOff()
+	s.FailOver(1, primary)
+	(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
+}
+
+// The restarted member grants many renewals. But the server hears none of those grants, and so never vouches for it.
+func TestFailoverMovesNoTimeThoughTheServerHasNotHeardARestartedMember(t *testing.T) {
+	if knownbug.Expect(t, `a timestamp was .* from real time`) {
+		return
+	}
+	s := newPunctualScenario(t)
+	primary, followers := s.Primary(1), s.Followers()
+	s.Get(s.Clients[0], 1)
+	s.Disturb(followers[:1], []*sim.Machine{primary}, sim.Noise{Loss: 1})
+	followers[0].Kill()
+	followers[0].Start()
+	s.Until("the member has joined", followers[0].Member().Serving)
+	s.Run(2 * time.Second)
+	followers[1].PowerOff()
+	primary.PowerOff()
 	s.FailOver(1, primary)
 	(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
 }
