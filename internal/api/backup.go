@@ -126,6 +126,9 @@ func (s *adminService) submitRestore(ctx context.Context, op catalog.Operation, 
 	if !dial.Sleep(ctx, rest) {
 		return ctx.Err()
 	}
+	if deadline, has := ctx.Deadline(); has && time.Now().After(deadline) { // After a pause, either timer may fire first.
+		return context.DeadlineExceeded
+	}
 	op.Waited = stamp.Span(restoreWait - restoreWait/20)
 	_, err = s.store.Submit(ctx, op)
 	return err
