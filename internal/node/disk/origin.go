@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // The file "origin" holds the inode numbers and times of birth of the directory's files. Those outlast a rename, a change of owner
@@ -14,6 +15,10 @@ const (
 	originName = "origin"
 	// linkName is a symbolic link. A recursive `cp` overwrites regular files in place, but has to make a link anew.
 	linkName = "origin.link"
+
+	identityFormat = "%016x %016x\n"
+	// fileTimeStep is the coarsest step in which a file system that records births keeps times.
+	fileTimeStep = 2 * time.Second
 )
 
 // IsCopy reports whether the directory, or its log, has been copied since MarkOriginal. It reports false if it cannot tell.
@@ -30,9 +35,25 @@ func (d *Disk) MarkOriginal() {
 	if recorded := d.recordedOrigin(); recorded == actual || recorded == d.identities(linkName, spareName, logName) {
 		return
 	}
+	d.recordOrigin(actual)
+}
+
+// noteUnmarkedCopy recognizes a copy of a directory of release 0.2.0, which has no record, if the copying has kept the files' times.
+// Its log was then last written before it was born. The next write hides that, so it gets a record that no log matches.
+func (d *Disk) noteUnmarkedCopy() {
+	info, err := os.Lstat(d.path(logName))
+	if err != nil || d.recordedOrigin() != "" {
+		return
+	}
+	if born := time.Unix(0, int64(birthNanos(d.path(logName)))); born.Sub(info.ModTime()) > fileTimeStep {
+		d.recordOrigin(fmt.Sprintf(identityFormat, 0, 0))
+	}
+}
+
+func (d *Disk) recordOrigin(record string) {
 	file, err := os.OpenFile(d.path(originName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = file.WriteString(actual) // It has a fixed length, so it needs no new room.
+		_, err = file.WriteString(record) // It fits one block and never shrinks, so it needs no new room.
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
 	if err != nil {
@@ -55,7 +76,7 @@ func (d *Disk) identities(names ...string) (lines string) {
 		if info, err := os.Lstat(d.path(name)); err == nil {
 			inode = info.Sys().(*syscall.Stat_t).Ino
 		}
-		lines += fmt.Sprintf("%016x %016x\n", inode, birthNanos(d.path(name)))
+		lines += fmt.Sprintf(identityFormat, inode, birthNanos(d.path(name)))
 	}
 	return lines
 }

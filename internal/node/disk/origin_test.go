@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -61,5 +62,28 @@ func TestLogThatItsOwnMemberReplacesIsNoCopy(t *testing.T) {
 		if d.IsCopy() {
 			t.Fatalf("after snapshot %d the directory counts as a copy", i)
 		}
+	}
+}
+
+func TestCopyOfAnEarlierReleasesDirectoryIsSeenIfItKeepsItsTimes(t *testing.T) {
+	dir := plant(t, t.TempDir(), fileOf(earlierWrites...))
+	if birthNanos(filepath.Join(dir, logName)) == 0 {
+		t.Skip("the file system records no births")
+	}
+	d := open(t, dir, ending)
+	if d.IsCopy() {
+		t.Fatal("the original counts as a copy")
+	}
+	must(t, d.Close())
+	must(t, os.Chtimes(d.path(logName), time.Time{}, time.Now().Add(-time.Minute))) // As `cp -a` does.
+	d = open(t, dir, ending)
+	must(t, os.Chtimes(d.path(logName), time.Time{}, time.Now())) // As the member's first write does.
+	d = restart(t, d, ending)
+	if !d.IsCopy() {
+		t.Error("the copy is not seen")
+	}
+	d.MarkOriginal()
+	if restart(t, d, ending).IsCopy() {
+		t.Error("it stays a copy though its member has served")
 	}
 }
