@@ -7,7 +7,9 @@ Date: 2027-01-09. Found by an independent reading of the fix for YR1 (ZR1, ZR2).
 - **Cause.** Marks were compared with the best log in reach, but the servers were counted by the copy's own catalog. And
   a later mark was ignored once enough others had come.
 - **Fix.** Each member compares every mark with its own copy. A mark is of a committed entry, so most copies of a stopped
-  store still pass. `spec/copies.pml` has only two ages of log, and cannot tell this rule from the last.
-- **Cost.** A moved store needs an operator if it depends on two members that had fallen behind.
+  store still pass.
+- **Cost.** A moved store needed an operator if it depended on two members that had fallen behind, until
+  [a later fix](lagging-copies-stopped-a-move.md).
 - **Tests.** `TestServersThatOutlivedTheCopiesDoNotVouchBesideALaterLog`,
-  `TestLaterMarkCountsAgainstCopiesThoughMostServersHaveVouched`.
+  `TestLaterMarkCountsAgainstCopiesThoughMostServersHaveVouched`, and the rules `own_copy` and `late_marks` in
+  `spec/copies.pml`.

@@ -228,3 +228,47 @@ func TestServersThatOutlivedTheCopiesDoNotVouchBesideALaterLog(t *testing.T) {
 		t.Fatalf("tenant 1 had %d, and then %s", before, got)
 	}
 }
+
+// The two servers have been down since the copies were made, so only the third member's log shows that the store went on.
+func TestNoServerVouchesForCopiesThatAMembersLogShowsToBeOld(t *testing.T) {
+	rig.LongTest(t)
+	r := stoppedCluster(t)
+	members, ignorant := r.Members(), r.Servers()[:2]
+	putBack := copyDirectories(r, members[:2])
+	r.RestartWithout(slices.Concat(members[3:], ignorant), 1) // So that every commit needs the third member.
+	r.Must(members[3].Start())
+	r.Must(members[3].WaitReady(rig.Deadline(t, rig.Patience)))
+	members[2].Kill()
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	before := r.Get(1)
+	rig.KillAll(r.Processes())
+	putBack()
+	for range 2 { // The copies must not have taken the third member's log meanwhile.
+		rig.KillAll(r.Processes())
+		for _, p := range slices.Concat(members[:3], ignorant) {
+			r.Must(p.Start())
+		}
+		if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
+			t.Fatalf("tenant 1 had %d, and then %s", before, got)
+		}
+	}
+	r.Prints("status", "data directory is a copy")
+	r.Restart(members[3], r.Servers()[2])
+	r.GetsAbove(before)
+}
+
+func TestMovedStoreNeedsNoOperatorThoughTwoOfItsFourRunningMembersLag(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartBare(t, cluster.Config{Members: 6})
+	members := r.Members()
+	r.AwaitMemories() // By then every member has saved the groups.
+	rig.KillAll(members[:2])
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	r.AwaitMemories()
+	before := r.Get(1)
+	rig.KillAll(r.Processes())
+	copyDirectories(r, members)()
+	if after := r.RestartWithout(members[4:], 1); after <= before {
+		t.Errorf("tenant 1 had %d, and then %d", before, after)
+	}
+}

@@ -20,8 +20,9 @@ type copiedDisk struct {
 	vouched bool          // By an operator. That goes for the other members' copies too.
 	marked  []ids.Address // Those of the catalog's last servers that have shown a mark.
 	enough  bool          // Those are most of them.
-	latest  ids.Position  // Of the latest mark that any server has shown.
+	latest  ids.Position  // The latest entry that a server's mark, or a member, has shown to be committed.
 	end     ids.Position  // Of the copy's log. The member may take a later one before the store restarts.
+	led     bool          // This member has had a leader, whose commits say nothing of the copy's age.
 }
 
 // NoteCopiedDisk says that this member has started on a copy of a data directory.
@@ -47,16 +48,28 @@ func (r *Replica) countMarkForCopies(from ids.Address, mark catalog.Mark) {
 	}
 }
 
-// copiesAreVouchedFor takes no server's word while a mark lies beyond this member's copy. That shows that the store went on, and
-// it may have outlived those servers. A majority of the disks hold every mark, so copies of a stopped store pass.
-func (r *Replica) copiesAreVouchedFor() bool {
+// countCommitAgainstCopies takes in the last entry that another member has applied.
+func (r *Replica) countCommitAgainstCopies(committed ids.Position) {
 	disk := &r.hearsay.disk
-	return disk.vouched || disk.enough && !disk.end.Before(disk.latest)
+	disk.led = disk.led || r.role.leader != nil
+	if !disk.led {
+		disk.latest = ids.Later(disk.latest, committed)
+	}
 }
 
-func (r *Replica) hasUnvouchedCopy() bool {
-	return r.hearsay.disk.copied && !r.copiesAreVouchedFor() && !r.life.IsProven() && !r.life.WasProven()
+// marksVouch takes no server's word while a committed entry lies beyond this member's copy. That shows that the store went
+// on, and it may have outlived those servers. A majority of the disks hold every such entry, so copies of a stopped store pass.
+func (d *copiedDisk) marksVouch() bool { return d.enough && !d.end.Before(d.latest) }
+
+func (r *Replica) copiesAreVouchedFor() bool {
+	return r.hearsay.disk.vouched || r.hearsay.disk.marksVouch()
 }
+
+func (r *Replica) startsOnCopy() bool {
+	return r.hearsay.disk.copied && !r.life.IsProven() && !r.life.WasProven()
+}
+
+func (r *Replica) hasUnvouchedCopy() bool { return r.startsOnCopy() && !r.copiesAreVouchedFor() }
 
 // copiesInDoubt returns the members whose copies a restart must wait on.
 func (r *Replica) copiesInDoubt() (copies []ids.Address) {
@@ -70,6 +83,13 @@ func (r *Replica) copiesInDoubt() (copies []ids.Address) {
 		}
 	}
 	if len(copies) < 2 || r.peers.Count(present)-len(copies)+1 >= r.peers.Majority() {
+		return nil
+	}
+	// A store can commit without a few members. Their copies lag for that reason alone, if the marks vouch for a later one.
+	marked := func(p *peers.Peer) bool {
+		return r.hasLog(p) && p.Heartbeat.MarkedCopy && !p.Heartbeat.Last.Before(r.hearsay.disk.latest)
+	}
+	if len(copies) <= r.peers.Quorum().Spare() && r.peers.Count(marked) > 0 {
 		return nil
 	}
 	return copies

@@ -40,7 +40,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 		heartbeat.Membership.Saved = ids.Position{}
 	}
 	heartbeat.SendingTo = r.peers.Addresses(func(p *peers.Peer) bool { return !peers.InRaft(p) && r.config.Outbox.Sending(p.Address) })
-	heartbeat.CopiedDisk = r.hasUnvouchedCopy()
+	heartbeat.CopiedDisk, heartbeat.MarkedCopy = r.hasUnvouchedCopy(), r.startsOnCopy() && r.hearsay.disk.marksVouch()
 	heartbeat.Provisional = r.IsProvisional()
 	heartbeat.SinceStart, heartbeat.SinceGrantsEnded = r.config.Grants.SinceGrants(r.standing())
 	if r.cluster == 0 {
@@ -87,6 +87,7 @@ func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verd
 	}
 	r.config.Clocks.NotePeer(r.now, p.Address, walltime.Reading{Wall: heartbeat.Wall, At: heartbeat.Origin.Sent}, echoed, max(r.now.Sub(echoed)-peers.ReachTimeout, 0))
 	r.config.Clocks.NoteOldTime(r.now, heartbeat.OldTime)
+	r.countCommitAgainstCopies(heartbeat.Committed)
 	if r.leadsWithout(heartbeat.Committed) { // A restored leader may have nothing to propose, and so no other way to find out.
 		r.startAfresh("another member has applied an entry that this leader did not write")
 	}
