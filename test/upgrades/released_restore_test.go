@@ -49,3 +49,15 @@ func TestRestoreFindsAClusterThatOnlyAReleasedReceiptNames(t *testing.T) {
 	live.Operate(rig.RestoreCommand, file, "none")
 	rig.Rejects(t, rig.StartCluster(t, cluster.Config{}), "restore "+file+" --old-cluster-stopped --advanced-to none --dry-run", "still running")
 }
+
+func TestRestoreIsRefusedBesideAMinorityOfAnUpgradedClusterOfUnknownOrigin(t *testing.T) {
+	rig.LongTest(t)
+	released, _ := rig.BuildRelease(t, releaseWithoutAncestry)
+	live := rig.StartBare(t, cluster.Config{Binary: released})
+	first := live.TakeBackup()
+	restoreInPlace(live)
+	restoreInPlace(live)
+	live.Roll(rig.Binary, func() {})
+	rig.KillAll(live.Members()[2:]) // The rest give no backup.
+	rig.Rejects(t, rig.StartCluster(t, cluster.Config{}), "restore "+first+" --old-cluster-stopped --advanced-to none --dry-run", "of unknown origin")
+}

@@ -87,16 +87,18 @@ func (c *Lookout) findTenants(ctx context.Context, address string, b *catalog.Ba
 	if own, err := c.Summary(ctx, ""); err != nil || own.Store.Cluster == found.Hex() {
 		return catalog.Lacking
 	}
-	if slices.ContainsFunc(ancestry, func(id ids.ClusterID) bool { return slices.Contains(status.Store.Ancestry, id.Hex()) }) {
+	switch {
+	case slices.ContainsFunc(ancestry, func(id ids.ClusterID) bool { return slices.Contains(status.Store.Ancestry, id.Hex()) }):
 		return catalog.Contained
+	case status.Store.FounderUnknown:
+		return catalog.Undecided
+	case len(status.Store.Ancestry) > 0:
+		return catalog.Lacking
 	}
 	for ; ctx.Err() == nil; dial.Sleep(ctx, retryPause) { // A store gives no backup during an election.
 		if theirs := c.backupOf(naming, member, found); theirs != nil { // The status of an older release has no ancestry.
 			return theirs.HasTenantsOf(b)
 		}
-	}
-	if len(status.Store.Ancestry) > 0 { // It has said what it descends from.
-		return catalog.Lacking
 	}
 	return catalog.Undecided
 }

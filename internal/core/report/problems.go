@@ -101,6 +101,7 @@ func (r Status) problems() []string {
 	}
 	cannotSave := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.CannotSave })
 	lostLog := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.LostLog })
+	clockDiffers := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.ClockDiffers })
 	stuck := pick(r.Transfers, func(t Transfer) (ids.GroupID, bool) { return t.Source, t.Age() > StuckAfter })
 	remedy := "The balancer replaces one that has been down for 10 s."
 	if len(servers("alive")) < 2 {
@@ -122,6 +123,7 @@ func (r Status) problems() []string {
 		note(&p, "Removed, but has not saved that: %s. Start it, or destroy its disk and repeat `tso member remove` with `--destroyed`.", "store member", members("leaving"))
 	}
 	note(&p, "No live standby: %s. "+remedy, "group", r.AtRisk(NoStandby))
+	note(&p, "Clock differs from the store's time: %s. Find which clocks are wrong, and mend their time service. Timestamps can follow most clocks ahead, and never come back.", "store member", clockDiffers)
 	note(&p, "Far ahead of real time: %s. That is safe, but most of the store's clocks are, or have been, wrong.", "group", r.AtRisk(FarAhead))
 	if r.LastingLead() > farLead {
 		p = append(p, r.lastingLeadSentence())
@@ -185,5 +187,5 @@ const (
 	CopiedDisk = "that its data directory was copied"
 	// VouchForCopies says how to end the wait for such members.
 	VouchForCopies = "Start most of the servers with their files, or the other members. Files that are later than the copies do not help. " +
-		"If the copies were made after their members last ran, run `tso member overrule` for one of those"
+		"If the copies were made after their members last ran, or a member is up whose own disk served until the store stopped, run `tso member overrule` for one of the copies"
 )

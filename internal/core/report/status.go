@@ -75,6 +75,8 @@ type Store struct {
 	ReplacedBy string `json:"replaced_by,omitempty"`
 	// Ancestry is the IDs of all the clusters that are known to have had this one's tenants before it.
 	Ancestry []string `json:"ancestry,omitempty"`
+	// FounderUnknown says that Ancestry may be incomplete, as it is after a restore below cluster version 4.
+	FounderUnknown bool `json:"founder_unknown,omitempty"`
 	// Recollections are listed only while the store has no groups.
 	Recollections []Recollection `json:"recollections,omitempty"`
 
@@ -90,10 +92,11 @@ type Member struct {
 	Zone          string      `json:"zone"`  // Known from cluster version 3, once the reporter has heard from the member.
 	Voter         bool        `json:"voter"` // Reachable, proven, and counted toward majorities.
 	Reachable     bool        `json:"reachable"`
-	State         string      `json:"state"`                 // One of MemberStates, "joining" or "leaving".
-	CannotSave    bool        `json:"cannot_save,omitempty"` // Reachable, but a save has been stuck for seconds.
-	LostLog       bool        `json:"lost_log,omitempty"`    // Its log has lately been deleted or changed. Of others, known from cluster version 4.
-	Strict        bool        `json:"strict,omitempty"`      // It runs with --strict. Known from cluster version 3.
+	State         string      `json:"state"`                   // One of MemberStates, "joining" or "leaving".
+	CannotSave    bool        `json:"cannot_save,omitempty"`   // Reachable, but a save has been stuck for seconds.
+	LostLog       bool        `json:"lost_log,omitempty"`      // Its log has lately been deleted or changed. Of others, known from cluster version 4.
+	ClockDiffers  bool        `json:"clock_differs,omitempty"` // Its wall clock is far from the store's time.
+	Strict        bool        `json:"strict,omitempty"`        // It runs with --strict. Known from cluster version 3.
 	version.Build             // Zero if the reporter has not heard from the member.
 }
 
