@@ -321,6 +321,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server never tried a failed save of its file again](bugs/server-file-not-retried.md)
 - [A record whose sync had failed could be read by the next process](bugs/failed-sync-left-its-record.md)
 - [`tso status` said "All is well" while a member could not save](bugs/status-hid-a-full-disk.md)
+- [`tso status` said "All is well" while most clocks were an hour ahead](bugs/status-hid-wrong-clocks.md)
 - [Restarting a member while disks were full stopped all service](bugs/restart-on-full-disks.md)
 - [While half of the disks were full, a member that started counted as dead](bugs/starts-on-full-disks.md) (**open** in part)
 - [A member with a full disk granted to no server that registered later](bugs/full-disk-and-later-servers.md) (**open** in part)
@@ -445,6 +446,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
 - [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)
 - [Later marks still vouched for old copies](bugs/marks-beside-a-later-log.md)
+- [Servers vouched for copies that a member's log showed to be old](bugs/later-log-did-not-count-against-copies.md)
+- [True copies of a stopped store waited, if two of them lagged](bugs/lagging-copies-stopped-a-move.md)
+- [A copy that was made under 0.2.0 passed for an original](bugs/copies-from-before-an-upgrade.md) (**limit** in part)
+- [A refused restore took effect after its members were paused](bugs/restore-outlived-its-deadline.md)
+- [A restore passed over a cluster that had forgotten its ancestors](bugs/restore-believed-a-partial-ancestry.md)
 
 ### Second stores, and clients that follow a change of members
 
