@@ -133,3 +133,6 @@ These seeds miss at 2732d27b. Each was traced through the late client's datagram
 - **7100030188.** A restart and a failover took 7.2 s. The late tenant was one of dozens for which its client waited. It then
   asked four times through a forwarder that kept pausing, and turned to the primary just after a drain had sealed the group.
 - **8100002548.** A backlog of calls for 65,536 values, whose tenant kept moving: see [above](#a-longer-hunt).
+- **8100019916.** Such a backlog too. It began to drain only 5.6 s after the healing, and its primary kept losing its link.
+
+Seed 8100015972 [is fixed](stalls-hid-lost-raises.md).

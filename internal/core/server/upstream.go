@@ -23,9 +23,7 @@ func (s *Server) checkUpstream() {
 	if l.upstream == nil {
 		return
 	}
-	if !s.storeCanCommit() {
-		s.current.unansweredSince = 0 // With no leader in reach, an unanswered proposal is no sign that this server is unready.
-	}
+	s.excuseUnanswered()
 	// Changing upstream in the middle of a large delta would make each member in turn send the same delta. The
 	// upstream's own grants may be queued behind the delta, so any member's estimate of the transit time counts.
 	var transit time.Duration
@@ -52,6 +50,20 @@ func (s *Server) checkUpstream() {
 	if !s.heardRecently(l.upstream) || !l.upstream.canCommit || overdue(l.behindSince, patience) || overdue(s.current.unansweredSince, raiseInterval) {
 		s.nextUpstream()
 	}
+}
+
+// excuseUnanswered keeps an unanswered proposal from counting against this server while no leader is in reach. A server that hears no
+// majority may only have stalled. So its count is then suspended, and not begun again, or repeated stalls would hide that it cannot raise.
+func (s *Server) excuseUnanswered() {
+	c := &s.current
+	switch {
+	case s.storeCanCommit() || c.unansweredSince == 0:
+	case s.hearsMajority():
+		c.unansweredSince = 0
+	default:
+		c.unansweredSince = min(c.unansweredSince.Add(s.now.Sub(c.unansweredChecked)), s.now)
+	}
+	c.unansweredChecked = s.now
 }
 
 // awaitsLargeDelta reports whether a large delta may only be held up by congestion. A few late grants are then no ground to have

@@ -217,3 +217,18 @@ func TestPrimaryThatHoldsAShortLeaseOnlyForMomentsIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Seed 8100015972 showed this. The primary's raises never reach the store, and each stall is too short to cost it its lease.
+func TestPrimaryThatCannotRaiseIsReplacedThoughItKeepsStalling(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, stalls bool) {
+		s := scene.NewScenario(t, scene.WithLease(3*time.Second))
+		primary := s.Primary(2)
+		s.Disturb([]*sim.Machine{primary}, s.Members, sim.Noise{Loss: 1, Only: scene.Proposals})
+		for at := time.Second; stalls && at < sim.RecoveryLimit; at += 2 * time.Second {
+			s.After(at, primary.Pause)
+			s.After(at+600*sim.Milli, primary.Resume)
+		}
+		s.FailOver(2, primary)
+		s.Served()
+	})
+}
