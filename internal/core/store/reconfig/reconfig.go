@@ -172,11 +172,17 @@ func (l *Leader) stepToReplace(next catalog.Membership, op catalog.Operation) (_
 		return next, fmt.Sprintf("%s cannot take its place yet: %s", op.Replacement, why)
 	}
 	// The addition waits until every member has saved the removal, and until then the store has one healthy member fewer.
-	down := slices.DeleteFunc(slices.Clone(next.Members), func(a ids.Address) bool { return l.Peers.ReachableAt(a) || slices.Contains(op.Members, a) })
+	down := slices.DeleteFunc(slices.Clone(next.Members), func(a ids.Address) bool { return l.maySave(a) || slices.Contains(op.Members, a) })
 	if len(down) > 0 && l.Peers.HealthyVoter(op.Server) {
-		return next, fmt.Sprintf("%v are down, so it could not be finished. First bring them back or replace them, or destroy their disks and name them with --destroyed", down)
+		return next, fmt.Sprintf("%v are down or cannot save, so it could not be finished. First bring them back or replace them, or destroy their disks and name them with --destroyed", down)
 	}
 	return l.stepToRemove(next, op)
+}
+
+// maySave reports whether a member is in reach, and its disk is not known to have failed.
+func (l *Leader) maySave(address ids.Address) bool {
+	p := l.Peers.At(address)
+	return l.Peers.ReachableAt(address) && !p.Heartbeat.DiskInDoubt && !p.Heartbeat.SkipsSaves
 }
 
 // unsettled says why the last change does not allow another yet, or returns "".

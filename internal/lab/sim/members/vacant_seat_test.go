@@ -125,6 +125,26 @@ func TestReplacementBesideADeadMemberOfSixLeavesOneToSpare(t *testing.T) {
 	s.Perform(scene.AddMember(newcomer))
 }
 
+// A member that cannot save the removal would hold up the addition, just as a dead one would.
+func TestReplacementBesideAFailedDiskOfSixLeavesAZoneToSpare(t *testing.T) {
+	for _, failedFor := range []time.Duration{2 * time.Second, 6 * time.Second} { // By the second, the member votes from memory.
+		t.Run(failedFor.String(), func(t *testing.T) {
+			s := scene.NewScenario(t, scene.WithMembers(6))
+			followers, newcomer := s.Followers(), s.NewMember()
+			healthy, failed, zone := followers[0], followers[1], followers[2:4]
+			failed.HangDisk()
+			s.Run(failedFor)
+			s.Expect(!s.Try(5*time.Second, removeFor(healthy, newcomer)) && len(s.Members) == 6, "the store has %v", s.Members)
+			heal := s.CutOff(zone...)
+			s.Served()
+			heal()
+			s.Perform(scene.RemoveMember(newcomer)) // That calls the replacement off.
+			s.Perform(removeFor(failed, newcomer))
+			s.Perform(scene.AddMember(newcomer))
+		})
+	}
+}
+
 // Had it been added first, the store would need four of five.
 func TestNewcomerThatDiesAsItReplacesADeadMemberStopsNoService(t *testing.T) {
 	s := scene.NewScenario(t)
