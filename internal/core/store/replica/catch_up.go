@@ -35,7 +35,7 @@ func (r *Replica) tickCatchUp() {
 		}
 	}
 	if len(donors) > 0 {
-		r.join(r.nextDonor(donors), 0)
+		r.join(r.nextDonor(donors, joinInterval), 0)
 	}
 }
 

@@ -46,6 +46,13 @@ func (r *Replica) partnerToCopy() (partner *peers.Peer, term uint64) {
 	return partner, term
 }
 
+// donorOfCopy returns whom to ask for a partner's log. Any member with the same log will do, and the partner's link may not carry it.
+// Each has time to begin a large copy, since no entry tells the others that one is on its way.
+func (r *Replica) donorOfCopy(partner *peers.Peer) *peers.Peer {
+	differs := func(p *peers.Peer) bool { return !r.hasDisk(p) || p.Heartbeat.Last != partner.Heartbeat.Last }
+	return r.nextDonor(slices.DeleteFunc(slices.Clone(r.peers.Members), differs), firstBytesTimeout)
+}
+
 // emptyBesideHalf reports whether this is a member whose disk is empty, while the disks of half of the seats are in reach.
 func (r *Replica) emptyBesideHalf() bool {
 	return r.blank() && r.cluster != 0 && r.latest.Has(r.peers.Self.Address) && r.peers.Count(r.hasDisk) >= r.peers.Quorum().Half()

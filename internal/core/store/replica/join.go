@@ -46,9 +46,9 @@ func (r *Replica) tickJoin() {
 		return
 	}
 	if committing := r.peers.Committing(); len(committing) > 0 {
-		r.join(r.nextDonor(committing), r.start.nonce)
+		r.join(r.nextDonor(committing, joinInterval), r.start.nonce)
 	} else if partner, _ := r.partnerToCopy(); partner != nil {
-		r.join(partner, 0)
+		r.join(r.donorOfCopy(partner), 0)
 	} else if holder := r.holderOfLogToCompare(); holder != nil {
 		r.join(holder, 0)
 	}
@@ -66,13 +66,13 @@ func (r *Replica) join(p *peers.Peer, nonce ids.Nonce) {
 	}
 }
 
-// nextDonor returns which of some members to ask for a log: each in turn, until one has begun to send. A congested link can then carry
+// nextDonor returns which of some members to ask for a log: each for a turn, until one has begun to send. A congested link can then carry
 // nothing for seconds, and only that member knows whether its copy is lost. Another's would only divide the link.
-func (r *Replica) nextDonor(among []*peers.Peer) *peers.Peer {
+func (r *Replica) nextDonor(among []*peers.Peer, turn time.Duration) *peers.Peer {
 	if r.peers.Receiving.Within(peers.TransferLimit, r.now) && slices.Contains(among, r.start.donor) {
 		return r.start.donor
 	}
-	return among[r.start.joins%len(among)]
+	return among[r.start.joins/int(turn/joinInterval)%len(among)]
 }
 
 // handleJoin returns the command that commits a joining member's nonce, or sends it the log. The joining member repeats its Join

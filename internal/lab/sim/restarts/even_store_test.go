@@ -324,3 +324,23 @@ func voteAcrossTwoOldDisks(s scene.Story, fault bool, callAfter time.Duration) {
 	s.Unjudged(2*sim.RecoveryLimit, func() bool { return call.Ended })
 	s.ExpectKnown(call)
 }
+
+// One member of four is down, and another starts on an empty disk. Two have the log, but the copies that one of them sends are lost.
+func TestEmptyDiskIsRefilledThoughOneHolderOfTheLogCannotSendIt(t *testing.T) {
+	for unable := range 2 {
+		t.Run(fmt.Sprint("holder ", unable+1), func(t *testing.T) {
+			s := scene.NewScenario(t)
+			holders, emptied := s.Members[:2], s.Members[2]
+			s.Members[3].PowerOff()
+			s.Run(2 * time.Second)
+			s.Until("the holders' logs are alike", func() bool { return holders[0].Drive.Catalog().Applied == holders[1].Drive.Catalog().Applied })
+			logs := func(m *msg.Message) bool {
+				return m != nil && (m.JoinReply != nil || m.Detour != nil && m.Detour.Message.JoinReply != nil)
+			}
+			s.Disturb(holders[unable:unable+1], s.Members, sim.Noise{Loss: 1, Only: logs})
+			emptied.SwapDisk(nil)
+			emptied.Start()
+			s.Served()
+		})
+	}
+}
