@@ -12,3 +12,6 @@ func SyncData(file *os.File) error { return file.Sync() }
 
 // Allocate needs Linux.
 func Allocate(*os.File, int64) error { return errors.ErrUnsupported }
+
+// PunchHole needs Linux.
+func PunchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }

@@ -144,13 +144,20 @@ func (f *logFile) read(from, length int64) ([]byte, error) {
 	return data[:n], err
 }
 
-// eraseTorn overwrites what a failed write has left with zeros. To cut it off would give the file's room away.
+// eraseTorn overwrites what a failed write has left with zeros. If it cannot write, it punches a hole there. To cut the file
+// off would give all its room away.
 func (f *logFile) eraseTorn() error {
 	left, err := f.read(f.Used, f.torn)
 	if err != nil {
 		return err
 	}
-	return f.zero(f.Used, f.Used+int64(len(bytes.TrimRight(left, "\x00"))), unpaced)
+	length := int64(len(bytes.TrimRight(left, "\x00")))
+	err = f.zero(f.Used, f.Used+length, unpaced)
+	if err == nil || durable.PunchHole(f.File, f.Used, length) != nil {
+		return err
+	}
+	_ = durable.Allocate(f.File, f.Used+length)
+	return nil
 }
 
 // zero overwrites a part of the file. Where that would take room which the volume lacks, as in a hole, the file ends instead.

@@ -98,7 +98,7 @@ func (r *Replica) TakeWrites() (writes []raftlog.Write) {
 
 // compactIfDue compacts the log in memory if it has grown enough, and then returns the write that does the same on the disk.
 func (r *Replica) compactIfDue() (writes []raftlog.Write) {
-	due := r.log.Outgrows(0) || r.log.SlowToReplay()
+	due := r.log.Outgrows(0) || r.log.SlowToReplay() || r.log.SnapshotIsOutgrown(r.catalog)
 	if due && r.life.InRaft() && r.catalog.Applied.Revision > r.log.SnapshotRevision() {
 		writes = append(writes, r.log.Compact(r.catalog, r.snapshotOf(r.catalog)))
 	}

@@ -128,6 +128,12 @@ func (l *Log) SnapshotBytes() int { return l.snapshotBytes }
 // Outgrows reports whether the log is due to be compacted, once it has grown by so many more bytes.
 func (l *Log) Outgrows(more int) bool { return l.grownBytes+more > l.growthLimit() }
 
+// SnapshotIsOutgrown reports whether the log is due to be compacted because c's tenants take far more than the last snapshot did.
+// One small entry can make millions, and a disk takes its Room by that snapshot.
+func (l *Log) SnapshotIsOutgrown(c *catalog.Catalog) bool {
+	return c.Owners.Bytes()-l.snapshotBytes > max(l.growthLimit(), defaultCompactBytes)/2
+}
+
 func (l *Log) growthLimit() int {
 	return max(cmp.Or(l.CompactBytes, defaultCompactBytes), min(compactRatio*l.snapshotBytes, l.staggered(maxGrownBytes)))
 }

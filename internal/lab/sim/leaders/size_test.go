@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -163,4 +164,18 @@ func TestALeaderThatDefersARestoreDoesNotGoThroughItsTenants(t *testing.T) {
 		allocated := after.TotalAlloc - before.TotalAlloc
 		s.Expect(allocated < uint64(backup.Tenants()), "the leader allocated %d bytes", allocated)
 	})
+}
+
+// A disk takes its room by the size of its last snapshot. A few bytes of the log can make far more tenants than that room holds.
+func TestASnapshotFollowsASmallEntryThatMakesTheCatalogLarge(t *testing.T) {
+	t.Parallel()
+	s := scene.Scenario{World: sim.NewWorld(sim.Setup{Size: sim.Size{Servers: 3, Groups: 60, Tenants: 1_000_000}, Seed: 1, Members: 4, Lease: 250 * sim.Milli, Latency: sim.Milli / 4, Sync: sim.Milli}), T: t}
+	s.Until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
+	s.Perform(s.InitOperation())
+	s.Run(3000 * sim.Milli)
+	for _, m := range s.Members {
+		image, _, _ := raftlog.Decode(m.Drive.File)
+		saved, tenants := len(image.Snapshot.GetData()), s.Catalog().Owners.Bytes()
+		s.Expect(saved > tenants/2, "%v has a snapshot of %d bytes, and its tenants take %d", m, saved, tenants)
+	}
 }
