@@ -372,6 +372,12 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restored member never learned what some servers took](bugs/jump-after-a-restored-member.md)
 - [A failover jumped by seconds while a member's heartbeats moved to TCP](bugs/jump-while-heartbeats-move.md)
 - [The servers' votes put the store's time ahead by their round trip](bugs/servers-votes-ran-ahead.md)
+- [A replacement removed a healthy member, though a failed disk would keep it from finishing](bugs/replacement-beside-a-failed-disk.md)
+- [Brief stalls hid that a primary could not raise its ceilings](bugs/stalls-hid-lost-raises.md)
+- [An empty disk asked only one member for the log that a restart needed](bugs/empty-disk-asked-one-member.md)
+- [A member's room ignored the tenants that a small command had made](bugs/room-ignored-a-large-init.md)
+- [A passing I/O error cost a member its room for good](bugs/passing-error-cost-the-room.md)
+- [A member that reaches no server gives no bounds](bugs/bounds-at-a-member-without-servers.md)
 - [One clock that was under a second slow held every timestamp back](bugs/slightly-slow-clock.md)
 - [Seeded runs judged less than was promised](bugs/weak-judges.md)
 - [Members with slow disks split the vote again and again](bugs/crossed-pre-votes.md)

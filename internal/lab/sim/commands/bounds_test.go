@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -92,4 +93,16 @@ func TestStaleMemberGivesNoMaximumThatATenantHasExceeded(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TiKV's client asks only one member for the minimum.
+func TestMemberGivesTheBoundsThoughItReachesNoServer(t *testing.T) {
+	if knownbug.Expect(t, `still waiting until it has the bounds`) {
+		return
+	}
+	s := newPunctualScenario(t)
+	member := s.Follower()
+	client := clientOf(s, member)
+	s.Cut([]*sim.Machine{member}, s.Servers)
+	getBounds(s, client)
 }
