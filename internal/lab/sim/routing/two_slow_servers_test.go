@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -87,4 +89,37 @@ func TestBusyClientLeavesSlowServersThatAreCutOffThoughOnlyStreamsReachTheRest(t
 	offer(15 * time.Second)
 	late := sim.Where(calls, func(c *sim.Call) bool { return c.Ended && c.Outcome != history.Issued })
 	s.Expect(len(late) == 0, "%d calls were not served in time", len(late))
+}
+
+// Only a few clients in a hundred are late, so it takes a crowd to show that under every seed.
+func TestEveryClientLeavesErraticServersThatAreCutOffThoughOnlyStreamsReachTheRest(t *testing.T) {
+	if knownbug.ExpectSlow(t, `\d+ clients were not served in time`) {
+		return
+	}
+	const tenants, clients, pause = 1200, 400, 500 * sim.Milli
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.Servers, s.Zones, s.Groups, s.Tenants = 6, 3, 60, tenants })
+	late := map[*sim.Machine]bool{}
+	for range clients {
+		client := s.NewClient()
+		var ask func()
+		ask = func() {
+			tenant := ids.TenantID(math.Pow(tenants, s.Rand.Float64()))
+			client.Call(tenant, 1, sim.RecoveryLimit).Then = func(c *sim.Call) {
+				if c.Outcome != history.Issued {
+					late[client] = true
+				}
+			}
+			s.After(s.About(pause), ask)
+		}
+		ask()
+	}
+	slow := []*sim.Machine{s.Servers[0], s.Servers[3]}
+	s.Run(4 * time.Second)
+	s.Disturb(slow, s.Clients, sim.Noise{Late: 1, Delay: 1200 * sim.Milli})
+	s.Run(4 * time.Second)
+	rest := s.Others(slices.Concat(slow, s.Clients)...)
+	s.Cut(slow, rest)
+	s.DisturbBoth(s.Clients, rest, sim.Noise{Loss: 1, Only: sim.ClientDatagrams})
+	s.Run(15 * time.Second)
+	s.Expect(len(late) == 0, "%d clients were not served in time", len(late))
 }
