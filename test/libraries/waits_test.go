@@ -141,12 +141,12 @@ func TestAChildProcessNeitherTakesNorSpoilsItsParentsAnswers(t *testing.T) {
 	})
 }
 
-// The driver forks while a client's thread is starting. The address sanitizer may then hold a lock, on which the child would hang.
+// Without the address sanitizer, the driver forks while a client's thread is starting.
 func TestAChildProcessThatHasItsParentsIDIsToldSoToo(t *testing.T) {
 	if os.Geteuid() != 0 {
 		lacking.Skip(t, "only root can make a PID namespace")
 	}
-	each(t, []library{cLibcxx, rust}, func(t *testing.T, l library) {
+	each(t, []library{cAddress, cLibcxx, rust}, func(t *testing.T, l library) {
 		d, _ := l.startWithMock(t)
 		wantError(t, d.Call(drivers.Namesake, 1, 1, brief), "forked", final, "parent")
 	})

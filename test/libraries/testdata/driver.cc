@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <deque>
+#include <filesystem>
 #include <fstream>
 #include <functional>
 #include <iostream>
@@ -96,13 +97,31 @@ tso::Timestamp load(const tso::Client &client, std::istream &words) {
     return 0;
 }
 
+[[maybe_unused]] bool other_threads_sleep() {
+    int awake = 0;
+    for (const auto &task : std::filesystem::directory_iterator("/proc/self/task")) {
+        std::string stat;
+        std::getline(std::ifstream(task.path() / "stat"), stat);
+        awake += stat.find(") S ") == std::string::npos;
+    }
+    return awake == 1;
+}
+
+// The address sanitizer does not free its locks in a child, which would hang on one that another thread held at the fork.
+pid_t safe_fork() {
+#ifdef __SANITIZE_ADDRESS__
+    for (int quiet = 0; quiet < 3; quiet = other_threads_sleep() ? quiet + 1 : 0) usleep(1000);
+#endif
+    return fork();
+}
+
 // Does some work in the first process of a new PID namespace, which is ended if it hangs.
 void as_process_1(const std::function<void()> &work) {
     int status;
-    if (fork() == 0) {
+    if (safe_fork() == 0) {
         alarm(30);
         if (unshare(CLONE_NEWPID) != 0) _exit(1);
-        if (fork() == 0) {
+        if (safe_fork() == 0) {
             prctl(PR_SET_PDEATHSIG, SIGKILL);
             work();
             _exit(0);
@@ -156,7 +175,7 @@ int main(int, char **argv) {
                 reply(tag, [&] { return same.reserve_async(tenant, count, timeout).get(); });
             });
         } else if (mode == "inherited" || mode == "reopened") {
-            if (fork() == 0) {
+            if (safe_fork() == 0) {
                 if (mode == "reopened") client.emplace(argv[1]);
                 reply(tag, block);
                 client.reset();
