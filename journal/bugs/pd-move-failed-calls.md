@@ -7,6 +7,7 @@ Date: 2027-01-09. Found by an independent test of the clients (NL1).
 - **Fix.** [The wrapper](pd-context-ended.md) repeats such a call once. The bare client still fails it.
 - **Attacked.** An independent test saw one call fail with the context's own error, and not gRPC's. Both are repeated now.
 - **In CI.** `TestRemovedMemberSendsNoNewClientToADeadMember` once had a call fail as cancelled, most likely for this
-  cause. It had used the bare client, and now wraps it, as the documents demand.
+  cause. It had used the bare client. Every test in CI that takes timestamps now wraps it, as the documents demand,
+  except the one that shows what the bare client does wrong.
 - **Cost.** None.
 - **Test.** `TestAChangeOfServersFailsNoCall`.

@@ -48,8 +48,7 @@ func TestAnAgentIsTheWholePD(t *testing.T) {
 	}
 	r.failsAllBut(t, client, answerable...)
 
-	byName, err := pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenants)), r.agent, pd.SecurityOption{})
-	r.must(err)
+	byName := r.wrap(pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenants)), r.agent, pd.SecurityOption{}))
 	defer byName.Close()
 	r.must(r.ask(r.within(promise), byName, 0, tenants))
 

@@ -19,8 +19,7 @@ import (
 func replaceAuthority(t *testing.T, newClient bool) {
 	r := startIdle(t, cluster.Config{Secure: true, Lease: 3 * time.Second})
 	dial := func() pd.Client {
-		client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir()))
-		r.must(err)
+		client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir())))
 		t.Cleanup(client.Close)
 		return client
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tikv/pd/client/clients/tso"
 	"github.com/tikv/pd/client/opt"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -123,6 +124,7 @@ func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 			if err != nil || ctx.Err() != nil {
 				t.Fatalf("the constructor returned %v, and its context %v", err, ctx.Err())
 			}
+			client = safepd.Wrap(ctx, client)
 			defer client.Close()
 			for call := range 3 {
 				if _, _, err := client.GetTS(ctx); err == nil || !strings.Contains(err.Error(), c.reason) {

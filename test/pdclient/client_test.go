@@ -127,8 +127,7 @@ func TestTiKVsClientIsServedThoughItsMemberAndTwoServersAreHiddenFromIt(t *testi
 // list would have lost the store for good once that member had been replaced too.
 func TestTiKVsClientLearnsOfEveryChangeOfMembers(t *testing.T) {
 	r := startIdle(t, cluster.Config{Secure: true})
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir()))
-	r.must(err)
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir())))
 	defer client.Close()
 	newcomer, err := r.NewMember()
 	r.must(err)
@@ -150,8 +149,7 @@ func TestAKeyspacesNameIsItsTenantsID(t *testing.T) {
 	r := start(t)
 	const tenant = 2
 	r.pushAhead(tenant)
-	client, err := pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenant)), r.Store(), pd.SecurityOption{})
-	r.must(err)
+	client := r.wrap(pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenant)), r.Store(), pd.SecurityOption{}))
 	defer client.Close()
 
 	r.must(r.ask(r.within(promise), client, 0, tenant))
@@ -185,8 +183,7 @@ func securityIn(dir string) pd.SecurityOption {
 
 // askOnce makes a client for one call.
 func (r *rig) askOnce(tenant uint32, security pd.SecurityOption) error {
-	client, err := pd.NewClientWithKeyspace(r.within(patience), tenant, r.Store(), security)
-	r.must(err)
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(patience), tenant, r.Store(), security))
 	defer client.Close()
 	return r.ask(r.within(promise), client, 0, tenant)
 }

@@ -70,8 +70,7 @@ func (c longCut) run(t *testing.T) {
 		options = append(options, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Second, Multiplier: 1, MaxDelay: time.Second}}))
 	}
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithGRPCDialOptions(options...))
-	r.must(err)
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithGRPCDialOptions(options...)))
 	defer client.Close()
 
 	const warm = 2 * time.Second

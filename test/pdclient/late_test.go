@@ -10,6 +10,7 @@ import (
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
@@ -56,7 +57,7 @@ func (r *rig) keepDialling(addresses []string) <-chan pd.Client {
 	go func() {
 		for ctx.Err() == nil {
 			if client, err := pd.NewClientWithKeyspace(ctx, 1, addresses, pd.SecurityOption{}, opt.WithMaxErrorRetry(3)); err == nil {
-				made <- client
+				made <- safepd.Wrap(ctx, client)
 				return
 			}
 		}

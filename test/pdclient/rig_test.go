@@ -146,12 +146,17 @@ func (r *rig) dial(tenant uint32) pd.Client {
 	if r.agent == nil && r.Credentials() != nil {
 		security = securityIn(r.Credentials().Dir())
 	}
-	life := r.within(time.Hour)
-	bare, err := pd.NewClientWithKeyspace(life, tenant, addresses, security)
-	r.must(err)
-	client := safepd.Wrap(life, bare)
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), tenant, addresses, security))
 	r.t.Cleanup(client.Close)
 	return client
+}
+
+// wrap takes a constructor's results, and returns the client as docs/api.md says to use it. A bare one fails a test by chance:
+// it loses a call when it changes servers, and races with itself when a call's context ends.
+func (r *rig) wrap(bare pd.Client, err error) pd.Client {
+	r.t.Helper()
+	r.must(err)
+	return safepd.Wrap(r.within(time.Hour), bare)
 }
 
 func (r *rig) ask(ctx context.Context, client pd.Client, id, tenant uint32) error {

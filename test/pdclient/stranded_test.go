@@ -42,7 +42,7 @@ func TestClientOutlivesAnOutageInTheMiddleOfItsConstructor(t *testing.T) {
 		opt.WithMaxErrorRetry(3), opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(stop)))
 	if err == nil {
 		r.restart(r.Processes()...)
-		r.owes(client, "every process was up again")
+		r.owes(r.wrap(client, nil), "every process was up again")
 	}
 }
 
@@ -70,7 +70,7 @@ func TestClientOutlivesItsMemberInTheMiddleOfItsConstructor(t *testing.T) {
 	r := startIdle(t, cluster.Config{})
 	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(3), r.killOwnMember())
 	if err == nil {
-		r.owes(client, "its constructor returned")
+		r.owes(r.wrap(client, nil), "its constructor returned")
 	}
 }
 
@@ -86,7 +86,7 @@ func (r *rig) makeClientByTheBook(options ...opt.ClientOption) {
 		ctx, cancel := context.WithCancel(r.t.Context())
 		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, append(options, opt.WithMaxErrorRetry(2))...)
 		if err == nil {
-			_, _, err = client.GetTS(ctx)
+			_, _, err = safepd.Wrap(ctx, client).GetTS(ctx)
 		}
 		cancel()
 		if time.Since(began) > promise {
@@ -106,9 +106,7 @@ func TestRemovedMemberSendsNoNewClientToADeadMember(t *testing.T) {
 	dead.Kill()
 	time.Sleep(2 * time.Second)
 	for range 30 {
-		client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, []string{removed.Address}, pd.SecurityOption{}, opt.WithMaxErrorRetry(3))
-		r.must(err)
-		client = safepd.Wrap(r.within(time.Hour), client)
+		client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, []string{removed.Address}, pd.SecurityOption{}, opt.WithMaxErrorRetry(3)))
 		r.must(r.ask(r.within(promise), client, 0, 1))
 		client.Close()
 	}
@@ -127,8 +125,7 @@ func TestClientOutlivesEveryMemberThatItKnew(t *testing.T) {
 		}
 		return invoke(ctx, method, request, reply, conn, options...)
 	}
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hold)))
-	r.must(err)
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hold))))
 	defer client.Close()
 	r.owes(client, "it started")
 	held.Store(true)
