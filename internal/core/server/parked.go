@@ -100,10 +100,10 @@ func takeSpare[T any](spare *[]*T) (item *T) {
 }
 
 // dropValues drops the values of every parked request, because no round of a new incarnation can confirm them.
-func (h *parkedRequests) dropValues() {
-	for _, list := range [][]*pending{h.unconfirmed, h.blocked} {
+func (s *Server) dropValues() {
+	for _, list := range [][]*pending{s.parked.unconfirmed, s.parked.blocked} {
 		for _, p := range list {
-			p.taken = taken{}
+			s.discardTaken(p)
 		}
 	}
 }

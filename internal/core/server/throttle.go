@@ -47,6 +47,7 @@ type usage struct {
 	// allRequests also counts the requests that were held up, and keeps limitCredit. Only those may use the credit: their calls
 	// began at the tenant's usual pace, and a partition has made them arrive together.
 	allRequests rate.Bucket
+	forgiven    clock.Instant // When a new limit or a pardon last ended the debts.
 }
 
 // hasSavedFor reports whether a request was held up, and its tenant has left one unused.
@@ -113,6 +114,19 @@ func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 	s.usage[p.Tenant] = a
 }
 
+// discardTaken throws away the values that were taken for a request, if any. Nobody has seen them, so the tenant does not pay.
+func (s *Server) discardTaken(p *pending) {
+	if p.taken.first == 0 {
+		return
+	}
+	a, known := s.usage[p.Tenant]
+	if perSecond := s.view.Limits[p.Tenant].Values; known && perSecond != 0 && a.forgiven < p.taken.at {
+		a.values.Refund(rate.Cost(p.Count, perSecond))
+		s.usage[p.Tenant] = a
+	}
+	p.taken = taken{}
+}
+
 // resetUsage leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
 // not say which those are, so the server begins afresh.
 func (s *Server) resetUsage(d *catalog.Delta) {
@@ -125,7 +139,7 @@ func (s *Server) resetUsage(d *catalog.Delta) {
 		return
 	}
 	for tenant, rates := range d.Limits {
-		s.usage[tenant] = usage{requests: rate.EmptyAt(s.now), values: rate.EmptyAt(s.now), allRequests: rate.EmptyAt(s.now)}
+		s.usage[tenant] = usage{requests: rate.EmptyAt(s.now), values: rate.EmptyAt(s.now), allRequests: rate.EmptyAt(s.now), forgiven: s.now}
 		if rates == (catalog.Rates{}) {
 			delete(s.usage, tenant)
 		}
@@ -144,6 +158,7 @@ func (s *Server) pardonIfDue() {
 		a.requests.Forgive(full)
 		a.values.Forgive(full)
 		a.allRequests.Forgive(full)
+		a.forgiven = s.now
 		s.usage[tenant] = a
 	}
 }

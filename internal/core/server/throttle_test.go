@@ -136,6 +136,47 @@ func TestLargeRequestIsServedAgainInTimeIfItsReplyWasLost(t *testing.T) {
 	}
 }
 
+func TestLimitedTenantPaysNothingForValuesThatNoRoundConfirmed(t *testing.T) {
+	s := begin(t)
+	s.limit(1, catalog.Rates{Values: 500})
+	s.pass(time.Millisecond)
+	s.Ask(s.at, wire.Request{Tenant: 1, Count: 15_000, Mode: wire.Direct}, nil)
+	s.pass(2 * time.Second)
+	s.expect(wire.Refused)
+	s.run(time.Second, nil)
+	if served := s.servedOf(2, 1, 15_000); served != 1 {
+		t.Errorf("%d of two repeats were served; want 1", served)
+	}
+}
+
+func TestLimitedTenantPaysOnceForValuesThatAreTakenAgainAfterAFreeze(t *testing.T) {
+	s := beginLater(t)
+	s.limit(1, catalog.Rates{Values: 500})
+	s.askAt(0)
+	s.takeAnswers()
+	s.pass(time.Millisecond)
+	s.Ask(s.at, wire.Request{Tenant: 1, Count: 15_000, Mode: wire.Direct}, nil)
+	for range 2 {
+		s.pass(time.Millisecond)
+		s.grantAt(time.Minute, members...)
+	}
+	s.expectTime(time.Minute)
+}
+
+func TestDebtThatHasBeenEndedIsNotRefundedToo(t *testing.T) {
+	s := begin(t)
+	s.limit(1, catalog.Rates{Values: 1})
+	s.pass(time.Millisecond)
+	s.Ask(s.at, wire.Request{Tenant: 1, Count: 15_000, Mode: wire.Direct}, nil)
+	s.resetUsage(&catalog.Delta{Limits: s.view.Limits})
+	s.pass(2 * time.Second)
+	s.expect(wire.Refused)
+	s.run(time.Second, nil)
+	if served := s.servedOf(100, 1, 1); served > 5 {
+		t.Errorf("%d were served within 3 s, under a limit of one a second", served)
+	}
+}
+
 func TestCreditForHeldUpRequestsKeepsATenantWithinItsLimitOverall(t *testing.T) {
 	const limit, silent, busy = 20, 25, 15
 	s := begin(t)

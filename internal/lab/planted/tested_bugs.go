@@ -177,7 +177,7 @@ var testedBugs = []bug{
 		caughtBy(simulator+"routing", "TestFrozenPrimaryFoolsNoClientThroughAForwarder").
 		caughtBy(simulator+"routing", "TestStandbyThatFrozeWithItsPrimaryForwardsNothingFromIt"),
 	plant("a new incarnation confirms values that the old one took", "core/server/server.go",
-		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
+		"s.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
 	plant("values that were taken by a frozen clock are not taken again", "core/server/ask.go",
 		" && !s.outdated(&p.taken)", "").caughtBy("internal/core/server", "TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind"),
 	plant("a waiting request keeps its group through a change of the view", "core/server/groups.go",
