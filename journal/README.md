@@ -673,6 +673,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bugs/short-of-room.md)
 - [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
 - [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
+- [A limited tenant paid for values that its primary threw away](bugs/limit-paid-for-dropped-values.md)
+- [A burst over a limit on values becomes a long debt](bugs/burst-became-a-long-debt.md) (**open**)
+- [A resumed agent takes values for calls that have timed out](bugs/paused-agent-served-abandoned-frames.md) (**open**)
 - [A limited tenant paid for every repeat whose reply was lost](bugs/limit-paid-for-lost-replies.md)
 - [One hasty caller ended a tenant's proofs of its path for good](bugs/one-hasty-caller.md)
 

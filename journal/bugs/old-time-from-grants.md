@@ -15,5 +15,8 @@ Date: 2027-01-09. Found by the outside check (R260, J22), and by an independent 
 - **Cost.** If no majority knows the time, tenants pause once for 2 s. It was 1 s, and only if no member knew.
 - **What is left.** A whole majority that thaws gives the old time until its members have read their clocks and heard
   each other.
+- **J22 stays open.** The server allows for a clock of its own that is 5% fast, so a run of late grants still sets its
+  time back, little by little. After 2 s of grants that each wait 80 ms, it is 80 ms behind.
+  `TestGrantsThatKeepWaitingInTheSocketSetNoTimestampBehind` is expected to fail.
 - **Tests.** `TestTimestampsAreNearRealTimeWhenAPrimaryThawsWithHalfOfTheStore`,
   `TestTimestampsAreNearRealTimeThoughThawedClocksStayBehind`, `TestGrantsThatWaitedInTheSocketSetNoTimestampBehind`.

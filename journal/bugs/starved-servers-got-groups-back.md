@@ -21,3 +21,6 @@ Date: 2027-01-09. Found by runs at the peak on shared VMs, and repeated on one m
   [the changes for half load](overload-at-half-load.md), and 14.0 and 8.4 s after them. That is too few to tell whether
   those changes cost anything here. In the late run a healthy server was left with half the others' load for 70 s, most
   likely because one bad moment had lowered its capacity.
+- **A test of what is open.** Queues at most servers still wipe out the capacity of a server that has not failed, which
+  then gets an even share: `TestStarvedServerGetsNoGroupsBackAtFullLoad` is expected to fail. It shows that cause, and not
+  the waits. In 15 simulated runs with three starved servers of nine, no call took over 6.3 s.

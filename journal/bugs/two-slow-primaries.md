@@ -22,3 +22,6 @@ Date: 2027-01-09. Found by an independent test of the clients (CA3, CA5).
   The cause is not traced, and
   `TestBusyClientLeavesSlowServersThatAreCutOffThoughOnlyStreamsReachTheRest` passes. A client that saw no overload
   while its relay served only on a stream waited 9.4 and 10.5 s, which is too little evidence to keep that rule.
+- **A test of what is open.** `TestEveryClientLeavesErraticServersThatAreCutOffThoughOnlyStreamsReachTheRest` is expected
+  to fail. It has 400 quiet clients, and replies that take 0 to 1.2 s, which is twice the episode's range. Under six
+  seeds, 19 to 35 clients are late. With the episode's range and 100 clients, the longest wait was 9.96 s.
