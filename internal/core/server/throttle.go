@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -48,6 +49,10 @@ type usage struct {
 	// began at the tenant's usual pace, and a partition has made them arrive together.
 	allRequests rate.Bucket
 	forgiven    clock.Instant // When a new limit or a pardon last ended the debts.
+
+	// The request that was charged last, and the round that its values await.
+	lastID    wire.RequestID
+	lastRound lease.Round
 }
 
 // hasSavedFor reports whether a request was held up, and its tenant has left one unused.
@@ -90,6 +95,13 @@ func (s *Server) overLimit(p *pending) bool {
 	return a.values.Debt(s.now) >= limitBurst || a.requests.Debt(s.now) >= limitBurst && !a.hasSavedFor(p, s.now)
 }
 
+// repeatsUnconfirmed reports whether a request is a duplicate of the one that put its tenant in debt, whose values have yet to leave.
+// A refusal would overtake them, and the client would then drop what the tenant has paid for.
+func (s *Server) repeatsUnconfirmed(p *pending) bool {
+	a := s.usage[p.Tenant]
+	return p.ID != 0 && p.ID == a.lastID && (!s.current.answered(a.lastRound) || s.current.exclusive < a.lastRound)
+}
+
 // mightWasteLimit reports whether a request is for a limited tenant, and its sender has heard nothing from this server lately. If
 // replies are being lost, the tenant would pay for its whole backlog at each repeat. A refusal is free, and tests the path.
 func (s *Server) mightWasteLimit(p *pending) bool {
@@ -111,6 +123,7 @@ func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 	}
 	a.allRequests = fill(a.allRequests, valuesSince, p.ClientRequests(), rates.Requests)
 	a.values = fill(a.values, valuesSince, p.Count, rates.Values)
+	a.lastID, a.lastRound = p.ID, s.current.holder.Next()
 	s.usage[p.Tenant] = a
 }
 

@@ -177,6 +177,24 @@ func TestDebtThatHasBeenEndedIsNotRefundedToo(t *testing.T) {
 	}
 }
 
+// A client takes the first final reply to a request, and drops any other.
+func TestRefusalOfARepeatedDatagramDoesNotOvertakeItsValues(t *testing.T) {
+	s := begin(t)
+	s.limit(1, catalog.Rates{Values: 1000})
+	request := wire.Request{ID: 7, Tenant: 1, Count: 2000, Mode: wire.Direct}
+	s.Ask(s.at, request, nil)
+	s.Ask(s.at, request, nil)
+	s.expect(0)
+	s.ask(wire.Request{ID: 8, Tenant: 1})
+	s.expect(wire.Refused)
+	s.confirm()
+	if replies := s.takeAnswers(); len(replies) != 2 || replies[0].Verdict != wire.Issued || replies[1].Reason != wire.OverLimit {
+		t.Errorf("the replies are %+v", replies)
+	}
+	s.Ask(s.at, request, nil)
+	s.expect(wire.Refused)
+}
+
 func TestCreditForHeldUpRequestsKeepsATenantWithinItsLimitOverall(t *testing.T) {
 	const limit, silent, busy = 20, 25, 15
 	s := begin(t)
