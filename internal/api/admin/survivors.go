@@ -24,6 +24,9 @@ import (
 // survivorTimeout is how long an old member has to answer. Under TLS that takes five round trips, of up to 2 s.
 const survivorTimeout = 12 * time.Second
 
+// othersTimeout is how long the rest have once one is found. They only complete the message, and the restore's wait runs on.
+const othersTimeout = 250 * time.Millisecond
+
 const unknownOrigin = " (of unknown origin; if it has never had these tenants, give --overrule)"
 
 // Lookout is the client of one restore, which keeps looking for the clusters that it replaces.
@@ -47,13 +50,19 @@ func (c *Lookout) Survivors(ctx context.Context, b *catalog.Backup) []string {
 	addresses = slices.Compact(addresses)
 	var asking sync.WaitGroup
 	found := make([]catalog.Containment, len(addresses))
+	survives := func(i int) bool { return found[i] == catalog.Contained || found[i] == catalog.Undecided && !c.Overrule }
 	for i, address := range addresses {
-		asking.Go(func() { found[i] = c.findTenants(ctx, address, b) })
+		asking.Go(func() {
+			found[i] = c.findTenants(ctx, address, b)
+			if survives(i) {
+				time.AfterFunc(othersTimeout, cancel)
+			}
+		})
 	}
 	asking.Wait()
 	var survivors []string
 	for i, address := range addresses {
-		if found[i] == catalog.Contained || found[i] == catalog.Undecided && !c.Overrule {
+		if survives(i) {
 			survivors = append(survivors, address)
 		}
 	}

@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/admin"
@@ -31,5 +33,17 @@ func TestRestoreFindsAnotherClusterThatHasTakenTheOldOnesPlace(t *testing.T) {
 	b := &catalog.Backup{Cluster: 1, Peers: []ids.Address{ids.Address(ownUnlisted), ids.Address(rival), ids.Address(unrelated)}}
 	if got := (&admin.Lookout{Client: client(own)}).Survivors(t.Context(), b); len(got) != 1 || got[0] != rival {
 		t.Errorf("Survivors = %v; want %s", got, rival)
+	}
+}
+
+func TestRestoreFindsAnOldMemberWithoutWaitingForASilentOne(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second) // Less than it takes to give up on the silent one.
+	defer cancel()
+	old := newMember(t).address
+	b := &catalog.Backup{Cluster: 1, Peers: []ids.Address{ids.Address(paused(t)), ids.Address(old)}}
+	got := (&admin.Lookout{Client: client()}).Survivors(ctx, b)
+	if len(got) != 1 || ctx.Err() != nil {
+		t.Errorf("Survivors = %v, and its context's error is %v; want %s at once", got, ctx.Err(), old)
 	}
 }
