@@ -201,7 +201,7 @@ func TestNewTenantsKeepOutOfAGroupThatASplitMade(t *testing.T) {
 func (s *fixture) lead(op Operation) Outcome {
 	s.t.Helper()
 	op.Basis = new(s.Applied)
-	op, outcome := s.Review(op)
+	op, outcome := s.Review(op, s.Time)
 	if outcome != nil {
 		return *outcome
 	}
@@ -367,7 +367,7 @@ func TestRefusedRemovalOfAMemberCallsNoOtherOff(t *testing.T) {
 	waiting, refused := s.sent(Operation{Kind: RemoveMember, Server: "m1"}), s.sent(Operation{Kind: RemoveMember, Server: "m2"})
 	waiting.Began, refused.Began, refused.Refusal = waiting.Basis, refused.Basis, refuse("add one first", "too few members")
 	s.refuses(refused, "too few")
-	if _, outcome := s.Review(waiting); outcome != nil {
+	if _, outcome := s.Review(waiting, s.Time); outcome != nil {
 		t.Errorf("the other removal gave %v", outcome.Err)
 	}
 }

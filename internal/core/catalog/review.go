@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 )
 
@@ -13,7 +14,8 @@ import (
 // that named the same things in between would supersede this one.
 
 // Review returns the operation that a leader should propose for an attempt at a command, or else the attempt's outcome.
-func (c *Catalog) Review(op Operation) (Operation, *Outcome) {
+// Now is the store's time, or zero if that is not known.
+func (c *Catalog) Review(op Operation, now stamp.Timestamp) (Operation, *Outcome) {
 	for op.Kind == Drain && c.drainFellShort(op.ID) && c.checkID(op) == nil {
 		op.ID = op.digest() | 1
 	}
@@ -21,7 +23,7 @@ func (c *Catalog) Review(op Operation) (Operation, *Outcome) {
 	switch {
 	case c.Carries(op):
 	case op.Kind == Create && op.To != 0:
-		return c.reviewCreateAbove(op.normalized())
+		return c.reviewCreateAbove(op.normalized(), now)
 	case op.Churn():
 		err = cmp.Or(c.checkNoneAwaited(op), c.checkBoundIsTrue(op))
 	case op.Kind == Split && len(op.Tenants) > 0 && len(op.Groups) == 1:
@@ -39,7 +41,7 @@ func failure(err *Error) *Outcome {
 	return &Outcome{Err: err}
 }
 
-func (c *Catalog) reviewCreateAbove(op Operation) (Operation, *Outcome) {
+func (c *Catalog) reviewCreateAbove(op Operation, now stamp.Timestamp) (Operation, *Outcome) {
 	if err := c.checkID(op); err != nil {
 		return op, failure(err)
 	}
@@ -51,10 +53,10 @@ func (c *Catalog) reviewCreateAbove(op Operation) (Operation, *Outcome) {
 	}
 	later, begun := c.sinceFirstStep(op)
 	if !begun || !c.isDisturbed(op, later) {
-		return op, failure(c.checkAbove(op))
+		return op, failure(c.checkAbove(op, now))
 	}
 	if rest := c.remainderOf(op, later); len(rest.Tenants) > 0 {
-		return c.Review(rest)
+		return c.Review(rest, now)
 	}
 	outcome := &Outcome{Command: op.ID}
 	if earlier := c.acceptedAs(op.ID); earlier != nil {
@@ -98,10 +100,10 @@ func (c *Catalog) checkBoundIsTrue(op Operation) *Error {
 
 // checkAbove refuses a Create that would advance a tenant which exists, since that may be another database's. The margin is
 // for a value that the tenant has just been given, and moves it no further than any transfer may.
-func (c *Catalog) checkAbove(op Operation) *Error {
+func (c *Catalog) checkAbove(op Operation, now stamp.Timestamp) *Error {
 	for _, tenant := range op.Tenants {
 		g := c.GroupOf(tenant)
-		if g != nil && !op.MustChange && c.floorFor(tenant, op.To) > max(g.Floor, g.Passed, c.Time)+timeMargin {
+		if g != nil && !op.MustChange && c.floorFor(tenant, op.To) > max(g.Floor, g.Passed, c.Time, now)+timeMargin {
 			return refuse("check the ID, and use `tso tenant advance` if that tenant is the one to move",
 				"nothing was created: tenant %d exists already, and its timestamps have not passed %d", tenant, op.To)
 		}

@@ -102,7 +102,7 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if op.Replacement != "" && !m.caughtUp() {
 		return m.NotLeader() // It is judged by the steps that earlier leaders took.
 	}
-	op, outcome := m.catalog.Review(op)
+	op, outcome := m.catalog.Review(op, m.clocks.Time(m.now))
 	switch {
 	case outcome == nil:
 	case !m.caughtUp():
@@ -190,7 +190,7 @@ func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error
 	if refusal := cmp.Or(m.refuseForMembers(op), m.refuseIfRecollected(op)); refusal != nil {
 		return nil, refusal
 	}
-	op, outcome := m.catalog.Review(op)
+	op, outcome := m.catalog.Review(op, m.clocks.Time(m.now))
 	if outcome != nil && outcome.Err != nil && !outcome.Err.Busy {
 		return nil, outcome.Err
 	}
