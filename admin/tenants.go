@@ -88,7 +88,7 @@ func (c *Client) DeleteTenants(ctx context.Context, options DeleteOptions, tenan
 	}
 	done, err := c.submit(ctx, req)
 	if err == nil && done.Bound == 0 && c.plan == nil {
-		err = errNoBound
+		err = ErrNoBound
 	}
 	d := Deletion{Compared: done.GetCompared(), Bound: tso.Timestamp(done.GetBound())}
 	if d.Compared {
@@ -100,7 +100,8 @@ func (c *Client) DeleteTenants(ctx context.Context, options DeleteOptions, tenan
 	return d, err
 }
 
-var errNoBound = errors.New("the tenants were deleted, but the cluster can give no bound: another command has created one of them again, or its record is gone")
+// ErrNoBound means that DeleteTenants has taken effect, but has no bound to return.
+var ErrNoBound = errors.New("the tenants were deleted, but the cluster can give no bound: another command has created one of them again, or its record is gone")
 
 // checkKnown refuses a delete that the cluster could give no true bound for. Below version 3 a cluster remembers no deletion, and
 // would give a bound for any ID.
