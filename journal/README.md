@@ -457,6 +457,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A copy that was made under 0.2.0 passed for an original](bugs/copies-from-before-an-upgrade.md) (**limit** in part)
 - [A refused restore took effect after its members were paused](bugs/restore-outlived-its-deadline.md)
 - [A restore passed over a cluster that had forgotten its ancestors](bugs/restore-believed-a-partial-ancestry.md)
+- [One silent machine kept a restore from seeing the old cluster](bugs/silent-member-hid-the-old-cluster.md)
 
 ### Second stores, and clients that follow a change of members
 
@@ -550,6 +551,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A drain succeeded, and had moved nothing](bugs/drain-confirmed-and-not-done.md)
 - [A replacement of a member undid a removal, or was left half done](bugs/replacement-unknown-to-the-store.md)
 - [A create advanced another's tenant, and a delete of nothing succeeded](bugs/success-that-vouched-for-nothing.md)
+- [`create --above` said falsely that a tenant had not passed a value](bugs/create-above-went-by-an-old-time.md)
+- [`admin.DeleteTenants` returned an error of no documented kind](bugs/delete-without-a-bound-had-no-kind.md)
 - [The balancer moved tenants after their pin was confirmed](bugs/pin-before-the-move-ended.md)
 - [A split did nothing, or its group was given new tenants](bugs/split-group-not-kept-apart.md)
 - [Two removals of running servers got no refusal](bugs/removals-shared-a-timer.md)
