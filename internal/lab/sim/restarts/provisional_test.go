@@ -224,9 +224,23 @@ func TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient(t *testing.T
 	s.Get(s.NewClient(), 2)
 }
 
-// The first key is revoked before the member starts, and its disk lacks that. The others revoke the second without it.
 func TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
-	s := scene.NewStory(t, beforeDisklessVoters)
+	revokeAroundProvisionalMember(scene.NewStory(t, beforeDisklessVoters))
+}
+
+// Only one member may be diskless, so a second one whose disk fails stays provisional at the newest version too.
+func TestProvisionalMemberBesideADisklessOneConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
+	scene.ForEvenStores(t, func(t *testing.T, members int) {
+		s := scene.NewStory(t, scene.WithMembers(members))
+		s.C.HangDisk()
+		s.Until("a member is diskless", func() bool { return s.Catalog().Diskless.Member == s.C.Address })
+		s.Run(time.Second)
+		revokeAroundProvisionalMember(s)
+	})
+}
+
+// The first key is revoked before the member starts, and its disk lacks that. The others revoke the second without it.
+func revokeAroundProvisionalMember(s scene.Story) {
 	s.B.HangDisk()
 	s.Perform(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
 	startInTurn(s.Scenario, s.B)
@@ -236,6 +250,7 @@ func TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
 	s.Perform(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 2, Until: 1 << 50}}})
 	keys, current = s.RevokedKeys(s.B)
 	s.Expect(!current || len(keys) == 2, "stale catalog: it lacks a revocation that was confirmed")
+	s.Expect(!s.B.Member().Serving() && grantsTo(s.Scenario, s.B, *s.Catalog().Servers[s.Servers[0].Address]), "it is not provisional")
 }
 
 // A member becomes provisional only if the latest log holds no revocation of keys that may be stuck.
