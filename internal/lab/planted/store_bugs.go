@@ -51,6 +51,9 @@ var storeBugs = []bug{
 	plant("an even store confirms a command only when every member has saved it", "core/store/apply.go",
 		"m.Outcomes = append(m.Outcomes, m.catalog.Confirm(outcome))", "if m.peers.Every(m.peers.Voter) { m.Outcomes = append(m.Outcomes, outcome) }").
 		caughtBy(simulator+"simulator", "TestPromisesHoldUnderSeededFaults"),
+	plant("the record of a diskless member never names its savers", "core/store/replica/diskless_record.go",
+		"case missing == 1:", "case missing == 1: return nil").
+		caughtBy(simulator+"simulator", "TestPromisesHoldThoughOneMemberVotesFromMemory"),
 	plant("an even store waits for its clocks", "core/store/walltime/median.go",
 		"doubt == c.lag(now)", "true").
 		caughtBy(simulator+"restarts", "TestEvenStoreRestartsUnderAnyClocks"),

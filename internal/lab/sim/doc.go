@@ -22,6 +22,7 @@
 //   - No committed entry is lost, and no confirmed create or delete is undone, except as allowed below.
 //   - No restart elects a log, and no new cluster forms or takes an init, while a process in reach remembers more. No process
 //     goes over to a store that lacks a change of members which it has seen settled (witnesses.go).
+//   - The record of a diskless member follows the loss of that member, or of a minority, within 2 s (failed_disk.go).
 //   - Catalogs are equal at equal positions and pass Verify, and nothing panics.
 //   - Service returns within 10 s, as set out below.
 //
@@ -36,7 +37,7 @@
 //  3. A disk is "old" if it has forgotten but still reads as a log, which damage to its last
 //     record also causes. A restart may lose confirmed commands if a disk is old, another has forgotten too (in a strict
 //     store, a majority has), and no process in reach remembers them. Timestamps still do not go back,
-//     provided that no more than one machine's wall clock is set back. Values that a lost advance gave are not judged (undone.go).
+//     provided that no more than one machine's wall clock is set back. Later values may be below those of a lost advance (undone.go).
 //  4. If a disk is old while a majority have forgotten, every copy of an entry may be gone.
 //     Timestamps still do not go back, provided also that --lease is not changed.
 //  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time.

@@ -69,7 +69,7 @@ func (w *World) disksSuffice(machines []*Machine) bool {
 			latest = m
 		}
 	}
-	if slices.ContainsFunc(machines, (*Machine).votesFromMemory) && len(Where(machines, (*Machine).serving)) < len(machines) {
+	if slices.ContainsFunc(machines, (*Machine).votesFromMemory) && len(Where(machines, (*Machine).proven)) < len(machines) {
 		return false
 	}
 	for _, record := range latest.Drive.disklessRecords() {
@@ -86,6 +86,47 @@ func (w *World) disksSuffice(machines []*Machine) bool {
 		}
 	}
 	return true
+}
+
+// recordLimit is how soon the record must follow the loss of the diskless member, or of a minority.
+const recordLimit = 2 * time.Second
+
+// judgeDisklessRecord fails the run if a majority has had recordLimit to bring the record up to date, and has not. So disksSuffice
+// excuses a wait only where D241 does.
+func (r *SeededRun) judgeDisklessRecord(q *party) {
+	if !r.shouldChangeRecord(q.members) {
+		q.recordFit = r.now
+	} else if since := max(q.recordFit, q.doubted, r.linkedSince(q.members)); since < r.now-recordLimit {
+		r.Failf("stale record: it is %+v, though %v have had cause to change it since %v", r.Catalog().Diskless, q.members, since)
+	}
+}
+
+// shouldChangeRecord reports whether some members are a working majority, under a record that would keep them from restarting the
+// store. It names a member that they have lost, or one that they need and not the rest of them as its savers.
+func (r *SeededRun) shouldChangeRecord(members []*Machine) bool {
+	record := r.Catalog().Diskless
+	named := r.At[record.Member]
+	works := func(m *Machine) bool { return m.serving() && slices.Contains(r.Members, m) }
+	if named == nil || len(members) < r.Majority() || len(Where(members, works)) < len(members) {
+		return false
+	}
+	heard := func(other *Machine) bool {
+		hears := func(m *Machine) bool { return r.Judge.heard[[2]*Machine{other, m}] > r.now-observeInterval }
+		return !slices.Contains(members, other) && slices.ContainsFunc(members, hears)
+	}
+	alone := !slices.ContainsFunc(r.Followers(), heard)
+	if !slices.Contains(members, named) {
+		return alone || !named.Running() && !heard(named) // Any other member may pass its messages on.
+	}
+	omitted := func(m *Machine) bool { return m != named && !slices.Contains(record.Savers, m.Address) }
+	return alone && len(members) == r.Majority() && slices.ContainsFunc(members, omitted)
+}
+
+// noteHeard is called when a message arrives. Even a late copy makes its sender seem to be in reach.
+func (m *Machine) noteHeard(from *Machine) {
+	if w := m.World; m.Drive != nil && from.Drive != nil && w.Catalog().Diskless.Member != "" {
+		w.Judge.heard[[2]*Machine{from, m}] = w.now
+	}
 }
 
 // disklessRecords returns the catalog's record as of each entry that may be the last committed one, as far as the drive knows.

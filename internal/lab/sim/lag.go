@@ -13,9 +13,6 @@ import (
 
 // This file judges how far timestamps fall behind real time (promise 11).
 
-// saveWait is how long a server makes its callers wait for a save, before it serves them late values.
-const saveWait = 3 * time.Second
-
 // saveGap is longer than a working store goes without an entry, since each primary asks for one every second.
 const saveGap = 1500 * time.Millisecond
 
@@ -62,17 +59,18 @@ func (r *SeededRun) judgeLag(call history.Call) {
 
 // mayLag returns how far behind true time a server's answer to a call may be.
 func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
-	if server.TimeBias < 0 || !r.couldSave(server, call.Sent-saveWait) {
+	since := call.Sent - saveGap // A lag outlasts its cause until the server's next raise is saved: known issue J58.
+	if server.TimeBias < 0 || !r.couldSave(server, since) {
 		return never
 	}
 	allowed := NearRealTime
 	g := r.steps.groups[r.steps.owners.Of(ids.TenantID(call.Tenant))]
 	isNew := g != nil && g.primary != nil && g.primary.machine == server && r.now-g.promoted < newPrimaryFor &&
 		stamp.Timestamp(call.First) > g.floor
-	if isNew && server.thawed < g.promoted { // The lag of a clock that has frozen since is not the failover's.
-		allowed = MaxStep
+	if isNew { // What its clock has lost in a freeze since is not the failover's.
+		allowed = min(allowed, MaxStep+server.frozenFor-g.frozenFor)
 	}
-	return allowed + r.Judge.wallsBehind + r.addedDelay(server, call.Sent-saveWait)
+	return allowed + r.Judge.wallsBehind(since) + r.addedDelay(server, since)
 }
 
 // couldSave reports whether one majority of the store has been able to save for a server, ever since a time. A majority that

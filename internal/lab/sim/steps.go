@@ -27,8 +27,6 @@ const (
 	greedyLead = 300 * time.Millisecond
 	// fewRenewals is how many renewals a member needs to know what a server takes.
 	fewRenewals = 4
-	// pathChange is how long two members do not hear each other, when their datagrams are blocked and must move to connections.
-	pathChange = time.Second
 )
 
 // steps is what the judge remembers of the last catalog that it has judged. Values are given as times since Origin.
@@ -36,6 +34,7 @@ type steps struct {
 	groups  map[ids.GroupID]*groupRecord // Those that have been merged away stay.
 	owners  owners.Table
 	merges  []catalog.Merged
+	moves   []catalog.Transfer // Those that were sealed.
 	era     ids.Era
 	servers map[ids.Incarnation]*serverRecord
 }
@@ -46,6 +45,8 @@ type groupRecord struct {
 	promoted time.Duration   // When that epoch began.
 	floor    stamp.Timestamp // Its floor then. No value up to that is of this epoch.
 	primary  *serverRecord   // Nil while the group has none.
+
+	frozenFor time.Duration // That of the primary's machine, when the epoch began.
 }
 
 // serverRecord is of one incarnation.
@@ -126,19 +127,24 @@ func (r *SeededRun) judgeSteps(c *catalog.Catalog) {
 	r.noteDeleted(c)
 	for _, g := range groups {
 		record := &groupRecord{reached: startOf(g), epoch: g.Epoch, promoted: r.now, floor: g.Floor}
+		if g.Primary != "" {
+			record.primary = s.servers[c.Servers[g.Primary].Incarnation]
+			record.primary.led[g.ID], record.frozenFor = true, record.primary.machine.frozenFor
+		}
 		if before := s.groups[g.ID]; before != nil {
 			record.reached = max(record.reached, before.reached)
 			if before.epoch == g.Epoch {
-				record.promoted, record.floor = before.promoted, before.floor
+				record.promoted, record.floor, record.frozenFor = before.promoted, before.floor, before.frozenFor
 			}
-		}
-		if g.Primary != "" {
-			record.primary = s.servers[c.Servers[g.Primary].Incarnation]
-			record.primary.led[g.ID] = true
 		}
 		s.groups[g.ID] = record
 	}
-	s.owners, s.merges, s.era = c.Owners, slices.Clone(c.Merges), c.Era
+	s.owners, s.merges, s.era, s.moves = c.Owners, slices.Clone(c.Merges), c.Era, nil
+	for _, t := range c.Transfers {
+		if t.Kind == catalog.Move && t.Sealed != 0 {
+			s.moves = append(s.moves, *t)
+		}
+	}
 }
 
 // noteDeleted records the lead that each tenant which c has deleted may bring back.
@@ -162,15 +168,25 @@ func (r *SeededRun) judgeStep(c *catalog.Catalog, g *catalog.Group) {
 	if before := r.steps.groups[g.ID]; before != nil && startOf(g) <= before.reached {
 		return
 	}
-	limit := r.mayReach(c, g.ID)
-	for _, merged := range c.Merges {
-		if merged.Target == g.ID && !slices.Contains(r.steps.merges, merged) {
-			limit = max(limit, r.mayReach(c, merged.Source))
-		}
+	if limit := r.mayStartAt(c, g.ID, map[ids.GroupID]bool{}); startOf(g) > limit {
+		r.Failf("jump in time: group %d starts %v ahead at entry %d, and may be %v ahead", g.ID, startOf(g)-r.now, c.Applied.Revision, limit-r.now)
 	}
-	for _, tenant := range c.Tenants(g.ID) {
-		if source := r.steps.owners.Of(tenant); source != g.ID {
-			limit = max(limit, r.mayReach(c, source), r.Judge.deletedAt[tenant])
+}
+
+// mayStartAt returns the most that a group may be lifted to, in the entries that have led to c. Tenants bring the lead of the
+// group that they leave. One entry may end several transfers, so that group may have been lifted just before.
+func (r *SeededRun) mayStartAt(c *catalog.Catalog, id ids.GroupID, visited map[ids.GroupID]bool) time.Duration {
+	limit := r.mayReach(c, id)
+	if id == 0 || visited[id] {
+		return limit
+	}
+	visited[id] = true
+	for _, source := range r.steps.sourcesOf(c, id) {
+		limit = max(limit, r.mayStartAt(c, source, visited))
+	}
+	for _, tenant := range c.Tenants(id) {
+		if source := r.steps.owners.Of(tenant); source != id {
+			limit = max(limit, r.mayStartAt(c, source, visited), r.Judge.deletedAt[tenant])
 		}
 		offset, _ := c.OffsetOf(tenant)
 		for _, to := range r.Judge.Advances[tenant].targets {
@@ -179,9 +195,25 @@ func (r *SeededRun) judgeStep(c *catalog.Catalog, g *catalog.Group) {
 			}
 		}
 	}
-	if startOf(g) > limit {
-		r.Failf("jump in time: group %d starts %v ahead at entry %d, and may be %v ahead", g.ID, startOf(g)-r.now, c.Applied.Revision, limit-r.now)
+	return limit
+}
+
+// sourcesOf returns the sources of the splits, merges and moves that have just ended in a group. Their tenants may have left it again.
+func (s *steps) sourcesOf(c *catalog.Catalog, id ids.GroupID) (sources []ids.GroupID) {
+	if g := c.Groups[id]; g != nil && s.groups[id] == nil {
+		sources = append(sources, g.SplitFrom)
 	}
+	for _, merged := range c.Merges {
+		if merged.Target == id && !slices.Contains(s.merges, merged) {
+			sources = append(sources, merged.Source)
+		}
+	}
+	for _, move := range s.moves {
+		if g := c.Groups[move.Source]; move.Target == id && (g == nil || g.Seal.Revision != move.Sealed) {
+			sources = append(sources, move.Source)
+		}
+	}
+	return sources
 }
 
 // mayReach returns the most that may be carried for a group's tenants, in the entries that have led to c.
@@ -237,11 +269,6 @@ func (r *SeededRun) majorityKnows(s *serverRecord) bool {
 		return n.count < fewRenewals || n.membership != r.Judge.Membership.Since
 	}
 	return slices.ContainsFunc(r.quorums, func(q *party) bool {
-		since := cmp.Or(s.dismissing, r.now)
-		changesPath := func(t *linkFault) bool {
-			return t.began > since-pathChange && t.healed > since && t.intolerable() && t.liesBetween(q.members)
-		}
-		return len(q.members) >= r.Majority() && !slices.ContainsFunc(q.members, unsure) &&
-			r.linkedSince(q.members) <= since && !slices.ContainsFunc(r.network.history, changesPath)
+		return len(q.members) >= r.Majority() && !slices.ContainsFunc(q.members, unsure) && r.linkedSince(q.members) <= cmp.Or(s.dismissing, r.now)
 	})
 }

@@ -116,6 +116,24 @@ func TestTimestampsStayNearRealTimeThoughNoDiskSaves(t *testing.T) {
 	s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
 }
 
+// The server's wait has run out by the time that the disks are mended, and it does not wait again for the save that follows.
+func TestTimestampsAreNearRealTimeAsSoonAsTheStoreCanSaveAgain(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := scene.NewStory(t)
+	s.Run(sim.MaxLead)
+	scene.Each(s.Members, (*sim.Machine).HangDisk)
+	s.Run(sim.RecoveryLimit)
+	s.Get(s.Clients[0], 2)
+	for _, m := range s.Members {
+		m.RepairDisk()
+		m.SlowDisk(sim.TolerableSync)
+	}
+	lag := s.Now() - s.Get(s.Clients[0], 2).Time().Sub(sim.Origin)
+	s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+}
+
 // Real time has passed each ceiling by the time that it is saved.
 func TestTimestampsStayNearRealTimeThoughSyncsTakeSeconds(t *testing.T) {
 	if knownbug.Expect(t, `behind real time`) {
