@@ -13,25 +13,25 @@ what each member knows, from the renewals and grants that pass. To ask the produ
 
 The first version took the guarantees at their word: a restarted member knows after a few renewals. That failed about
 one seed in a hundred, and the product was right. A restarted member cannot tell a server from a clone of its memory, so
-the server must hear both that member and a majority that remembers. The guarantees now say so.
-A member is unheard for the first second in which its datagrams are blocked, and so cannot tell what it knows. The promise
-has no such exception, so that is known issue J51.
+the server must hear both that member and a majority that remembers. That is known issue J53.
+The judge also excused a member whose datagrams had just been blocked, until
+[that was fixed](../bugs/jump-while-heartbeats-move.md).
 
 ## Lag
 
-A value may be a second behind the start of its call, and 50 ms in a primary's first second, unless its clock has frozen.
+A value may be a second behind the start of its call, and 50 ms in a primary's first second, plus its freezes.
 The 50 ms apply to values above the new primary's floor, since any other is an earlier primary's, and was only slow to arrive.
 They found [a slow clock that was not outvoted](../bugs/slightly-slow-clock.md).
 
 | excused | why |
 | --- | --- |
-| No majority has been up and linked to the server, from 3 s before the call until its end. | The store cannot save for it: D1, D19, J52. |
+| No majority has been up and linked to the server, from 1.5 s before the call until its end. | The store cannot save for it: D1, D19, J52. |
 | That majority came together in the last 10 s, and has in fact saved nothing for a while. | An election without UDP took 3.3 s in one seed. |
-| As much as two members' wall clocks have been behind, or one member's and two servers'. | Real time is by most of the store's clocks, and the servers vote in a bare majority. |
+| As much as half of the members' wall clocks have been behind in that time. | Real time is by most of the store's clocks. |
 | As much as faults have delayed the way to the server. | A far server lags by half its round trip. |
 | The simulator has biased the server's time back. | That is a trick to expose lost floors, and no fault. |
 
-The first two rows are wider than the promise, since they last for 3 s after the store can save again.
+The first two rows are wider than the promise, since they last for 1.5 s after the store can save again (J58).
 Scenarios in `clocks` judge the wait of 3 s itself. An advanced tenant's lag is judged without its offset.
 
 ## Old disks and second stores
@@ -40,7 +40,7 @@ Both exceptions are known issue R5. No rule can prevent them: processes that hav
 remembers, see just what they would if nothing had happened.
 
 - **Any old disks may come back,** and every run may advance tenants. If a restart that may lose entries lowers an offset,
-  the judge strikes out that tenant's values from the lost advance until the restart. Its other values, and all other
+  the judge strikes out that tenant's values which bear it, once it has judged them. Its other values, and all other
   tenants, are judged. So is the restart: a witness in reach fails the run, unless the operator has overruled it.
 - **A second store's own values are not judged.** Before, neither was any call during which that store had sent the client
   anything. A new plot starts such a store in 37 of 4,000 runs, where it was 1 of 2,000. That a client which knows of the
@@ -70,10 +70,33 @@ Half of all runs gathered their rounds already, by a lower threshold. One in for
 threshold. Service is owed within the documented 2%, 25 ms and 100 ms. But the sluggish links added 7 ms on average, and
 25 ms only at most. Half of them now add 25 ms to every message.
 
-## Seeds that are not traced
+## Narrowed excuses
 
-Four of about 34,000 fresh seeds still failed at 71f82ba8. None gave a wrong answer.
+A later reading found six excuses [wider than their promises](../bugs/wide-excuses.md). We first logged every use of
+those of time in 2,300 seeds. One run needed the blocked datagrams, and none the frozen primary. No lag outlasted its
+cause by over 0.8 s.
 
-- 7100030188 and 7100032083 miss the 10 s. In the first, a restart of the store, a failover and a handover follow each
-  other, with syncs of 100 ms and 400 tenants.
-- 7100032051 and 7100032378 jump further than they may, by 11 and 56 ms.
+| excused before | excused now | still wider than the promise |
+| --- | --- | --- |
+| Any wait for a written-off disk, while the record named it. | The same. But the run fails if a working majority leaves the record out of date for 2 s, which is D241's bound. | The 2 s count only while one majority is up and linked, and hears no other member or has lost the diskless one for good. |
+| A majority with a diskless member, while any of them was not serving. | Only while one has not served since its process started (D240). | |
+| Any lag for 3 s after the store could not save. | For 1.5 s. | Yes: that is J58. It follows an outage of any length, and allows any lag. An election may add up to 10 s, while nothing is saved. |
+| A jump for 1 s after UDP between members was blocked. | Nothing. | |
+| The error of two slow clocks, or one and two servers', until the run ended. | That of half of the members' clocks, until 1.5 s after they are right. | By those 1.5 s. Lag is also measured from true time while most clocks are fast. |
+| A second's lag under a new primary whose clock had frozen. | 50 ms and the length of its freezes, up to a second. | It lasts for the primary's first second, though the next round corrects the clock. |
+| All of a tenant's values from a lost advance until the restart. | Only those that bear the lost offset, and only against values from after the restart (R5). | The judge still forgets any advance of that tenant which was confirmed after the lost one. |
+
+The judge of the record first took a member for lost once it was cut off. That failed one seed of 1,200, in which late
+copies of a leader's messages put off the election for 1.9 s. It now goes by what has arrived.
+
+Ordinary seeds seldom lag, so we also ran 3,300 with many more steps of clocks, freezes and hung disks. One failed, by a
+lag of 53 ms under a new primary. Four clocks of six had jumped a minute ahead, and a fifth was a second slow. It is not
+traced, and the wider excuses did not cover it either.
+
+## Seeds that failed
+
+Four of about 34,000 fresh seeds failed at 71f82ba8. None gave a wrong answer.
+
+- 7100030188 and 7100032083 [miss the 10 s](../bugs/seeds-that-miss.md).
+- 7100032051 jumped 11 ms further than it may, because [servers' votes ran ahead](../bugs/servers-votes-ran-ahead.md).
+- 7100032378 jumped 56 ms further than the judge allows, in a group that was 4.3 s ahead already.
