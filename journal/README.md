@@ -380,6 +380,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member that reaches no server gives no bounds](bugs/bounds-at-a-member-without-servers.md)
 - [One clock that was under a second slow held every timestamp back](bugs/slightly-slow-clock.md)
 - [Seeded runs judged less than was promised](bugs/weak-judges.md)
+- [Seeded runs excused more than the promises do](bugs/wide-excuses.md) (**open** in part)
 - [Members with slow disks split the vote again and again](bugs/crossed-pre-votes.md)
 - [Each new primary gave greedy tenants a whole budget](bugs/new-budget-at-each-handover.md)
 - [A link's new key looked like its server's death](bugs/new-key-looked-like-a-death.md)
@@ -389,6 +390,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server took an old time from grants](bugs/old-time-from-grants.md) (**open**)
 - [One primary's stall cost the next its lease](bugs/second-stall.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
+- [Timestamps stay behind for a moment after the store can save again](bugs/lag-outlasts-its-cause.md) (**open**)
 - [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)
 - [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
