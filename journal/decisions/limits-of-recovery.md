@@ -23,6 +23,10 @@ be kept in the catalog. A record beside it would be lost whenever an old member 
 a server has no signed mark, and its bare word must not halt a store, or one stolen key could. A client of 0.2.0 that has
 worked out a cluster's ID sends the same bytes as one that was given it, and a drill must serve the latter.
 
+The other limits are argued in their own entries: [R9](../bugs/restore-assumptions.md),
+[XR3](../bugs/restore-missed-a-released-cluster.md), [K18](../bugs/lost-revocation.md), [I4](../bugs/stale-address.md),
+[CL1](../bugs/pd-context-ended.md) and [J14](../bugs/stale-http-answer.md).
+
 What had no twin has been fixed: [copies over their originals](../bugs/copy-over-its-original.md),
 [a stale server's word](../bugs/stale-server-vouched-for-copies.md),
 [an advance that no file had](../bugs/advance-was-in-no-file.md), and
