@@ -8,4 +8,5 @@ Date: 2027-01-09. Found by an independent test of real processes. It is **open**
   only the servers that it hears itself, and TiKV's client asks only one member.
 - **The fix to try.** Let that member fetch the mark through another. That is a new exchange between members, which must not
   loop while no server runs, and must be added to `spec/marks.pml`.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestMemberGivesTheBoundsThoughItReachesNoServer` is expected to fail.

@@ -10,4 +10,5 @@ Date: 2027-01-09. Found by an independent test of the clients (DB1). **Open.**
   under `--requests` smaller requests would starve a tenant that is served today.
 - **What is left to try.** Let the refusal say how many values the tenant may take, and let a request say that it can be
   cut short. That changes the protocol. No fix has been tried.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestBurstOverALimitDoesNotStopItsTenantForLong` is expected to fail.

@@ -1,6 +1,7 @@
 # Several members sent their copies over one thin link
 
-Date: 2027-01-09. Found by the outside check's episode `thin-link` (O270).
+Date: 2027-01-09. Found by the outside check's episode `thin-link` (O270). An independent check of clients' records
+showed it again (RC10).
 
 - **How it showed.** A member and a server that shared 100 KB a second had not fetched 60,000 tenants after 40 s.
 - **Cause.** The kernel ended a connection after 1 s without an acknowledgement, which a congested link soon brings, and

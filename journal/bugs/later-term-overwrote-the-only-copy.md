@@ -1,6 +1,6 @@
 # A log or a backup of a later term overwrote the only copy of a command
 
-Date: 2027-01-09. Found by independent tests of the store and of the operator's tools, at e7d5cee1 (ST5, OP7).
+Date: 2027-01-09. Found by independent tests of the store and of the operator's tools, at e7d5cee1 (ST5, OP7, OP7b).
 
 - **How it showed.** Three members started from old disks, and the servers halted them. The fourth was started, as the
   guide says, and within seconds its log had lost 50 confirmed tenants and an advance. A backup of such a store replaced

@@ -17,3 +17,6 @@ Date: 2027-01-06. Found by an independent tester.
   must serve it. Only `revoked.crt` tells the two apart.
 - **Test.** `TestClientThatReachesOneMemberIsServedWhileAnotherIsPaused`. `TestRevokedMemberCannotClearARevokedServer`
   is expected to fail.
+
+**Later, 2027-01-09.** A value on a stream now [needs two members too](one-members-word.md). So the first of those tests
+is gone, and the second is no longer marked.

@@ -1,6 +1,7 @@
 # One revoked member's word cleared a server, or itself
 
-Date: 2027-01-09. Found by independent testers, and listed as limits until a review of the known issues at e7d5cee1.
+Date: 2027-01-09. Found by independent testers, and listed as limits (K16, K17) until a review of the known issues at
+e7d5cee1.
 
 - **How it showed.** A thief with a member's and a server's revoked keys gave a client a timestamp of its choice. With
   the member's alone it gave commands a false status or list, and they exited 0.

@@ -10,4 +10,5 @@ Date: 2027-01-09. Found by an independent test of the clients (DB2). **Open.**
   cannot tell which calls still wait, so every stall would fail calls of tenants that have no limit.
 - **What is left to try.** A new version of the frames, with a deadline by the machine's monotonic clock. That changes
   the agent and all three libraries. No fix has been tried.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestResumedAgentTakesNoValuesForACallThatHasTimedOut` is expected to fail.

@@ -9,4 +9,5 @@ Date: 2027-01-09. Found by the outside check with seed 47 (C290).
   longest wait then rose from 7.1 and 7.2 s to between 10.2 and 10.4 s, in four runs of four. The likely reason is that
   a client's first lookup also comes at 3 s, and is held if it looks like a poll. So that moment costs time whether
   calls are held or not, and holding is the more frequent loss.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestLateAMemberFallsSilentSoonAfterAServerIsLost`. The phase is narrow: six runs did not show the bug.

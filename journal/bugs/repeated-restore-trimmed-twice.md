@@ -6,4 +6,5 @@ Date: 2027-01-09. Found in the simulator, once its made-up backups had a term, a
 - **Cause.** `Trim` reduces a repeat's backup to what identifies it, and left out the term. Trimmed again, it
   looked like another backup.
 - **Fix.** `Trim` keeps the term. The operation's digest still leaves it out, so no rule of the log changes.
+- **Cost.** None is known.
 - **Test.** `TestARestoreThatIsRepeatedWhileUnderWayPutsItsBackupInTheLogOnce`.

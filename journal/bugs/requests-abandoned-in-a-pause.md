@@ -1,6 +1,6 @@
 # A limited tenant pays for HTTP requests that were abandoned during a pause
 
-Date: 2027-01-06. Found by an independent tester.
+Date: 2027-01-06. Found by an independent tester (L48).
 
 - **How it shows.** A tenant uses 60% of a new `--values` limit, through HTTP callers that retry after the advised 1 s.
   Their agent is paused for 15 s. When it resumes, calls wait 16 to 30 s more. A paused member or standby does the same.

@@ -1,7 +1,7 @@
 # A restore by the guide sent tenants back, since its sums disagreed
 
-Date: 2027-01-09. Found by an independent test of the operator's tools (OP1, OP2, OP3, OP4, OP6, OP9, OP10, OP13, FD3,
-V2).
+Date: 2027-01-09. Found by an independent test of the operator's tools (OP1, OP2, OP3, OP4, OP6, OP9, OP9b, OP10, OP13,
+FD3, V2).
 
 - **How it showed.** Tenants went back by 31 s to two hours. It took the restore of a store that had gone back, or a
   second restore that a receipt passed or never saw, or a printed value, or a mistyped one. A second drill, and a repeat

@@ -12,3 +12,6 @@ Date: 2027-01-09. Found by an independent test of the operator's tools (BO2).
   restore now reads them throughout its wait: `TestRestoreIsCalledOffIfAnotherBeginsElsewhere`.
 - **Cost.** Every restore now reads a backup of the new cluster. Before, only one with advanced tenants did.
 - **Test.** `TestRestoresAtOnceLeaveTheReceiptOfTheOneThatTookEffect`.
+- **Two slips, mended before the release.** The checks during the wait could outlast it, and read a plan that was being
+  changed. And a receipt that the restore had dropped, as called off, passed for that of a new one. Neither came with a
+  test of its own.

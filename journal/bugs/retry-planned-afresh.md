@@ -1,6 +1,7 @@
 # A create ran twice, and undid a confirmed delete
 
-Date: 2027-01-09. Found by independent tests of the operator's tools and of the servers (OP5, SV4).
+Date: 2027-01-09. Found by independent tests of the operator's tools and of the servers (OP5, SV4). A review of the
+known issues listed the finalize and the full cluster (J16).
 
 - **How it showed.** With no fault, a fifth of the deletes that met a `create --above` were undone by it. A create that
   met a merge was refused, and had made its tenant. A retry after many other commands took its own work for another's

@@ -1,6 +1,6 @@
 # `revoked.crt` counted only from the next start
 
-Date: 2027-01-09. Found by a review of the known issues at e7d5cee1.
+Date: 2027-01-09. Found by a review of the known issues at e7d5cee1 (J11).
 
 - **How it showed.** A key that was added to a running member's file was still served 10 s later.
 - **Cause.** The certificates were reloaded, and this file was not.

@@ -44,3 +44,6 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   models both rules. `TestTwoRevokedMembersCannotMisleadAServerThatStarts` is expected to fail.
 - **Attacked.** An independent check noted that a Go client made with `WithTLS` reads no `revoked.crt`. docs/security.md
   now says so. A second found that the argument that no fix exists needed a store of one member, and made the rest.
+
+**Later, 2027-01-09.** A client now [needs two members](one-members-word.md), so the test of one that reaches only one
+is gone.

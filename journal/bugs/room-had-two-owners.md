@@ -1,6 +1,7 @@
 # A full volume failed saves, though the member had taken its room
 
-Date: 2027-01-09. Found by a review, and by two independent tests of the store (ST1, ST4, ST12, FD2, V1).
+Date: 2027-01-09. Found by a review, and by two independent tests of the store (ST1, ST4, ST12, FD2, FD2b, V1, and a
+part of V9).
 
 - **How it showed.** On volumes that others had filled, members failed their saves for good: all four within minutes if
   40,000 tenants had limits; one that caught up after a pause; one that had set a damaged log aside; one that had failed

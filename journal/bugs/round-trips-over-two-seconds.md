@@ -4,6 +4,8 @@ Date: 2027-01-09. Found by an independent test of the cluster under faults.
 
 - **How it showed.** On such a path every call of a Go client timed out.
 - **Cause.** The client gives up a request after `ReplyLife`, and uses a later reply only to measure the path.
-- **Open,** as P330. No fix has been tried. That life could follow the measured round trip, but the rules for overload
-  use it too.
-- **Test.** `TestClientIsServedThoughEachRoundTripTakesOverTwoSeconds`, which is expected to fail.
+- **Fix, in part.** [Behind a long queue a reply is now good for 4 s](quiet-clients-fed-an-overload.md), so a client that
+  has its routes is served by UDP. The rest is **open,** as P330.
+- **Cost.** See that entry.
+- **Tests.** `TestClientIsServedThoughEachRoundTripTakesOverTwoSeconds` passes.
+  `TestClientIsServedThoughEachRoundTripTakesOverFourSeconds` is expected to fail.

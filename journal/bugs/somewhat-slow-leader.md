@@ -1,6 +1,6 @@
 # A leader with a somewhat slow disk kept the lead
 
-Date: 2027-01-09. Found by an independent test of the store.
+Date: 2027-01-09. Found by an independent test of the store (ST11).
 
 - **How it showed.** Syncs of 255 ms at the leader took a move from 150 ms to 550 ms, for good. The runbook's entry for
   that very alert says that one slow disk delays nothing.

@@ -1,6 +1,6 @@
 # A split did nothing, or its group was given new tenants
 
-Date: 2027-01-09. Found by an independent test of the operator's tools.
+Date: 2027-01-09. Found by an independent test of the operator's tools (OP12, OP12b).
 
 - **How it showed.** After a split of three tenants, a split of one of them from the old group succeeded and did
   nothing. Every new tenant went to the new group, beside the busy one.

@@ -18,4 +18,5 @@ Date: 2027-01-09. Found by an independent review of the known issues of 0.2.0 (J
   can tell. That does nothing for one that does not check.
 - **A hole in that,** found by an independent test (XK2). Only answers with timestamps had the header, so late bounds
   passed for fresh ones. The outermost handler now sets it: `TestHTTPAnswerNamesItsRequestOnEveryRoute`.
+- **Cost.** None is known.
 - **Tests.** `TestHTTPAnswerNamesItsRequest`. `TestHTTPCallerThatKeepsAConnectionAfterATimeoutGetsNoStaleValue` fails.

@@ -8,3 +8,4 @@ Date: 2027-01-09. Found by a run of the tests on a busy machine. It is no bug of
   after the command. A server rereads the file while it runs. With a pause of 1.5 s between the two steps, the test
   failed in the same way.
 - **Fix.** The test gives the command copies of the certificates, so it finds no directory to write to.
+- **Cost.** None to the product.

@@ -1,6 +1,7 @@
 # No tenant is called unknown while full disks leave no leader
 
-Date: 2027-01-06. Found by an independent tester. **Open.**
+Date: 2027-01-06. Found by an independent tester. [Fixed on 2027-01-09](unknown-without-a-leader.md), so its test is no
+longer marked.
 
 - **How it shows.** Two disks of four fill, one of them the leader's. Known tenants are served. A call for a tenant that
   does not exist gets "the store has no leader" until its deadline, 25 s in the tester's runs.

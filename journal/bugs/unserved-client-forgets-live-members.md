@@ -1,6 +1,7 @@
 # A revocation strands a client that has returned no value
 
-Date: 2027-01-06. Found by an independent tester. **Open.**
+Date: 2027-01-06. Found by an independent tester. [Fixed on 2027-01-09](unserved-client-lost-its-members.md), so its
+test is no longer marked.
 
 - **How it showed.** Three members of four were replaced. Six new agents reached only the last old member, which named
   the new ones. It was then replaced too, and its key revoked. No agent was served, though all now reached every member.

@@ -1,6 +1,7 @@
 # A Go client that was never called is stranded when every member is replaced
 
-Date: 2027-01-07. Found by an independent tester. **Open.**
+Date: 2027-01-07. Found by an independent tester. [Fixed on 2027-01-09](unserved-client-lost-its-members.md), so its
+test is no longer marked.
 
 - **How it shows.** Two clients were dialled, and one made a call. All four members were then replaced at new addresses.
   The first client was served at once, and the other not in the 20 s that the tester watched.
