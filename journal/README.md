@@ -355,7 +355,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)
 - [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
-- [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md) (**open**)
+- [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md)
 
 ### Real time
 
@@ -377,7 +377,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An empty disk asked only one member for the log that a restart needed](bugs/empty-disk-asked-one-member.md)
 - [A member's room ignored the tenants that a small command had made](bugs/room-ignored-a-large-init.md)
 - [A passing I/O error cost a member its room for good](bugs/passing-error-cost-the-room.md)
-- [A member that reaches no server gives no bounds](bugs/bounds-at-a-member-without-servers.md)
+- [A member that reaches no server gives no bounds](bugs/bounds-at-a-member-without-servers.md) (**open**)
 - [One clock that was under a second slow held every timestamp back](bugs/slightly-slow-clock.md)
 - [Seeded runs judged less than was promised](bugs/weak-judges.md)
 - [Seeded runs excused more than the promises do](bugs/wide-excuses.md) (**open** in part)
@@ -438,6 +438,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A log or a backup of a later term overwrote the only copy of a command](bugs/later-term-overwrote-the-only-copy.md)
 - [A backup waited for a disk past its timeout](bugs/backup-ignored-its-timeout.md)
 - [A restore by the guide sent tenants back, since its sums disagreed](bugs/restore-sums-disagreed.md)
+- [A dry run passed a restore that the store would refuse](bugs/dry-run-passed-a-refused-restore.md)
+- [`admin.Restore`'s own refusals matched no documented error](bugs/restore-refusals-had-no-kind.md)
 - [A restore and a second init disregarded their own servers' files](bugs/servers-files-ignored.md)
 - [A replaced cluster served on within its successor's reach](bugs/replaced-cluster-served-on.md)
 - [A drill kept calling the live cluster's drained servers](bugs/drill-called-live-servers.md)
@@ -479,8 +481,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Servers stayed with a second store for a second after a cut had healed](bugs/slow-return-from-a-second-store.md)
 - [A client kept a second store's route, and was served too slowly](bugs/route-from-a-second-store.md)
 - [An idle client was stranded when every process was replaced](bugs/stranded-client.md) (**limit**)
-- [A Go client that was never called is stranded when every member is replaced](bugs/unused-client-stranded.md) (**open**)
-- [A revocation strands a client that has returned no value](bugs/unserved-client-forgets-live-members.md) (**open**)
+- [A Go client that was never called is stranded when every member is replaced](bugs/unused-client-stranded.md)
+- [A revocation strands a client that has returned no value](bugs/unserved-client-forgets-live-members.md)
 - [An idle client missed new members without UDP, or after a revocation](bugs/idle-client-missed-new-members.md) (**open** in part)
 - [An idle client without UDP took 4 s to follow new members](bugs/idle-client-without-udp-took-4-s.md)
 
@@ -511,7 +513,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A revoked server still answered clients](bugs/revoked-server.md) (**limit**)
 - [A revoked member misled a starting process or a client](bugs/revoked-member.md) (**limit**)
 - [A revoked member's key could stop a client, or lie to an operator](bugs/revoked-member-stops-client.md) (**limit**)
-- [A client that only one member vouched for was never served](bugs/lone-voucher.md) (**limit**)
+- [A client that only one member vouched for was never served](bugs/lone-voucher.md)
 - [Renewing the members' certificates for the same keys stopped every client](bugs/same-key-renewal.md)
 - [A server could answer as the store](bugs/server-as-store.md)
 - [A thief kept a client from verifying its route](bugs/unverified-route.md)
@@ -561,6 +563,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An odd store could be finalized from version 3](bugs/odd-store-finalized.md)
 - [Commands that came at once stopped every member of the last release](bugs/later-field-in-a-shared-entry.md)
 - [A replacement that was half done removed a confirmed member, or never ended](bugs/half-done-replacement.md)
+- [A refused removal of a member called another removal off](bugs/refused-removal-called-another-off.md)
 - [A space before a comma gave a command more to act on](bugs/space-before-a-comma.md)
 - [A renewal emptied a list of revocations that it could not read](bugs/damaged-revocations-replaced.md)
 - [A refused revocation had revoked a key](bugs/revocation-refused-halfway.md)
@@ -601,7 +604,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Thousands of tenants were late at one far server](bugs/many-tenants-at-a-far-server.md)
 - [Thousands of tenants are late when all servers grow far at once](bugs/many-tenants-at-far-servers.md)
 - [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
-- [A client whose round trips all take over 2 s is never served](bugs/round-trips-over-two-seconds.md) (**open**)
+- [A client whose round trips all take over 2 s is never served](bugs/round-trips-over-two-seconds.md) (**open** in part)
 - [A client dialled a second stream while its first was opening](bugs/second-dial-on-a-stale-reading.md)
 
 ### Transports and names
@@ -640,7 +643,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server's proposals could stall the log](bugs/proposal-flood.md)
 - [A server's routes could hang or fill a client](bugs/long-route.md)
 - [One forwarded request could shut a limited tenant out](bugs/combined-requests.md)
-- [An overload outlasted its cause](bugs/lasting-overload.md)
+- [An overload outlasted its cause](bugs/lasting-overload.md) (**open** in part)
 - [A crowd of clients kept the members overloaded](bugs/crowd-at-the-members.md)
 - [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
 - [Quiet clients made an overload, and then fed it](bugs/quiet-clients-fed-an-overload.md) (**open**)
@@ -648,7 +651,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A slow link was borne after trouble that all had shared](bugs/slow-link-after-shared-trouble.md)
 - [A far server was dismissed for a brief stall](bugs/far-server-dismissed-for-a-stall.md)
 - [Short-lived tenants stopped the balancer](bugs/passing-tenants-stopped-the-balancer.md)
-- [Servers that were short of CPU kept getting groups back](bugs/starved-servers-got-groups-back.md)
+- [Servers that were short of CPU kept getting groups back](bugs/starved-servers-got-groups-back.md) (**open** in part)
 - [A burst of large calls waited behind a hidden primary](bugs/backlog-at-standby.md)
 - [Servers stayed overloaded beside servers with room](bugs/queues-outlast-a-lost-zone.md)
 - [An overloaded server was replaced as if its load were light](bugs/overload-looks-light.md)
