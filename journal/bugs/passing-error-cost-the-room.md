@@ -8,4 +8,5 @@ Date: 2027-01-09. Found by an independent test of real processes (DC4).
   member cut the file off there. That freed all its room, and others took it.
 - **Fix.** It first tries to punch a hole over the record, which frees no more than the record's own blocks.
 - **Cost.** None. If that fails as well, the file is still cut, since the record matters more than the room.
-- **Test.** `TestRecordThatCannotBeOverwrittenIsErasedWithoutLosingTheRoom`.
+- **Test.** `TestRecordThatCannotBeOverwrittenIsErasedWithoutLosingTheRoom`. In one run of the real processes, the member
+  now kept its room.

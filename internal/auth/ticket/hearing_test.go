@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In these tests an address is one letter. The key of the member at an address is that letter in lower case, and a thief's
@@ -96,5 +97,17 @@ func TestThiefAtTheLastKnownAddressDisputesNothingOnceItHasLeft(t *testing.T) {
 	r.Weigh(time.Now(), addressesOf("abcd"), Patience)
 	if !r.Informed() || r.revoked.Has('e') {
 		t.Errorf("informed: %t; refuses %v", r.Informed(), r.revoked.List())
+	}
+}
+
+// Member d is down, and the link from a to b is cut. The store could restart by a detour through c, but b's list takes none.
+func TestStartingMemberTakesPartThoughItReachesItsMajorityOnlyByADetour(t *testing.T) {
+	if knownbug.Expect(t, `believes nobody`) {
+		return
+	}
+	r := starting("a", "abcd", time.Hour)
+	r.learn(time.Now(), stated("c:abcd:"))
+	if !r.Informed() {
+		t.Error("the member believes nobody")
 	}
 }
