@@ -19,3 +19,5 @@ Date: 2027-01-05. Found by an independent check of another fix.
   clients of 100 then took up to 16 s. Checks now go to all the members that the ticket names, if the client's list is a
   part of those: `TestChecksGoToEveryMemberOfATicketThatCompletesAPartialList`. The longest wait of 150 clients was then
   4.2 s. A client with `WithStreamsOnly` has no ticket, and gains nothing.
+  That test covers only the choice of the list, and passes though no check uses it.
+  `TestChecksReachTheTicketsOtherMembersWithoutAServersHelp` fails without the fix.
