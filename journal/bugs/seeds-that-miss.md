@@ -136,3 +136,12 @@ These seeds miss at 2732d27b. Each was traced through the late client's datagram
 - **8100019916.** Such a backlog too. It began to drain only 5.6 s after the healing, and its primary kept losing its link.
 
 Seed 8100015972 [is fixed](stalls-hid-lost-raises.md).
+
+Three more missed on later builds, and are **open**:
+
+- **8100037260, at 3e9432c6,** is D241. A blackout caught an entry that began to add a member, while a failed disk was on
+  record. Such an entry drops the record's savers, so three members of four waited for the fourth.
+- **8100034145, at 40dfc5fd.** No datagram reached the primary. Its standby answered, but could neither forward nor, it
+  seems, claim. A new client dialled nobody at first, since that standby answered. Its call had waited 4 s.
+- **8100028060, at 9fae1e4c.** A restart took 4.9 s, and the late tenant's group then kept changing hands. The client's
+  datagrams were not traced.
