@@ -17,8 +17,6 @@ const (
 	linkName = "origin.link"
 
 	identityFormat = "%016x %016x\n"
-	// fileTimeStep is the coarsest step in which a file system that records births keeps times.
-	fileTimeStep = 2 * time.Second
 )
 
 // IsCopy reports whether the directory, or its log, has been copied since MarkOriginal. It reports false if it cannot tell.
@@ -45,7 +43,7 @@ func (d *Disk) noteUnmarkedCopy() {
 	if err != nil || d.recordedOrigin() != "" {
 		return
 	}
-	if born := time.Unix(0, int64(birthNanos(d.path(logName)))); born.Sub(info.ModTime()) > fileTimeStep {
+	if born := time.Unix(0, int64(birthNanos(d.path(logName)))); info.ModTime().Before(born) {
 		d.recordOrigin(fmt.Sprintf(identityFormat, 0, 0))
 	}
 }

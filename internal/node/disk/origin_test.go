@@ -67,7 +67,8 @@ func TestLogThatItsOwnMemberReplacesIsNoCopy(t *testing.T) {
 
 func TestCopyOfAnEarlierReleasesDirectoryIsSeenIfItKeepsItsTimes(t *testing.T) {
 	dir := plant(t, t.TempDir(), fileOf(earlierWrites...))
-	if birthNanos(filepath.Join(dir, logName)) == 0 {
+	born := time.Unix(0, int64(birthNanos(filepath.Join(dir, logName))))
+	if born.UnixNano() == 0 {
 		t.Skip("the file system records no births")
 	}
 	d := open(t, dir, ending)
@@ -75,7 +76,7 @@ func TestCopyOfAnEarlierReleasesDirectoryIsSeenIfItKeepsItsTimes(t *testing.T) {
 		t.Fatal("the original counts as a copy")
 	}
 	must(t, d.Close())
-	must(t, os.Chtimes(d.path(logName), time.Time{}, time.Now().Add(-time.Minute))) // As `cp -a` does.
+	must(t, os.Chtimes(d.path(logName), time.Time{}, born.Add(-10*time.Millisecond))) // As a prompt `cp -a` does.
 	d = open(t, dir, ending)
 	must(t, os.Chtimes(d.path(logName), time.Time{}, time.Now())) // As the member's first write does.
 	d = restart(t, d, ending)
