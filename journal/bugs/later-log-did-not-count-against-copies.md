@@ -12,5 +12,7 @@ operator's tools found the second case too (DA4).
   had a leader. No member fetches a log while copies are in doubt.
 - **Cost.** None in a store of four, since three copies of a stopped store hold each committed entry. For six, see
   [lagging copies](lagging-copies-stopped-a-move.md).
+- **Attacked.** While one of two copies was down, the other was no longer in doubt, and fetched the log (EA1). A copy for
+  which nobody has vouched now fetches one only beside a majority that could restart. The test covers that.
 - **Tests.** `TestNoServerVouchesForCopiesThatAMembersLogShowsToBeOld`, and the rules `commits` and `keeps_log` in
   `spec/copies.pml`.

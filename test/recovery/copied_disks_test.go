@@ -251,9 +251,11 @@ func TestNoServerVouchesForCopiesThatAMembersLogShowsToBeOld(t *testing.T) {
 		if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
 			t.Fatalf("tenant 1 had %d, and then %s", before, got)
 		}
+		r.Prints("status", "data directory is a copy")
+		members[1].Kill() // Nor may one take it while the other is away.
+		time.Sleep(8 * time.Second)
 	}
-	r.Prints("status", "data directory is a copy")
-	r.Restart(members[3], r.Servers()[2])
+	r.Restart(members[1], members[3], r.Servers()[2])
 	r.GetsAbove(before)
 }
 

@@ -71,18 +71,27 @@ func (r *Replica) startsOnCopy() bool {
 
 func (r *Replica) hasUnvouchedCopy() bool { return r.startsOnCopy() && !r.copiesAreVouchedFor() }
 
+func (r *Replica) bringsDisk(p *peers.Peer) bool {
+	return r.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis
+}
+
+// keepsCopy reports whether this member must fetch no later log, since its copy would pass for that late at its next start.
+// It may once a restart can go ahead all the same.
+func (r *Replica) keepsCopy() bool {
+	return r.hasUnvouchedCopy() && (r.peers.Count(r.bringsDisk) < r.peers.Majority() || len(r.copiesInDoubt()) > 0)
+}
+
 // copiesInDoubt returns the members whose copies a restart must wait on.
 func (r *Replica) copiesInDoubt() (copies []ids.Address) {
 	if r.Serving() || r.copiesAreVouchedFor() {
 		return nil
 	}
-	present := func(p *peers.Peer) bool { return r.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis }
 	for _, p := range r.peers.Members {
-		if present(p) && p.Heartbeat.CopiedDisk {
+		if r.bringsDisk(p) && p.Heartbeat.CopiedDisk {
 			copies = append(copies, p.Address)
 		}
 	}
-	if len(copies) < 2 || r.peers.Count(present)-len(copies)+1 >= r.peers.Majority() {
+	if len(copies) < 2 || r.peers.Count(r.bringsDisk)-len(copies)+1 >= r.peers.Majority() {
 		return nil
 	}
 	// A store can commit without a few members. Their copies lag for that reason alone, if the marks vouch for a later one.

@@ -67,7 +67,7 @@ func (r *Replica) tickRestart() {
 		r.log.SetHard(&pb.HardState{Term: r.log.Hard().Term, Vote: r.log.Hard().Vote, Commit: &commit})
 		r.log.Store(raftlog.Write{HardState: r.log.Hard()})
 		r.startRaft()
-	case r.restarting() && len(r.copiesInDoubt()) == 0: // At its next start, an old copy would pass for as late as the log that it took.
+	case r.restarting() && !r.keepsCopy():
 		r.askForLaterLog()
 	}
 }
