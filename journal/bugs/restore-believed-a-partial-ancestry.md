@@ -8,4 +8,8 @@ Date: 2027-01-09. Found by an independent test of the operator's tools (DA1).
   a majority gives none, and the command then believed the status.
 - **Fix.** The status says it too, as `store.founder_unknown`. Only a cluster that still runs 0.2.0 is asked for a backup.
 - **Cost.** None.
+- **Attacked.** A further restore, at version 4, took the first ancestor on record for the founder, so the ancestry
+  looked complete again (EA3). The catalog and its backups now record that the line is longer. Such a cluster, and all
+  that descend from it, cost an unrelated restore an `--overrule` if they have its old addresses.
+  `TestLaterRestoreLeavesAClustersOriginUnknown`.
 - **Test.** `TestRestoreIsRefusedBesideAMinorityOfAnUpgradedClusterOfUnknownOrigin`.

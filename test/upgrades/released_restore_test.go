@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/test/rig"
@@ -59,5 +60,18 @@ func TestRestoreIsRefusedBesideAMinorityOfAnUpgradedClusterOfUnknownOrigin(t *te
 	restoreInPlace(live)
 	live.Roll(rig.Binary, func() {})
 	rig.KillAll(live.Members()[2:]) // The rest give no backup.
+	rig.Rejects(t, rig.StartCluster(t, cluster.Config{}), "restore "+first+" --old-cluster-stopped --advanced-to none --dry-run", "of unknown origin")
+}
+
+func TestLaterRestoreLeavesAClustersOriginUnknown(t *testing.T) {
+	rig.LongTest(t)
+	released, _ := rig.BuildRelease(t, releaseWithoutAncestry)
+	live := rig.StartBare(t, cluster.Config{Binary: released})
+	first := live.TakeBackup()
+	restoreInPlace(live)
+	restoreInPlace(live)
+	live.Roll(rig.Binary, func() {})
+	restoreInPlace(live)
+	live.ExpectVersion(version.Newest)
 	rig.Rejects(t, rig.StartCluster(t, cluster.Config{}), "restore "+first+" --old-cluster-stopped --advanced-to none --dry-run", "of unknown origin")
 }

@@ -39,8 +39,9 @@ type Backup struct {
 	FormerMembers []ids.Address `cbor:"15,keyasint,omitempty"`
 	// Predecessors are those of Ledger too.
 	Predecessors []Predecessor `cbor:"80,keyasint,omitempty" since:"3"`
-	// Founder is that of Ledger too.
-	Founder ids.ClusterID `cbor:"110,keyasint,omitempty" since:"4"`
+	// Founder and LineIsLonger are those of Ledger too.
+	Founder      ids.ClusterID `cbor:"110,keyasint,omitempty" since:"4"`
+	LineIsLonger bool          `cbor:"119,keyasint,omitempty" since:"4"`
 	// Version is the old cluster's. A cluster at an earlier version would skip the fields that it does not know.
 	Version version.Cluster `cbor:"40,keyasint,omitempty"`
 
@@ -74,6 +75,7 @@ type Backup struct {
 // No entry has term zero. The file's digest takes the revision's place, so that a drill of another file is no repeat.
 func (b *Backup) Detach(digest uint64) {
 	b.Peers, b.FormerMembers, b.Predecessors, b.Founder, b.Term, b.Revision = nil, nil, nil, 0, 0, ids.Revision(digest)
+	b.LineIsLonger = false
 	b.Servers, b.Groups = nil, slices.Clone(b.Groups) // Members call the servers that they have records of.
 	for i := range b.Groups {
 		b.Groups[i].Members = nil
@@ -113,7 +115,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
 	}
-	b.Lineage = c.Trail.Lineage.frozen()
+	b.Lineage, b.LineIsLonger = c.Trail.Lineage.frozen(), c.LineIsLonger
 	index := map[ids.Address]uint16{}
 	for i, s := range c.ServersWhere(nil) {
 		index[s.Address] = uint16(i)

@@ -66,6 +66,8 @@ type Ledger struct {
 	RestoredUntil stamp.Timestamp `cbor:"111,keyasint,omitempty" since:"4"`
 	// Founder is the first cluster of the line of restores that led to this one. It is zero if there is no such line, as in a drill.
 	Founder ids.ClusterID `cbor:"110,keyasint,omitempty" since:"4"`
+	// LineIsLonger says that Founder is only the first on record. A restore below version 4 may have forgotten earlier ones.
+	LineIsLonger bool `cbor:"119,keyasint,omitempty" since:"4"`
 
 	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
 	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`

@@ -54,10 +54,19 @@ func (b *Backup) HasTenantsOf(other *Backup) Containment {
 	if b.Ancestry().HasAny(other.Ancestry()...) {
 		return Contained
 	}
-	if b.Founder != 0 || b.RestoredFrom.Replaced() == 0 {
-		return Lacking
+	if b.founderUnknown() {
+		return Undecided
 	}
-	return Undecided
+	return Lacking
+}
+
+// FounderUnknown reports whether the cluster may have ancestors that its Ancestry lacks.
+func (c *Catalog) FounderUnknown() bool {
+	return c.LineIsLonger || c.Founder == 0 && c.RestoredFrom.Replaced() != 0
+}
+
+func (b *Backup) founderUnknown() bool {
+	return b.LineIsLonger || b.Founder == 0 && b.RestoredFrom.Replaced() != 0
 }
 
 // Replaced returns the members that a restore of b replaces: its cluster's, and the latest of those which that had replaced in
@@ -85,6 +94,6 @@ func (c *Catalog) notePredecessors(op Operation) {
 		}
 	}
 	if c.Version >= version.Founders && c.RestoredFrom.Replaced() != 0 {
-		c.Founder = cmp.Or(b.Founder, b.RestoredFrom.Replaced(), b.Cluster)
+		c.Founder, c.LineIsLonger = cmp.Or(b.Founder, b.RestoredFrom.Replaced(), b.Cluster), b.founderUnknown()
 	}
 }
