@@ -9,7 +9,8 @@ Date: 2027-01-09. Found by an independent reading of the simulator's judges.
   says how, and which are still wider than the promise. **Open** in that part.
 - **A false alarm, too.** One entry can end several transfers, and a lead then passes along all of them, as the
   guarantees say. The judge followed it for one step, and so failed four of about 16,000 fresh seeds, such as 8100002415
-  and 8100013109 at 2732d27b. It now follows the whole chain.
+  and 8100013109 at 2732d27b. It now follows the whole chain. A second reader found that sound, with one slack: a move
+  that has just been called off counts as a step too.
 - **Cost.** None to the product.
 - **Test.** `TestPromisesHoldThoughOneMemberVotesFromMemory` now catches the planted bug "the record of a diskless member
   never names its savers". The other narrowings have no planted bug of their own.

@@ -100,5 +100,6 @@ Four of about 34,000 fresh seeds failed at 71f82ba8. None gave a wrong answer.
 - 7100030188 and 7100032083 [miss the 10 s](../bugs/seeds-that-miss.md).
 - 7100032051 jumped 11 ms further than it may, because [servers' votes ran ahead](../bugs/servers-votes-ran-ahead.md).
 - 7100032378 jumped 56 ms further than the judge allows, in a group that was 4.3 s ahead already. So did
-  8100033331 at 40dfc5fd, by 18 ms. The judge is probably too strict there, since it counts only the values that clients
-  have received, and a group that is ahead also counts on for requests that get no answer. That is not traced.
+  8100033331 at 40dfc5fd, by 18 ms, and 8100045897 at 258dcd6a, by 138 ms. In those two the group was ahead, and its
+  primary had just registered anew because too few members remembered it. The judge is probably too strict there. It
+  counts only the values that clients have received, but a group also counts on for requests that get no answer.
