@@ -137,7 +137,7 @@ These seeds miss at 2732d27b. Each was traced through the late client's datagram
 
 Seed 8100015972 [is fixed](stalls-hid-lost-raises.md).
 
-Three more missed on later builds, and are **open**:
+Five more were found on later builds. Each misses at 2732d27b too, so no later fix has caused it. They are **open**:
 
 - **8100037260, at 3e9432c6,** is D241. A blackout caught an entry that began to add a member, while a failed disk was on
   record. Such an entry drops the record's savers, so three members of four waited for the fourth.
@@ -145,3 +145,10 @@ Three more missed on later builds, and are **open**:
   seems, claim. A new client dialled nobody at first, since that standby answered. Its call had waited 4 s.
 - **8100028060, at 9fae1e4c.** A restart took 4.9 s, and the late tenant's group then kept changing hands. The client's
   datagrams were not traced.
+- **8100041250, at 2e306af0.** A restart took 5.8 s, and gave the group back to a primary that no client could reach. The
+  group was sealed for a claim 4 s later. The standby may have been in its 3 s wait for congestion, which is not confirmed.
+- **8100057138, at 061707fe,** is most likely the judge's fault. Three disks were old or empty, and the fourth had been cut
+  off. Two servers remembered the lost entries, so the store waited, as is documented. The judge did not excuse that wait.
+
+Seed 8100050058 failed the judge of the diskless record. The leader was lost just after slow saves had given two members a
+patience of 1 s, and the first election failed. So the record was not changed within the 2 s of D241. No call was late by then.
