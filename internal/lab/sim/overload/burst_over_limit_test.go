@@ -12,20 +12,47 @@ import (
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
+// limitedTenant is one that a scenario's own load does not ask for.
+const limitedTenant = 100
+
+func createLimited(s scene.Scenario, values uint32) {
+	s.Perform(scene.Create(limitedTenant))
+	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{limitedTenant}, Rates: catalog.Rates{Values: values}})
+}
+
 // The client asks for its whole backlog in one request. Each debt makes a larger backlog, and so a longer debt.
 func TestBurstOverALimitDoesNotStopItsTenantForLong(t *testing.T) {
 	if knownbug.Expect(t, `the tenant got nothing for 10 s`) {
 		return
 	}
 	s := scene.NewScenario(t)
-	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{1}, Rates: catalog.Rates{Values: 100}})
+	createLimited(s, 100)
 	served := s.Now()
 	for end := s.Now() + 40*time.Second; s.Now() < end; s.Run(2500 * sim.Us) {
-		s.Clients[0].Call(1, 1, sim.RecoveryLimit).Then = func(call *sim.Call) {
+		s.Clients[0].Call(limitedTenant, 1, sim.RecoveryLimit).Then = func(call *sim.Call) {
 			if call.Outcome == history.Issued {
 				served = s.Now()
 			}
 		}
 		s.Expect(s.Now()-served < sim.RecoveryLimit, "the tenant got nothing for 10 s")
 	}
+}
+
+// The tenant has saved enough for one such call. Its client repeats the parked request, and the primary serves both.
+func TestLimitedTenantPaysOnceForACallThatIsRepeatedWhileItIsParked(t *testing.T) {
+	if knownbug.Expect(t, `the tenant is still in debt`) {
+		return
+	}
+	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
+	createLimited(s, 500)
+	s.Run(22 * time.Second)
+	s.Get(s.Clients[0], limitedTenant)
+	scene.Each(s.Members, (*sim.Machine).Pause)
+	large := s.Clients[0].Call(limitedTenant, 10_000, sim.RecoveryLimit)
+	s.Run(700 * sim.Milli)
+	scene.Each(s.Members, (*sim.Machine).Resume)
+	s.Until("the large call ends", func() bool { return large.Ended })
+	small := s.Clients[0].Call(limitedTenant, 1, sim.NoTimeout)
+	s.Run(sim.RecoveryLimit)
+	s.Expect(small.Ended, "the tenant is still in debt")
 }
