@@ -687,6 +687,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A resumed agent takes values for calls that have timed out](bugs/paused-agent-served-abandoned-frames.md) (**open**)
 - [The refusal of a repeated datagram overtook a limited tenant's values](bugs/refusal-overtook-its-values.md)
 - [A quiet caller needs two round trips](bugs/quiet-caller-needs-two-round-trips.md) (**open**)
+- [A limited tenant pays twice for a slow call](bugs/slow-call-paid-twice.md) (**open**)
 - [A limited tenant paid for every repeat whose reply was lost](bugs/limit-paid-for-lost-replies.md)
 - [One hasty caller ended a tenant's proofs of its path for good](bugs/one-hasty-caller.md)
 

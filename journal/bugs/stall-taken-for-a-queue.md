@@ -81,5 +81,9 @@ episode, with seeds 31 and 32, Go clients waited 11.8 and 8.0 s before, and 3.2 
   Test: `TestQuietClientsAreServedThoughHalfOfTheirPacketsAreLostAndStreamsAreLate`.
   The simulator shows nothing of what is left. Its longest waits were 5.2 s under 27 more seeds, 5.3 s with streams
   blocked (17 seeds), and 6.9 s with 1,000 clients that call every 2 s (9 seeds).
+  **A later search could not reproduce P272 at all,** so it has no test that is expected to fail. The longest wait was
+  5.8 s in twelve simulated runs, some with jitter, moves, or streams up to 30 s late. It was 5.7 s for 150 real clients
+  behind lossy proxies, with and without TLS, and 6.5 s in four runs of the episode under TLS. The fix above may have
+  ended it, but the one late run was never traced.
 - **A stall in an outage** is still taken for a queue, since nobody serves. If UDP was then blocked, the search took a step
   in 2.5 s. It now has its usual pace once servers have been silent for 3 s.
