@@ -9,5 +9,6 @@ Date: 2027-01-09. Found by an independent test of the clients (DB5). **Open.**
 - **What is left to try.** Send the check beside the request, which would add a crowd's checks to every outage. Spare a
   hurried relayed call the proof, which would let it [pay for lost replies](limit-paid-for-lost-replies.md) again.
   Neither has been tried.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestQuietCallWithoutUDPProvesNoPathIfItsCallerCannotWaitTwoRoundTrips` is expected to fail. No test shows
   the check's round trip.

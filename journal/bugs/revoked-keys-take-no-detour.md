@@ -8,5 +8,6 @@ Date: 2027-01-09. Found by an independent test of real processes, also in 0.2.0.
   only on direct links.
 - **Why it is not fixed.** The one member that it hears may be a thief, who could make up any list that it passed on. A fix
   needs lists that are signed and shown to be fresh, or a TLS link that is relayed. Either is a new protocol.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestStartingMemberTakesPartThoughItReachesItsMajorityOnlyByADetour` is expected to fail. It must not be mended
   by believing one member: a fix would also give the keyring the relayed list.

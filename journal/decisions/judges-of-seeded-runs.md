@@ -99,7 +99,17 @@ Four of about 34,000 fresh seeds failed at 71f82ba8. None gave a wrong answer.
 
 - 7100030188 and 7100032083 [miss the 10 s](../bugs/seeds-that-miss.md).
 - 7100032051 jumped 11 ms further than it may, because [servers' votes ran ahead](../bugs/servers-votes-ran-ahead.md).
-- 7100032378 jumped 56 ms further than the judge allows, in a group that was 4.3 s ahead already. So did
-  8100033331 at 40dfc5fd, by 18 ms, and 8100045897 at 258dcd6a, by 138 ms. In those two the group was ahead, and its
-  primary had just registered anew because too few members remembered it. The judge is probably too strict there. It
-  counts only the values that clients have received, but a group also counts on for requests that get no answer.
+- 7100032378 jumped 56 ms further than the judge allows, in a group that was 4.3 s ahead already.
+
+Later seeds, which replay at 061707fe:
+
+- **8100033331 and 8100056284 were false alarms.** The judge dropped its records of the servers at an init. It then took
+  every serving member to have seen each server register, though one had joined later and was not yet vouched for (J53).
+  It now keeps those records. Our first guess was wrong: that the groups had counted on for unanswered requests.
+- **8100045897 jumps 138 ms too far,** in a group that was 1.6 s ahead. The store carried the running ceiling, since too
+  few members said what the server took. The judge counted three that knew. One of them had restarted, and another had
+  been cut off until 42 ms before the dismissal began. The fourth member was being restored again and again. That looks
+  like J53, but which member did not count was not traced. The seed still fails.
+- **8100050058 leaves the record of a diskless member out of date for 2.8 s.** The leader was among the lost minority, and
+  the election took 2.2 s, with 100 ms added to each sync and up to 25 ms to each message. So D241's window is longer
+  than 2 s there. The judge keeps its limit, and the seed still fails.

@@ -21,7 +21,7 @@ const newPrimaryFor = time.Second
 
 // startJudgingTime begins to hold the run to promise 11.
 func (r *SeededRun) startJudgingTime() {
-	r.Judge.late = map[time.Duration][]*Machine{}
+	r.Judge.late, r.steps.servers = map[time.Duration][]*Machine{}, map[ids.Incarnation]*serverRecord{}
 	r.onChange = func(c *catalog.Catalog) {
 		r.noteOffsets(c, r.steps.era)
 		r.judgeSteps(c)

@@ -111,7 +111,7 @@ func (r *SeededRun) judgeSteps(c *catalog.Catalog) {
 			r.judgeStep(c, g)
 		}
 	} else {
-		s.groups, s.servers = map[ids.GroupID]*groupRecord{}, map[ids.Incarnation]*serverRecord{}
+		s.groups = map[ids.GroupID]*groupRecord{}
 	}
 	for _, server := range c.Servers {
 		if s.servers[server.Incarnation] == nil {
