@@ -68,3 +68,24 @@ The first two commands again, in the same way. These fixes added no cost that sh
 | the same, p99 | 2.0, 1.8, 1.6 | 1.6, 1.7, 1.6 |
 | through an agent, median ms | 2.0, 1.9, 1.9 | 2.0, 2.1, 2.1 |
 | the same, p99 | 5.1, 4.4, 4.8 | 4.9, 4.8, 5.3 |
+
+## With the last fixes of 0.3.0
+
+The first two commands again, in the same way, on a host that was busy at times.
+
+| | e7d5cee1 | 061707fe |
+|---|---|---|
+| a call, median ms | 0.76, 12.7, 1.5 | 3.4, 1.6, 0.73 |
+| the same, p99 | 1.9, 330, 10 | 138, 11, 1.7 |
+| through an agent, median ms | 1.9, 2.0, 1.8 | 32, 33, 2.2 |
+| the same, p99 | 4.7, 7.2, 4.4 | 66, 59, 5.7 |
+
+In its two slow runs the agent needed 17 µs for a call, and direct calls were slow at both commits around them. The busy
+host is the likely cause, but that is not proved. So the agent alone was timed ten more times at each commit. No such run
+came again. **Its median is 0.5 ms above 0.2.0's,** and 0.05 to 0.3 ms in the three quietest pairs.
+
+| least, median, most | e7d5cee1 | 061707fe |
+|---|---|---|
+| through an agent, median ms | 1.9, 2.2, 2.4 | 1.9, 2.7, 3.2 |
+| the same, p99 | 4.5, 5.7, 6.4 | 4.6, 7.1, 10.0 |
+| the agent's CPU for a call, µs | 13.7, 14.1, 14.5 | 13.9, 14.5, 15.6 |
