@@ -378,6 +378,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member's room ignored the tenants that a small command had made](bugs/room-ignored-a-large-init.md)
 - [A passing I/O error cost a member its room for good](bugs/passing-error-cost-the-room.md)
 - [A member that reaches no server gives no bounds](bugs/bounds-at-a-member-without-servers.md) (**open**)
+- [A replacement that has timed out shrinks the store later](bugs/half-done-replacement-shrinks.md) (**open**)
 - [Under TLS, a member that restarts beside a cut link stops a bare majority](bugs/revoked-keys-take-no-detour.md) (**open**)
 - [One clock that was under a second slow held every timestamp back](bugs/slightly-slow-clock.md)
 - [Seeded runs judged less than was promised](bugs/weak-judges.md)
