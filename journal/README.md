@@ -463,6 +463,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A copy that was made under 0.2.0 passed for an original](bugs/copies-from-before-an-upgrade.md) (**limit** in part)
 - [A refused restore took effect after its members were paused](bugs/restore-outlived-its-deadline.md)
 - [A restore passed over a cluster that had forgotten its ancestors](bugs/restore-believed-a-partial-ancestry.md)
+- [A zone that was moved by copying could not stand in for one that failed](bugs/moved-zone-completed-no-majority.md) (**open**)
 - [Directories that were moved after a rollback still counted as copies](bugs/origin-outlived-a-rollback.md) (**open**)
 - [One silent machine kept a restore from seeing the old cluster](bugs/silent-member-hid-the-old-cluster.md)
 

@@ -274,3 +274,40 @@ func TestMovedStoreNeedsNoOperatorThoughTwoOfItsFourRunningMembersLag(t *testing
 		t.Errorf("tenant 1 had %d, and then %d", before, after)
 	}
 }
+
+// twoMovedAndTwoLost leaves a store of six with two members that have never stopped, and two that start on true copies.
+func twoMovedAndTwoLost(t *testing.T) (_ *rig.Rig, before uint64) {
+	r := rig.StartBare(t, cluster.Config{Members: 6})
+	moved := r.Members()[:2]
+	r.AwaitMemories() // By then every member has saved the groups.
+	rig.KillAll(moved)
+	copyDirectories(r, moved)()
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	before = r.Get(1)
+	rig.KillAll(r.Members()[2:4])
+	for _, p := range moved {
+		r.Must(p.Start())
+	}
+	return r, before
+}
+
+func TestMovedMembersCompleteAMajorityBesideTwoThatNeverStopped(t *testing.T) {
+	if knownbug.ExpectSlow(t, `the store waits on its copies`) {
+		return
+	}
+	r, _ := twoMovedAndTwoLost(t)
+	if _, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err != nil {
+		rig.AwaitLog(t, r.Members()[0], "are copies")
+		t.Fatalf("the store waits on its copies: %v", err)
+	}
+}
+
+func TestOperatorCanVouchForMovedMembersBesideTwoThatNeverStopped(t *testing.T) {
+	rig.LongTest(t)
+	r, before := twoMovedAndTwoLost(t)
+	for _, p := range r.Members()[:2] {
+		rig.AwaitLog(t, p, "are copies")
+	}
+	r.Operate("member overrule %s", r.Members()[0].Address)
+	r.GetsAbove(before)
+}

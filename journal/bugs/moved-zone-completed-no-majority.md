@@ -1,0 +1,14 @@
+# A zone that was moved by copying could not stand in for one that failed
+
+Date: 2027-01-09. Found by an independent test of the fixes to the store (EC1). It is open.
+
+- **How it showed.** Two of six members were stopped and copied while the store ran. Two others died, and the moved ones
+  started. Nobody was served. Release 0.2.0, which cannot tell copies, serves in 3.6 s.
+- **Cause.** The store had committed entries after the copies were made, so [no mark vouches for
+  them](marks-beside-a-later-log.md), and marks vouch for no original.
+- **Not taken.** To take most servers' word for the two members that never stopped. Those may all have been cut off
+  while the other four confirmed an advance, and the copies may be old.
+- **Left to try.** To take the word of all of those members' servers. That would serve in this case, though not with a
+  server down. It needs a model first.
+- **Tests.** `TestMovedMembersCompleteAMajorityBesideTwoThatNeverStopped` is expected to fail.
+  `TestOperatorCanVouchForMovedMembersBesideTwoThatNeverStopped` shows the remedy.
