@@ -198,6 +198,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Independent checks, build by build](decisions/audit.md) †
 - [The promises, checked from outside](decisions/outside-check.md) †
 - [What the outside check excuses, and what CI leaves out](decisions/strict-judges.md)
+- [Leads that 0.3.0 leaves untried](decisions/leads-left.md)
 
 ### The code and its tests
 

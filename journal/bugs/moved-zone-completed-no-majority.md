@@ -10,5 +10,6 @@ Date: 2027-01-09. Found by an independent test of the fixes to the store (EC1). 
   while the other four confirmed an advance, and the copies may be old.
 - **Left to try.** To take the word of all of those members' servers. That would serve in this case, though not with a
   server down. It needs a model first.
+- **Cost.** None, since no fix is in this build.
 - **Tests.** `TestMovedMembersCompleteAMajorityBesideTwoThatNeverStopped` is expected to fail.
   `TestOperatorCanVouchForMovedMembersBesideTwoThatNeverStopped` shows the remedy.

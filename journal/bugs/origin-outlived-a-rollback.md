@@ -7,4 +7,5 @@ Date: 2027-01-09. Found by an independent test of the fixes to the operator's to
 - **Cause.** Release 0.2.0 neither renews nor removes `origin`.
 - **Fix.** None was tried. A member would have to tell a copy that 0.2.0 has served from, from an old one that it has
   only opened, and a mistake there loses commands.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestDirectoriesThatWereMovedAfterARollbackCountAsOriginals` is expected to fail.

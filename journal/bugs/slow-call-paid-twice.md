@@ -10,4 +10,5 @@ before them has it too. **Open.**
   served and charged too. Both replies leave, so nothing is refunded. For the first call, this cause is only inferred.
 - **What is left to try.** Let a repeat name the request that it repeats, which changes the protocol. Or repeat no
   large request that is known to be parked, which delays a call whose reply is lost. Neither has been tried.
+- **Cost.** None, since no fix is in this build.
 - **Test.** `TestLimitedTenantPaysOnceForACallThatIsRepeatedWhileItIsParked` is expected to fail.
