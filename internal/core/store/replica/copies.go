@@ -87,7 +87,8 @@ func (r *Replica) copiesInDoubt() (copies []ids.Address) {
 		return nil
 	}
 	for _, p := range r.peers.Members {
-		if r.bringsDisk(p) && p.Heartbeat.CopiedDisk {
+		outdated := p.Heartbeat.MarkedCopy && p.Heartbeat.Last.Before(r.hearsay.disk.latest) // Its member has yet to hear that.
+		if r.bringsDisk(p) && (p.Heartbeat.CopiedDisk || outdated) {
 			copies = append(copies, p.Address)
 		}
 	}
