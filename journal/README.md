@@ -461,6 +461,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Later marks still vouched for old copies](bugs/marks-beside-a-later-log.md)
 - [Servers vouched for copies that a member's log showed to be old](bugs/later-log-did-not-count-against-copies.md)
 - [True copies of a stopped store waited, if two of them lagged](bugs/lagging-copies-stopped-a-move.md)
+- [An empty member ended the wait on old copies](bugs/empty-member-outran-the-doubt.md)
+- [Tests starved their stores on a slow host](bugs/tests-starved-on-a-slow-host.md)
 - [A copy that was made under 0.2.0 passed for an original](bugs/copies-from-before-an-upgrade.md) (**limit** in part)
 - [A refused restore took effect after its members were paused](bugs/restore-outlived-its-deadline.md)
 - [A restore passed over a cluster that had forgotten its ancestors](bugs/restore-believed-a-partial-ancestry.md)

@@ -13,3 +13,6 @@ Date: 2027-01-09. Found by an independent test of the fixes to the store (EC1). 
 - **Cost.** None, since no fix is in this build.
 - **Tests.** `TestMovedMembersCompleteAMajorityBesideTwoThatNeverStopped` is expected to fail.
   `TestOperatorCanVouchForMovedMembersBesideTwoThatNeverStopped` shows the remedy.
+
+A second test found the same wait where the two members are moved during an upgrade from 0.2.0 (FA2). That case was served
+at 2732d27b. It probably comes of telling 0.2.0's copies from originals, which stays, since it stops a step back.
