@@ -113,3 +113,7 @@ Later seeds, which replay at 061707fe:
 - **8100050058 leaves the record of a diskless member out of date for 2.8 s.** The leader was among the lost minority, and
   the election took 2.2 s, with 100 ms added to each sync and up to 25 ms to each message. So D241's window is longer
   than 2 s there. The judge keeps its limit, and the seed still fails.
+
+In all, the 76,000 seeds from 8100000000 ran on successive commits from 2732d27b to fc5ee8fe. None gave a duplicate or a
+step back. Ten missed the 10 s, nine failed the judge of jumps, one lagged by 1.001 s, and one left that record out of date.
+8100069191, 8100073057 and 8100074624 are not traced.

@@ -999,3 +999,12 @@ Commit b9157dd6 ran every episode, but **in only one shape,** `4+tls`, with rele
 answers and 19,169 confirmed commands. 163 runs held, seven of them once repeated for lack of CPU. Four broke, as with
 seed 59: `old-membership-unseen` (R5, the only duplicates), `strict-restart` (M66), `clock-wrong-source` (K69) and
 `thin-link` (O270). [The stricter judge](strict-judges.md) broke no further run.
+
+## The check with seed 67
+
+Date: 2027-01-09
+
+Commit 17b67053 began the whole check, on a host that took up to a fifth of the CPU. **It was stopped after 362 of its 503
+runs,** in 111 episodes. 50 runs were invalid, and were not repeated. 8 valid ones broke a promise, though none of order:
+`strict-restart` (4, M66), `clock-wrong-source` (3, K69), `clock-one-wrong` (4d and 16) and `mixture-wild` (4e, 10.5 s).
+The last two are not traced. Nor is an invalid run of `replace-returns`, which broke 9, 10 and 62 as with seed 59.
