@@ -1005,6 +1005,16 @@ seed 59: `old-membership-unseen` (R5, the only duplicates), `strict-restart` (M6
 Date: 2027-01-09
 
 Commit 17b67053 began the whole check, on a host that took up to a fifth of the CPU. **It was stopped after 362 of its 503
-runs,** in 111 episodes. 50 runs were invalid, and were not repeated. 8 valid ones broke a promise, though none of order:
-`strict-restart` (4, M66), `clock-wrong-source` (3, K69), `clock-one-wrong` (4d and 16) and `mixture-wild` (4e, 10.5 s).
-The last two are not traced. Nor is an invalid run of `replace-returns`, which broke 9, 10 and 62 as with seed 59.
+runs,** in 111 episodes. 50 runs were invalid, and were not repeated. Eight valid ones broke a promise.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership-unseen` | 4, 6+tls | 1, 2 and what follows | R5. No other run had a duplicate or a step back. |
+| `strict-restart` | 4 | 4: to 16 s | M66. |
+| `clock-wrong-source` | 6+tls+lease | 3 | K69. |
+| `clock-one-wrong` | 6 | 4d: two calls, to 12.7 s | As with seed 59, a caller with timeouts of 3 s (C77). |
+| `mixture-wild` | 6 | 4e: 10.5 s | Not traced. |
+| `ahead-slow-link` | 4 | 122, 126 | Not traced. |
+| `follow-clients` | 6+tls | 127 | Not traced. |
+
+An invalid run of `replace-returns` broke 9, 10 and 62, as with seed 59. That is not traced either.
