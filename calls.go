@@ -149,6 +149,7 @@ func (c *Client) findMembersIfUnchecked(tenant ids.TenantID, awaitsMembers bool)
 func (c *Client) mayReturn(w *waiter) bool {
 	switch w.call.Err {
 	case nil:
+		//plant:milestone-not-kept drop term2
 		return c.keepTo(w.call.Cluster) && (w.known || c.accept(w))
 	case ErrUnknownTenant: // It shows the cluster as well as a value does, and may be all that an agent's probe ever gets.
 		return c.keepTo(w.call.Cluster)
@@ -219,8 +220,12 @@ func patienceOf(ctx context.Context) time.Duration {
 func (c *Client) cancel(w *waiter) (waiting bool, refused wire.Reason) {
 	now := c.beginEvent()
 	waiting, refused = c.core.Cancel(&w.call.Call)
+	if waiting {
+		c.noteIfSlow(now, &w.call.Call, true)
+	}
 	c.endEvent(now)
 	if !waiting { // The call finished first. Its wake-up must not be left for the waiter's next user.
+		//plant:leftover-wake-up instead select { case $: default: }
 		<-w.done
 	}
 	return waiting, refused

@@ -350,3 +350,11 @@ func TestUnservedClientKeepsTheMilestoneOfAMemberThatIsThenRevoked(t *testing.T)
 		t.Error("the client has forgotten the milestone")
 	}
 }
+
+func TestAZoneIsReadAsAServerReadsIt(t *testing.T) {
+	var chosen settings
+	WithZone("\"east\" # rack 4\r")(&chosen)
+	if chosen.core.Zone != "east" {
+		t.Errorf("the zone is %q", chosen.core.Zone)
+	}
+}

@@ -39,7 +39,8 @@ func hasValues(call *async.Call) bool { return call.Err == nil && call.Tenant !=
 func (c *Client) noteReturned(call *async.Call, revocations uint64) {
 	if hasValues(call) {
 		last := call.First + stamp.Timestamp(call.Count-1)
-		c.marks.Put(call.Tenant, call.Mark, highwater.Mark{Value: last, Revocations: revocations})
+		//plant:age-from-reply arg3.Asked = clock.Now()
+		c.marks.Put(call.Tenant, call.Mark, highwater.Mark{Value: last, Asked: call.Asked, Revocations: revocations})
 	}
 }
 

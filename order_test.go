@@ -20,6 +20,11 @@ import (
 // dialCounter returns a client of a cluster that issues every tenant's values from one counter, which starts at a million.
 // Its answers overtake each other.
 func dialCounter(ctx context.Context, t *testing.T) (*Client, *atomic.Uint64) {
+	return dialAnswering(ctx, t, func(first stamp.Timestamp) { time.Sleep(time.Duration(first%3) * time.Millisecond) })
+}
+
+// dialAnswering is like dialCounter, but its server calls hold between taking values and sending them.
+func dialAnswering(ctx context.Context, t *testing.T, hold func(first stamp.Timestamp)) (*Client, *atomic.Uint64) {
 	member, server := assert.Must(net.ListenPacket("udp", "127.0.0.1:0")), assert.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 	last := new(atomic.Uint64)
 	last.Store(1e6)
@@ -35,7 +40,7 @@ func dialCounter(ctx context.Context, t *testing.T) (*Client, *atomic.Uint64) {
 			return wire.Reply{Verdict: wire.Redirected}
 		}
 		first := last.Add(uint64(r.Count)) - uint64(r.Count) + 1
-		time.Sleep(time.Duration(first%3) * time.Millisecond)
+		hold(stamp.Timestamp(first))
 		return wire.Reply{Verdict: wire.Issued, First: stamp.Timestamp(first)}
 	})
 	c := assert.Must(Dial(ctx, []string{member.LocalAddr().String()}))

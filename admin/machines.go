@@ -49,7 +49,9 @@ func (c *Client) RemoveMembers(ctx context.Context, options MemberOptions, addre
 // ReplaceMember swaps a member, running or dead, for a newcomer that was started as for AddMembers. Afterwards stop the old
 // one, and destroy its disk.
 func (c *Client) ReplaceMember(ctx context.Context, options MemberOptions, old, newcomer string) error {
-	return c.changeMembers(ctx, options, []string{old, newcomer}, hedged.MemberChange.Replacement)
+	return c.changeMembers(ctx, options, []string{old, newcomer}, func(change hedged.MemberChange) ([]*tsov1.ChangeRequest, error) {
+		return change.Replacement(), nil
+	})
 }
 
 func (c *Client) changeMembers(ctx context.Context, options MemberOptions, addresses []string, plan func(hedged.MemberChange) ([]*tsov1.ChangeRequest, error)) error {

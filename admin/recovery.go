@@ -29,6 +29,11 @@ type RestoreOptions struct {
 	OldClocksAhead bool
 	// Overrule goes ahead though running processes remember an earlier cluster.
 	Overrule bool
+	// Gone holds addresses, and IDs of clusters in hexadecimal, that a refusal has named. It vouches that nothing there can
+	// serve these tenants again.
+	Gone []string
+	// Force accepts a target that looks like a Unix time.
+	Force bool
 }
 
 // Restoration is the result of a restore.
@@ -49,7 +54,7 @@ func (c *Client) Restore(ctx context.Context, options RestoreOptions, path strin
 	}
 	request := restore.Request{
 		Stopped: options.OldClusterStopped, Drill: options.Drill, ClocksAhead: options.OldClocksAhead, Overrule: options.Overrule,
-		AdvancedTo: []string{fmt.Sprintf("%d", options.AdvancedTo.Any)}, DryRun: c.plan != nil,
+		AdvancedTo: []string{fmt.Sprintf("%d", options.AdvancedTo.Any)}, DryRun: c.plan != nil, Gone: options.Gone, Force: options.Force,
 	}
 	for tenant, to := range options.AdvancedTo.Tenants {
 		request.AdvancedTo = append(request.AdvancedTo, fmt.Sprintf("%d=%d", tenant, to))

@@ -111,7 +111,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}, nil
 }
 
-// Tenant describes a tenant, or fails with ErrNotFound.
+// Tenant describes a tenant, or fails with ErrNotFound. The error says when the tenant was deleted, if it was.
 func (c *Client) Tenant(ctx context.Context, id tso.TenantID) (TenantDetail, error) {
 	seen, err := c.outline(ctx, report.Focus{Tenant: ids.TenantID(id)})
 	if err != nil {
@@ -119,7 +119,7 @@ func (c *Client) Tenant(ctx context.Context, id tso.TenantID) (TenantDetail, err
 	}
 	d, err := seen.Tenant(ids.TenantID(id))
 	if err != nil {
-		return TenantDetail{}, fmt.Errorf("tenant %d: %w", id, ErrNotFound)
+		return TenantDetail{}, fmt.Errorf("%w: %v", ErrNotFound, err)
 	}
 	limit := seen.LimitOf(d.Tenant)
 	return TenantDetail{Tenant{id, GroupID(d.Group.ID), string(d.Group.Primary)}, tso.Timestamp(d.Ceiling), Limit{limit.Requests, limit.Values}}, nil

@@ -19,23 +19,25 @@ type CreateOptions struct {
 	// Above is a value that all the tenants' timestamps must exceed, as when a database moves in from another oracle.
 	// Nothing can undo that. The change is refused if a tenant exists and has not passed the value: use AdvanceTenant for that.
 	Above tso.Timestamp
-	// Deprecated: Force has no effect.
+	// Force allows what is otherwise taken for a slip: an Above that is over a day ahead or over ten years old, and MustBeNew
+	// for a tenant that was deleted.
 	Force bool
-	// MustBeNew refuses the whole change if one of the tenants exists. The client's own retries never count as that.
+	// MustBeNew refuses the whole change if one of the tenants exists or, without Above, was deleted. The client's own retries
+	// never count as that.
 	MustBeNew bool
 }
 
 // Creation is what CreateTenants has done. Its lists are in order.
 type Creation struct {
 	Created, Existed []tso.TenantID
-	// Compared is false if the store could not tell which tenants existed, and the lists are then empty: its upgrade to
-	// cluster version 3 was not finalized when the change began, or too many changes came while this one was being retried.
+	// Compared is false if the store could not tell which tenants existed, and the lists are then empty: too many changes
+	// came while this one was being retried, or it began below cluster version 3.
 	Compared bool
 }
 
 // CreateTenants makes tenants. One that was deleted continues above every timestamp that it had.
 func (c *Client) CreateTenants(ctx context.Context, options CreateOptions, tenants ...tso.TenantID) (Creation, error) {
-	create := &tsov1.CreateTenants{Tenants: numbers(tenants), Group: uint64(options.Group), Above: uint64(options.Above)}
+	create := &tsov1.CreateTenants{Tenants: numbers(tenants), Group: uint64(options.Group), Above: uint64(options.Above), Force: options.Force}
 	req := &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_CreateTenants{CreateTenants: create}}
 	if options.MustBeNew {
 		req.Operation = &tsov1.ChangeRequest_CreateNewTenants{CreateNewTenants: create}
@@ -153,7 +155,7 @@ func (c *Client) MoveTenants(ctx context.Context, to GroupID, tenants ...tso.Ten
 
 // AdvanceOptions are the flags of `tso tenant advance`.
 type AdvanceOptions struct {
-	Force bool // Allow a jump of over a day, which is otherwise taken for a mistake.
+	Force bool // Allow a jump of over a day, or a value over ten years old. Either is otherwise taken for a slip.
 }
 
 // AdvanceTenant makes all later timestamps of a tenant exceed a value. Nothing can undo it.

@@ -35,6 +35,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [From a lease of 3 s to one of 250 ms](decisions/failover.md) †
 - [A lease that adapts](decisions/adaptive-lease.md) †
 - [Failing over on evidence: closed connections, lost zones and slow links](decisions/quick-failover.md)
+- [Where a failover's time goes](decisions/failover-timeline.md)
 - [What a lease costs](decisions/lease-cost.md) †
 - [A path of their own for renewals](decisions/grants.md) †
 - [Half-broken members, and successors that fail](decisions/half-broken.md) †
@@ -48,6 +49,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The disk can ask for the whole log](decisions/log-from-memory.md)
 - [A member that cannot save grants to servers that register later](decisions/later-servers.md)
 - [How a member comes back](decisions/rejoining.md) †
+- [A restart waits for no lease, and not for members that can add nothing](decisions/quick-restart.md)
 - [A limit on how fast ceilings rise](decisions/horizon.md) †
 - [Whom a starting member believes](decisions/witnesses.md)
 - [Servers halt a store that has gone back](decisions/marks.md) †
@@ -65,7 +67,10 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A restored cluster is a witness against the one that it replaced](decisions/successor-witness.md) †
 - [A restore is compared by the lead that it gives each tenant](decisions/restore-leads.md)
 - [Commands say whether their tenants existed](decisions/command-outcomes.md)
+- [A control plane manages tenants through an agent](decisions/manage-by-http.md)
 - [Rolling upgrades, and what a release keeps](decisions/upgrades.md)
+- [This build serves only at cluster version 4 or later](decisions/version-floor.md)
+- [Deleting the gates below cluster version 4](decisions/gates-below-the-floor.md)
 
 ### Moving tenants
 
@@ -78,6 +83,13 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What transfers cost](decisions/transfer-figures.md) †
 - [The balancer](decisions/placement.md) †
 - [Fewer rules in the balancer](decisions/smaller.md) †
+- [Sick servers, and one controller of shares](decisions/sick-servers.md)
+- [Acting on a sick server sooner](decisions/acting-sooner.md)
+- [No dismissal while the rest have no room](decisions/no-room.md)
+- [What the first changes since 0.3.0 gain, and what is left](decisions/first-gains.md)
+- [What the second set of changes since 0.3.0 gains, and what is left](decisions/second-gains.md)
+- [How a tenant moves between cells](decisions/cells.md)
+- [Judging sick machines, and naming them in the status](decisions/judging-sickness.md)
 - [Primaries follow their clients](decisions/primaries-follow-clients.md)
 - [Deletions share a seal](decisions/shared-seals.md)
 - [An advance belongs to its tenant](decisions/offsets.md) †
@@ -93,6 +105,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One retry budget, and one search](decisions/retry-budget.md) †
 - [A slow path is not a queue](decisions/slow-paths.md) †
 - [A client with no token is patient](decisions/patience.md)
+- [Replies name the servers that have lost their groups](decisions/ousted-servers.md)
+- [A quiet client fails over as quickly as a busy one](decisions/quiet-clients.md)
 - [A quiet client dozes in a long outage, and paces its questions to the store](decisions/doze.md)
 - [A client hurries only while its timeouts prove right](decisions/false-alarms.md)
 - [One round trip for each hop of a forwarded call](decisions/end-to-end.md) (**superseded**)
@@ -107,6 +121,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [An agent for other languages](decisions/agent.md) †
 - [Fixed frames for the agent's callers](decisions/agent-frames.md)
 - [The Go client's shell: calls that do not block, and cheaper ones that do](decisions/client-shell.md)
+- [NextAbove, Recent and Validate are made of Next](decisions/snapshot-calls.md)
 - [Libraries for C, C++, Rust and Java](decisions/libraries.md)
 - [A public package for control planes](decisions/admin-package.md)
 - [A detour for TiKV's client](decisions/detour.md) †
@@ -138,6 +153,9 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 ### Overload
 
 - [Shedding requests](decisions/overload.md) †
+- [Shedding only floods](decisions/only-floods.md)
+- [A false alarm must cost less than the call](decisions/cheap-false-alarms.md)
+- [A flow that keeps losing datagrams moves to another source port](decisions/source-ports.md)
 - [A flood of forwarded requests](decisions/forwarded-flood.md)
 - [Fair shares of a group's counter](decisions/fairness.md)
 - [Renewals before crowds of connections](decisions/admission.md) †
@@ -157,11 +175,15 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A server reads in turns, and its rounds overlap](decisions/server-cycle.md)
 - [Callers wake each other, and what is left of a server's tail](decisions/wake-ups.md)
 - [A member gathers a large fleet's early rounds](decisions/gathered-rounds.md)
+- [A request costs little more than its packets](decisions/request-cost.md)
+- [The usual wait is made of wake-ups](decisions/usual-wait.md)
+- [What an idle fleet costs](decisions/idle.md)
 - [A generator that can load the servers](decisions/raw-generator.md)
 - [Zones on one machine](decisions/zones-on-one-machine.md)
 - [Checking a run on many machines](decisions/many-machines.md)
 - [The first runs at the peak](decisions/peak.md) (**superseded**)
 - [Ten times the size](decisions/scale.md) †
+- [The store's work follows what changes](decisions/catalog-at-scale.md)
 - [Tenants are kept in a packed table that never changes](decisions/packed-owners.md)
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)
 - [A deleted tenant's offset never expires](decisions/expiry.md)
@@ -172,6 +194,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The peak and the target, on many machines](decisions/target.md)
 - [Watching a cluster without slowing it](decisions/observing.md) †
 - [Who is busy, and who did what](decisions/activity.md) †
+- [Why a tenant was slow, days later](decisions/slowdowns.md)
 - [One status type, and a role that only reads it](decisions/one-status.md) †
 - [Less code between the operator and the store](decisions/operator-code.md)
 - [Looking at millions of tenants](decisions/looking.md)
@@ -186,6 +209,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The 10 s, as the promise words it](decisions/promise.md) †
 - [Scripted mishaps in the simulator](decisions/plots.md)
 - [Finding a planted bug again, and what a seed costs](decisions/siblings.md)
+- [Planted bugs are markers, and share one build](decisions/markers.md)
 - [What seeded runs judge, and what they excuse](decisions/judges-of-seeded-runs.md)
 - [The last misses of the 10 s](decisions/dead-ends.md)
 - [Ten more misses, and their seven causes](decisions/last-misses.md)
@@ -196,12 +220,17 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Checking the checker](decisions/checker.md)
 - [Loosened tests, and what the judges excuse](decisions/excuses.md)
 - [Independent checks, build by build](decisions/audit.md) †
+- [An independent check of the fixes to recovery](decisions/recovery-check.md)
+- [An independent check of busy servers](decisions/busy-check.md)
+- [An independent check of quick restarts and blanket raises](decisions/restart-check.md)
 - [The promises, checked from outside](decisions/outside-check.md) †
 - [What the outside check excuses, and what CI leaves out](decisions/strict-judges.md)
+- [The simulator's judge decides when a hung disk is no excuse](decisions/hung-disk-judge.md)
 - [Leads that 0.3.0 leaves untried](decisions/leads-left.md)
 
 ### The code and its tests
 
+- [A Helm chart, tested on a real control plane](decisions/helm-chart.md)
 - [Seven layers, and the field's words](decisions/layout.md)
 - [Less machinery in the network, the keys and the server](decisions/smaller-network.md)
 - [One form for each thing in the store's cores](decisions/one-form.md)
@@ -243,6 +272,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A command that began before the upgrade said that its own tenant had existed](bugs/outcome-across-finalize.md)
 - [A delete that spanned the end of an upgrade gave no bound](bugs/delete-across-finalize.md)
 - [A standby claimed a group too late after a restart and two failing primaries](bugs/late-claims.md)
+- [A client of streams alone sent a datagram, and crashed its process](bugs/probe-without-a-socket.md)
+- [A client never asked the only standby in its reach](bugs/skipped-standby.md)
 - [A claim waited for a primary that completed no round](bugs/claim-waits-for-a-leaseless-primary.md)
 - [A lease too short for the network hid a lossy primary](bugs/short-lease-hides-a-lossy-primary.md)
 - [One member's broken link held back a standby's claim for a whole lease](bugs/claim-held-by-one-member.md)
@@ -316,6 +347,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Full, slow and failing disks
 
+- [A copy, or a long run of commands, took a member's room](bugs/room-was-not-the-members-own.md)
 - [Members confirmed commands into deleted files](bugs/saves-into-deleted-files.md)
 - [Keeping and mending logs took a member's room, and displaced a true log](bugs/kept-logs-did-harm.md)
 - [A full volume failed saves, though the member had taken its room](bugs/room-had-two-owners.md)
@@ -444,6 +476,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A dry run passed a restore that the store would refuse](bugs/dry-run-passed-a-refused-restore.md)
 - [`admin.Restore`'s own refusals matched no documented error](bugs/restore-refusals-had-no-kind.md)
 - [A restore and a second init disregarded their own servers' files](bugs/servers-files-ignored.md)
+- [A replaced cluster served again through servers that remembered its successor](bugs/old-volumes-served-again.md)
 - [A replaced cluster served on within its successor's reach](bugs/replaced-cluster-served-on.md)
 - [A drill kept calling the live cluster's drained servers](bugs/drill-called-live-servers.md)
 - [A replaced cluster served on, if it was called under another generation's name](bugs/restore-halted-only-two-generations.md)
@@ -458,6 +491,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Two restores at once lost the receipt of the one that took effect](bugs/restores-at-once-lost-a-receipt.md)
 - [A declared advance was not covered, if the backup was of a restore that had missed it](bugs/restored-cluster-vouched-for-its-gap.md)
 - [A repeated `tso member overrule` set aside the servers' files](bugs/overrule-had-two-meanings.md)
+- [To repeat `tso member overrule`, as its message advises, lost an advance](bugs/repeated-overrule-hid-a-log.md)
+- [An original's later entry cast no doubt on old copies until it was applied](bugs/unapplied-entry-cast-no-doubt.md)
+- [A command was confirmed before any server had saved it](bugs/command-was-in-no-file.md)
+- [A store that had gone back called a lost tenant unknown](bugs/unknown-without-a-mark.md)
 - [Later marks still vouched for old copies](bugs/marks-beside-a-later-log.md)
 - [Servers vouched for copies that a member's log showed to be old](bugs/later-log-did-not-count-against-copies.md)
 - [True copies of a stopped store waited, if two of them lagged](bugs/lagging-copies-stopped-a-move.md)
@@ -468,6 +505,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore passed over a cluster that had forgotten its ancestors](bugs/restore-believed-a-partial-ancestry.md)
 - [A zone that was moved by copying could not stand in for one that failed](bugs/moved-zone-completed-no-majority.md) (**open**)
 - [Directories that were moved after a rollback still counted as copies](bugs/origin-outlived-a-rollback.md) (**open**)
+- [A restore went ahead when it could not tell, or after its command had died](bugs/undecided-look.md)
+- [A restore held a receipt that named a running cluster](bugs/receipt-named-a-running-cluster.md) (**limit** in part)
+- [A drill served callers that had learned its ID before the restore](bugs/empty-cluster-gave-its-id-away.md)
 - [One silent machine kept a restore from seeing the old cluster](bugs/silent-member-hid-the-old-cluster.md)
 
 ### Second stores, and clients that follow a change of members
@@ -495,7 +535,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Telling clusters apart
 
-- [A drill served any caller](bugs/drill-served-any-caller.md) (**limit**)
+- [A drill served any caller](bugs/drill-served-any-caller.md)
 - [One stale address chose the cluster](bugs/stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bugs/foreign-disk.md)
 - [Plain callers followed a retired server's address to another cluster](bugs/retired-server.md)
@@ -652,6 +692,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One forwarded request could shut a limited tenant out](bugs/combined-requests.md)
 - [An overload outlasted its cause](bugs/lasting-overload.md) (**open** in part)
 - [A crowd of clients kept the members overloaded](bugs/crowd-at-the-members.md)
+- [What the kernel dropped or refused was reported nowhere](bugs/silent-kernel-drops.md)
 - [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
 - [Quiet clients made an overload, and then fed it](bugs/quiet-clients-fed-an-overload.md) (**open**)
 - [An overload at half load passed from server to server](bugs/overload-at-half-load.md) (**open** at 60%)
@@ -740,9 +781,12 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A move failed calls of TiKV's client, up to a minute later](bugs/pd-move-failed-calls.md)
 - [PARKED could follow the final response on a stream](bugs/parked-after-the-answer.md)
 - [TiKV's client can take 12 s if its member falls silent 3 s after its server](bugs/pd-poll-unheld-too-long.md) (**open**)
+- [Four slips gave a wrong value, and no error](bugs/slips.md)
 
 ### Deployment files and examples
 
+- [The Kubernetes guide's steps assumed that every pod is ready](bugs/kubernetes-steps-assumed-ready-pods.md)
+- [A restart of the agent cut off its callers in containers](bugs/agent-directory-was-deleted.md)
 - [A server's new pod had no file, and so was no witness](bugs/pods-lost-the-servers-file.md)
 - [The Kubernetes guide did not rule out two processes under one name](bugs/forced-deletion-of-a-pod.md)
 - [The HAProxy example never answered a stream](bugs/haproxy-streams.md)
@@ -771,6 +815,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [CI caught an early report of a save only by chance](bugs/early-save-caught-by-chance.md)
 - [A test's server found the file of an earlier test's](bugs/files-left-by-tests.md)
 - [A test's forked child hung under the address sanitizer](bugs/fork-under-the-sanitizer.md)
+- [The simulator restored a member with a catalog from its future](bugs/catalog-from-the-future.md)
+- [A member that caught up by a snapshot did not count for new servers](bugs/registered-in-a-snapshot.md)
+- [A client waited 5 s for a standby that had given up](bugs/standby-that-gave-up.md)
+- [An empty member waited for ever for a leader that had no connections](bugs/empty-member-beside-a-cut-leader.md)
+- [A limited tenant paid for every repeat of a slow request](bugs/repeats-paid-for.md)
 
 ## Words that have changed
 

@@ -121,11 +121,10 @@ inline entry() {
 	:: record -> watermark = max(watermark, record * kept(record_folded)); record = 0
 	:: reported && !leaves && kind && report_group == owner && report_epoch == epoch[owner] && (report_seal == seals || !kept(current_seal)) ->
 		value = closing(owner); carry()
-	:: kind && primary[owner].fenced == seals -> /* A fence from before the upgrade has no report. */
-		value = (kept(no_report) -> (ceiling[owner]) : floor[owner] + 1); carry()
 	:: reported && leaves && report_epoch == epoch[report_group] ->
 		g = report_group; ceiling[g] = closing(g); dismiss(g); carry_if_source(g)
-	:: losses > 0 && owner != NONE -> losses--; g = owner; dismiss(g); carry_if_source(g)
+	:: losses > 0 && owner != NONE -> losses--; g = owner;
+		ceiling[g] = (kept(no_report) -> (ceiling[g]) : floor[g] + 1); dismiss(g); carry_if_source(g)
 	fi
 }
 

@@ -15,6 +15,7 @@ mtype = {
 	own_copy,     /* Nor while one lies beyond the member's own copy. */
 	late_marks,   /* That goes for a mark that comes after enough others too. */
 	commits,      /* And for another member's committed entries. */
+	saved_entry,  /* And for an original's last entry, which its member may not know to be committed. */
 	few_lag,      /* A copy that the marks vouch for covers only as many earlier ones as a commit can leave out. */
 	keeps_log,    /* A copy that is in doubt takes no later log, by which it would be judged at its next start. */
 	empty_waits,  /* An empty member copies no log while copies are in doubt, since it would then count as an original. */
@@ -38,7 +39,8 @@ mtype = {
 
 #define limit(age) (kept(own_copy) -> age : best_log)
 #define marks_pass(age) (!kept(none_later) || best_mark <= limit(age) || !kept(late_marks) && enough(age, age))
-#define vouched(age) (enough(age, ADVANCED) && marks_pass(age) && (!kept(commits) || best_log <= limit(age)))
+#define best_shown (best_log - (!kept(saved_entry) && best_log > 0 && copies[best_log] == 0))
+#define vouched(age) (enough(age, ADVANCED) && marks_pass(age) && (!kept(commits) || best_shown <= limit(age)))
 #define covered (unvouched < sum(copies) && (unvouched <= spare || !kept(few_lag)))
 #define in_doubt (kept(one_copy) && present - unvouched + 1 < majority && !covered)
 

@@ -14,7 +14,7 @@ mtype = {
 	restart_slack,    /* A restart adds a second, by which the store's clocks may disagree. */
 	own_ceiling,      /* A restart also lifts the floor to the ceiling, which an earlier restart put beyond the horizon. */
 	horizon_stays,    /* A restart does not move the horizon up to that floor. */
-	restarts_apart,   /* A restart comes two seconds after the last one, unless all logs were compared. */
+	restarts_apart,   /* A restart comes two seconds after the last one, or as spacing.pml allows. */
 	right_clock,      /* A restart does not use a slow clock. */
 	half_speed,       /* The monotonic clock moves the horizon at half speed. */
 	counted_once,     /* Time that the monotonic clock counted is not counted again when a slow wall clock is put right. */

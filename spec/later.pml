@@ -11,7 +11,8 @@ mtype = {
 	later_only, /* A member grants to no unknown server whose registration it has passed. */
 	proven,     /* Nor to any unless it has been proven since it started. */
 	same_era,   /* Nor to one of an earlier era than it has announced. */
-	keep_link   /* It does not forget such a server, as it does others that its catalog lacks. */
+	keep_link,  /* It does not forget such a server, as it does others that its catalog lacks. */
+	most_enter  /* An era opens once a majority has announced it. It waits for no lease. */
 };
 
 /* Positions in the log. */
@@ -63,7 +64,7 @@ active proctype world() {
 	:: member(2)
 	:: member(3)
 	:: d_step { !opened && committed < DROPPED && (committed != DISMISSING || majority(released)) -> committed++ }
-	:: d_step { majority(announced) -> opened = true }
+	:: d_step { majority(announced) || !kept(most_enter) -> opened = true }
 
 	:: d_step { cloned && !waiting -> clone = !clone }
 	:: d_step { committed >= REGISTERED && !waiting && last[clone] < 2 -> waiting = true; last[clone]++; before = highest; granted = 1 }

@@ -3,7 +3,7 @@
  *
  * This model shows that the first server's values never go back, and that the second serves nobody under a store that has heard
  * the first object. It also shows that a store halts only for an entry that it has lost, and has not waived, and that
- * its maximum is true if the first server answers it.
+ * its maximum, and its word that a tenant is unknown, are true if the first server answers it.
  * It assumes that a store which goes back costs every server its registration (see clones.pml), and that a mark's limit covers
  * what its server issues until the next mark. */
 
@@ -19,6 +19,7 @@ mtype = {
 	lifted,    /* The restart that waives a loss lifts the floors to the mark's limit. */
 	commands,  /* Without an operator, it waives no loss of a command. An operator waives no advance. */
 	fetched,   /* A member gives a maximum only if it has the entry of a mark that it has fetched since the request. */
+	denied,    /* Likewise before it calls a tenant unknown. */
 	waived     /* It also records the waiver, so that the same mark halts nothing again. */
 };
 
@@ -71,6 +72,9 @@ end:
 	:: d_step { objected && !halted -> assert(ceiling[length] >= highest) }      /* The other server starts above the ceiling. */
 	:: d_step { /* A member that the first server answers gives a maximum. */
 		!halted && (admits || !kept(fetched)) -> assert(ceiling[length] + offset[length] >= highest)
+	}
+	:: d_step { /* Or it calls a tenant unknown, which the entry that advances may as well have created. */
+		!halted && (admits || !kept(denied)) && offset[length] == 0 -> assert(highest < 8)
 	}
 
 	:: d_step { /* The store restarts, and waives the loss. */

@@ -25,6 +25,7 @@ jobs:
         with:
           distribution: temurin
           java-version: "21"
+      - uses: mamba-org/setup-micromamba@v2 # .ci/run installs Kubernetes and Helm with it.
       - run: JAVA_21_HOME="$JAVA_HOME" .ci/run
 
   release:

@@ -82,6 +82,7 @@ Seeds that differ by a multiple of 10^15 draw the same kind of run, so they ofte
 	flags.IntVar(&size.Tenants, "tenants", 0, "tenants (default: a few, by seed)")
 	flags.IntVar(&size.Clients, "clients", 0, "clients (default: a few, by seed)")
 	flags.BoolVar(&size.FailedDisk, "failed-disk", false, "begin each run with a disk that saves nothing")
+	flags.BoolVar(&size.Restores, "restores", false, "restore one member's memory throughout each run, while the store restarts")
 	flags.IntVar(&size.Room, "room", 0, "bytes of room for each log, which may then be lost or fail to compact (default: by seed)")
 	return cmd
 }

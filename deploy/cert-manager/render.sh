@@ -1,21 +1,25 @@
 #!/bin/sh
-# Prints the manifests of ../kubernetes for a number of servers, with certificates that cert-manager issues and renews.
+# Prints the manifests of ../kubernetes with certificates that cert-manager issues and renews.
 # The namespace needs an Issuer that fills in ca.crt, as one of the kind CA or Vault does. Its name is tso, unless it is given.
 #
-#	deploy/cert-manager/render.sh 3 [ISSUER] | kubectl apply --server-side -f -
+#	deploy/cert-manager/render.sh [SERVERS] [ISSUER] | kubectl apply --server-side -f -
 set -eu
-servers=${1:?how many servers?}
-issuer=${2:-tso}
 here=$(dirname "$0")
+case ${1:-} in
+'' | *[!0-9]*) servers=$(sed -n 's/.*name: tso-server, count: \([0-9]*\).*/\1/p' "$here/../kubernetes/kustomization.yaml") ;;
+*) servers=$1 && shift ;;
+esac
+: "${servers:?kustomization.yaml has no count for tso-server}"
+issuer=${1:-tso}
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-cp -R "$here/../kubernetes" "$here/own-key.sh" "$work"
+cp -R "$here/../kubernetes" "$here/../helm/tso/files/own-key.sh" "$work"
 
 certify() { # A role, a number of pods, and their port.
 	cat "$here/own-key.yaml" - >"$work/$1.yaml" <<-END
 		- {op: replace, path: /spec/replicas, value: $2}
 		- op: add
-		  path: /spec/template/spec/volumes/-
+		  path: /spec/template/spec/volumes/2
 		  value:
 		    name: secrets
 		    projected:

@@ -9,6 +9,7 @@ spec:
   enableServiceLinks: false # A Service named tso-store would otherwise set variables that look like ours.
   securityContext:
     fsGroup: 65532 # Lets the agent read its key, and the database use the socket.
+    seccompProfile: {type: RuntimeDefault}
   initContainers:
     # With this restartPolicy the agent starts before the database, and stops after it (Kubernetes 1.29 and later).
     # It has no readiness probe: trouble with the oracle should not take every database out of its Service at once.
@@ -42,6 +43,10 @@ spec:
   containers:
     - name: database
       image: your-database
+      securityContext: # As the Pod Security Standard "restricted" asks.
+        runAsNonRoot: true
+        allowPrivilegeEscalation: false
+        capabilities: {drop: [ALL]}
       volumeMounts:
         # Read-only in every container but the agent's, or it could replace the agent's directory. A socket still works.
         - {name: tso-socket, mountPath: /run/tso, readOnly: true}

@@ -54,6 +54,17 @@ groups:
           summary: "{{ $labels.instance }} is shedding requests."
           runbook: docs/runbook.md#tsoserveroverloaded
 
+      - alert: TsoKernelLosingDatagrams
+        expr: rate(tso_socket_overflows_total[1m]) > 0 or rate(tso_datagrams_unsent_total[1m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            The kernel of {{ $labels.instance }}
+            {{ if $labels.error }}refuses to send datagrams, with {{ $labels.error }}
+            {{- else }}drops datagrams because a socket is full{{ end }}.
+          runbook: docs/runbook.md#tsokernellosingdatagrams
+
       - alert: TsoDroppingConnections
         expr: rate(tso_connections_dropped_total[1m]) > 0
         for: 2m
@@ -135,6 +146,14 @@ groups:
           summary: "A timestamp server is down, or cannot serve."
           runbook: docs/runbook.md#tsoserverdown
 
+      # A server whose load has been taken away can look healthy for a while, so this counts: over 3 minutes of the last 10.
+      - alert: TsoServerSick
+        expr: count_over_time((max by (job) (tso_servers_troubled) > 0)[10m:10s]) > 18
+        labels: {severity: ticket}
+        annotations:
+          summary: "A timestamp server keeps stalling or queueing."
+          runbook: docs/runbook.md#tsoserversick
+
       - alert: TsoFailoversRepeating
         expr: max by (job) (increase(tso_failovers_total[15m])) > 5
         labels: {severity: ticket}
@@ -173,6 +192,15 @@ groups:
         annotations:
           summary: "The balancer is paused, so lost standbys are not replaced."
           runbook: docs/runbook.md#tsobalancerpaused
+
+      # The range carries the wait across elections, during which no member exports the metric.
+      - alert: TsoUpgradeNotFinalized
+        expr: max by (job) (max_over_time(tso_upgrade_unfinalized[5m])) == 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "An upgrade has not been finalized for a day, so some of the newer build's fixes are not in force."
+          runbook: docs/runbook.md#tsoupgradenotfinalized
 
       - alert: TsoCertificateExpiring
         expr: min by (job, of, holder) (tso_certificate_expiry_timestamp_seconds) - time() < 14 * 86400

@@ -220,6 +220,20 @@ tests:
               summary: "A timestamp server is down, or cannot serve."
               runbook: docs/runbook.md#tsoserverdown
 
+  # One sick minute is routine. A server that is then sick for every other minute is not.
+  - interval: 1m
+    input_series:
+      - {series: 'tso_servers_troubled{job="tso", instance="a", trouble="sick"}', values: 0x10 1 0x12 1 0 1 0 1 0 1 0 1 0 1 0}
+    alert_rule_test:
+      - {alertname: TsoServerSick, eval_time: 15m}
+      - alertname: TsoServerSick
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "A timestamp server keeps stalling or queueing."
+              runbook: docs/runbook.md#tsoserversick
+
   # A few are routine.
   - interval: 5s
     input_series:
@@ -289,6 +303,22 @@ tests:
               summary: "The balancer is paused, so lost standbys are not replaced."
               runbook: docs/runbook.md#tsobalancerpaused
 
+  # The lead passes to another member halfway, and the upgrade is finalized after 25 hours.
+  - interval: 1m
+    input_series:
+      - {series: 'tso_upgrade_unfinalized{job="tso", instance="a"}', values: 0x9 1x700 stale}
+      - {series: 'tso_upgrade_unfinalized{job="tso", instance="b"}', values: _x712 1x797 0x20}
+    alert_rule_test:
+      - {alertname: TsoUpgradeNotFinalized, eval_time: 24h}
+      - alertname: TsoUpgradeNotFinalized
+        eval_time: 24h20m
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "An upgrade has not been finalized for a day, so some of the newer build's fixes are not in force."
+              runbook: docs/runbook.md#tsoupgradenotfinalized
+      - {alertname: TsoUpgradeNotFinalized, eval_time: 25h20m}
+
   - interval: 5s
     input_series:
       - {series: 'up{job="tso", instance="a"}', values: 1x10 0x90}
@@ -301,6 +331,26 @@ tests:
             exp_annotations:
               summary: "Prometheus cannot scrape a."
               runbook: docs/runbook.md#tsoprocessnotscraped
+
+  # One stall's overflow is no reason for a ticket.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_socket_overflows_total{job="tso", instance="a"}', values: 0+10x90}
+      - {series: 'tso_socket_overflows_total{job="tso", instance="b"}', values: 0x5 900x85}
+      - {series: 'tso_datagrams_unsent_total{job="tso", instance="b", error="EPERM"}', values: 0+10x90}
+    alert_rule_test:
+      - {alertname: TsoKernelLosingDatagrams, eval_time: 4m}
+      - alertname: TsoKernelLosingDatagrams
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: tso, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The kernel of a drops datagrams because a socket is full."
+              runbook: docs/runbook.md#tsokernellosingdatagrams
+          - exp_labels: {job: tso, instance: b, error: EPERM, severity: ticket}
+            exp_annotations:
+              summary: "The kernel of b refuses to send datagrams, with EPERM."
+              runbook: docs/runbook.md#tsokernellosingdatagrams
 
   # A burst, as when a fleet starts together, pages nobody.
   - interval: 5s

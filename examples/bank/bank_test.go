@@ -23,6 +23,7 @@ const (
 	patience = 3 * time.Minute // Bounds a whole test, so that none can hang.
 )
 
+// The last fault is a blackout, which kills every process of the oracle at once.
 func TestEveryAuditBalancesThroughKillsPausesMovesAndMerges(t *testing.T) {
 	ctx, c := startCluster(t)
 	b := bank{ledger: newLedger(t), store: c.Store(), tenant: 1}
@@ -39,8 +40,8 @@ func TestEveryAuditBalancesThroughKillsPausesMovesAndMerges(t *testing.T) {
 
 	// More must finish than can have been under way, so some began after the step.
 	goesOn := func(after string) {
-		began, transfers, audits := time.Now(), b.transfers.Load(), b.audits.Load()
-		for b.transfers.Load() <= transfers+tellers || b.audits.Load() <= audits+1 {
+		began, transfers, audits, statements := time.Now(), b.transfers.Load(), b.audits.Load(), b.statements.Load()
+		for b.transfers.Load() <= transfers+tellers || b.audits.Load() <= audits+1 || b.statements.Load() <= statements+1 {
 			if running.Err() != nil {
 				t.Fatalf("after %s: %v", after, context.Cause(running))
 			}
@@ -53,7 +54,14 @@ func TestEveryAuditBalancesThroughKillsPausesMovesAndMerges(t *testing.T) {
 	goesOn("the start")
 	must(t, c.Disturb(ctx, goesOn))
 	goesOn("the last step")
-	t.Logf("%d transfers, %d audits", b.transfers.Load(), b.audits.Load())
+	for _, p := range c.Processes() {
+		p.Kill()
+	}
+	for _, p := range c.Processes() {
+		must(t, p.Start())
+	}
+	goesOn("a blackout")
+	t.Logf("%d transfers, %d audits, %d statements", b.transfers.Load(), b.audits.Load(), b.statements.Load())
 }
 
 func TestTheProgramReportsUntilItIsInterrupted(t *testing.T) {
@@ -80,13 +88,10 @@ func TestTheProgramReportsUntilItIsInterrupted(t *testing.T) {
 // The bank is worth running only if bad timestamps would show in it. Timestamps that are fetched ahead are unique, and
 // rise on each node, but are out of order between nodes. Both cases run in one goroutine, so no luck is involved.
 func TestAnAuditFailsIfTimestampsAreFetchedAhead(t *testing.T) {
-	ctx, c := startCluster(t)
-	client, err := tso.Dial(ctx, c.Store())
-	must(t, err)
-	defer client.Close()
-	fresh := func(ctx context.Context) (tso.Timestamp, error) { return client.Next(ctx, 1) }
+	ctx, n := startNode(t)
+	fresh := n.now
 	fetchAhead := func() clock {
-		next, err := client.Reserve(ctx, 1, 100)
+		next, err := n.client.Reserve(ctx, 1, 100)
 		must(t, err)
 		return func(context.Context) (tso.Timestamp, error) {
 			next++
@@ -106,9 +111,9 @@ func TestAnAuditFailsIfTimestampsAreFetchedAhead(t *testing.T) {
 	auditAfterTwoThatOverlap := func(second clock) error {
 		l := newLedger(t)
 		err := l.inSnapshot(ctx, fresh, func(first *badger.Txn) error {
-			must(t, errors.Join(add(first, 0, -30), add(first, 1, 30)))
+			must(t, errors.Join(l.add(first, 0, -30), l.add(first, 1, 30)))
 			must(t, l.transfer(ctx, second, 0, 2, 50))
-			return l.commit(ctx, fresh, first)
+			return l.commit(ctx, fresh, first, 0, 1)
 		})
 		if !errors.Is(err, badger.ErrConflict) {
 			must(t, err)
@@ -118,6 +123,67 @@ func TestAnAuditFailsIfTimestampsAreFetchedAhead(t *testing.T) {
 	must(t, auditAfterTwoThatOverlap(fresh))
 	// The second commit seems older than the first's snapshot, so Badger sees no conflict, and a withdrawal is lost.
 	wantError(t, auditAfterTwoThatOverlap(fetchAhead()), "the accounts hold 2050, not 2000")
+}
+
+// The first transfer has its commit timestamp, and is not yet visible, when a second begins and reads the same account.
+func TestAnUpdateIsLostUnlessAReaderWaitsForACommitInFlight(t *testing.T) {
+	ctx, n := startNode(t)
+	auditAfter := func(read func(*ledger, *badger.Txn, int) (account, error), patienceOfFirst time.Duration) error {
+		l, inFlight, hasRead, committed := newLedger(t), make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		slow := func(ctx context.Context) (tso.Timestamp, error) {
+			ts, err := n.now(ctx)
+			close(inFlight)
+			select {
+			case <-hasRead:
+			case <-time.After(patienceOfFirst):
+			}
+			return ts, err
+		}
+		go func() {
+			committed <- l.inSnapshot(ctx, n.now, func(first *badger.Txn) error {
+				return errors.Join(l.add(first, 0, -30), l.add(first, 1, 30), l.commit(ctx, slow, first, 0, 1))
+			})
+		}()
+		<-inFlight
+		must(t, l.inSnapshot(ctx, n.now, func(second *badger.Txn) error {
+			a, err := read(l, second, 0)
+			close(hasRead)
+			a.Balance -= 50
+			return errors.Join(err, save(second, 0, a), l.add(second, 2, 50), l.commit(ctx, n.now, second, 0, 2))
+		}))
+		must(t, <-committed)
+		return l.audit(ctx, n.now)
+	}
+	must(t, auditAfter((*ledger).read, 500*time.Millisecond))
+	// The first commit is below the second's snapshot, so Badger sees no conflict.
+	withoutWaiting := func(_ *ledger, txn *badger.Txn, id int) (account, error) { return load(txn, id) }
+	wantError(t, auditAfter(withoutWaiting, patience), "the accounts hold 2030, not 2000")
+}
+
+func TestAUsersTimestampIsRefusedIfItsSnapshotCouldChange(t *testing.T) {
+	ctx, n := startNode(t)
+	l := newLedger(t)
+	past, err := n.now(ctx)
+	must(t, err)
+	must(t, l.transfer(ctx, n.now, 0, 1, 30))
+	if held, err := l.count(ctx, n.asOf(past)); held != 0 || err != nil {
+		t.Errorf("the snapshot from before the transfer holds %d, %v", held, err)
+	}
+	const hour = 3_600_000 << 18
+	must(t, l.forgetHistory(ctx, n.now))
+	for given, want := range map[tso.Timestamp]error{past + hour: errFuture, past - hour: errForgotten} {
+		if _, err := l.count(ctx, n.asOf(given)); err != want {
+			t.Errorf("a read at %v gave %v; want %v", given.Time(), err, want)
+		}
+	}
+}
+
+func startNode(t *testing.T) (context.Context, node) {
+	ctx, c := startCluster(t)
+	client, err := tso.Dial(ctx, c.Store())
+	must(t, err)
+	t.Cleanup(func() { client.Close() })
+	return ctx, node{client, 1}
 }
 
 func startCluster(t *testing.T) (context.Context, *cluster.Cluster) {

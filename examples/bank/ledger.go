@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dgraph-io/badger/v4"
 
@@ -16,21 +18,22 @@ import (
 const (
 	accountCount   = 20
 	openingBalance = 100
+	keptHistory    = time.Second
 )
 
-// clock fetches a timestamp from the oracle, through one database node's client.
-type clock func(context.Context) (tso.Timestamp, error)
-
 // ledger keeps accounts in Badger's managed mode, in which Badger has no clock of its own: the caller gives each
-// transaction a start timestamp and a commit timestamp. Badger keeps the versions and detects conflicts.
+// transaction a start timestamp and a commit timestamp. Badger keeps the versions and detects conflicts. The ledger adds
+// what docs/transactions.md says that a database must do itself.
 type ledger struct {
 	db        *badger.DB
 	transfers atomic.Int64 // The transfers that have been confirmed to a teller.
 
-	// committing is held from before a commit timestamp is requested until the commit is visible.
-	committing sync.RWMutex
+	// An account's latch is held from before a commit timestamp is requested until the commit is visible.
+	latches [accountCount]sync.RWMutex
+
 	// open is held for reading by every transaction, so that forgetHistory can wait until there is none.
-	open sync.RWMutex
+	open      sync.RWMutex
+	forgotten tso.Timestamp // Snapshots below this may lack versions. It is guarded by open.
 }
 
 type account struct {
@@ -38,12 +41,14 @@ type account struct {
 	Entries int64 // The transfers in which the account has taken part.
 }
 
+var errForgotten = errors.New("the timestamp is older than the history that is kept")
+
 func openLedger() (*ledger, error) {
 	db, err := badger.OpenManaged(badger.DefaultOptions("").WithInMemory(true).WithLogger(nil))
 	return &ledger{db: db}, err
 }
 
-// inSnapshot calls work with a transaction that reads the snapshot at a new timestamp.
+// inSnapshot calls work with a transaction that reads the snapshot at the clock's timestamp.
 func (l *ledger) inSnapshot(ctx context.Context, now clock, work func(*badger.Txn) error) error {
 	l.open.RLock()
 	defer l.open.RUnlock()
@@ -51,19 +56,28 @@ func (l *ledger) inSnapshot(ctx context.Context, now clock, work func(*badger.Tx
 	if err != nil {
 		return err
 	}
-	// A commit in progress may have a timestamp below start, so wait for it. A later commit requests its timestamp
-	// after start was received, so the oracle gives it a larger one, and it stays out of this snapshot.
-	l.committing.RLock()
+	if start < l.forgotten {
+		return errForgotten
+	}
 	txn := l.db.NewTransactionAt(uint64(start), true)
-	l.committing.RUnlock()
 	defer txn.Discard()
 	return work(txn)
 }
 
+// read waits for a commit of the account that is in flight, since its timestamp may be below the snapshot's. A commit that
+// takes the latch later also asks for its timestamp later, so the oracle gives it a larger one, and it stays out of the snapshot.
+func (l *ledger) read(txn *badger.Txn, id int) (account, error) {
+	l.latches[id].RLock()
+	defer l.latches[id].RUnlock()
+	return load(txn, id)
+}
+
 // commit returns badger.ErrConflict if another transaction has changed an account since txn's snapshot.
-func (l *ledger) commit(ctx context.Context, now clock, txn *badger.Txn) error {
-	l.committing.Lock()
-	defer l.committing.Unlock()
+func (l *ledger) commit(ctx context.Context, now clock, txn *badger.Txn, written ...int) error {
+	for _, id := range slices.Sorted(slices.Values(written)) { // In one order, so that no two commits wait for each other.
+		l.latches[id].Lock()
+		defer l.latches[id].Unlock()
+	}
 	ts, err := now(ctx)
 	if err != nil {
 		return err
@@ -71,12 +85,13 @@ func (l *ledger) commit(ctx context.Context, now clock, txn *badger.Txn) error {
 	return txn.CommitAt(uint64(ts), nil)
 }
 
+// transfer moves money between two different accounts.
 func (l *ledger) transfer(ctx context.Context, now clock, from, to, amount int) error {
 	err := l.inSnapshot(ctx, now, func(txn *badger.Txn) error {
-		if err := errors.Join(add(txn, from, -amount), add(txn, to, amount)); err != nil {
+		if err := errors.Join(l.add(txn, from, -amount), l.add(txn, to, amount)); err != nil {
 			return err
 		}
-		return l.commit(ctx, now, txn)
+		return l.commit(ctx, now, txn, from, to)
 	})
 	if err == nil {
 		l.transfers.Add(1)
@@ -84,44 +99,59 @@ func (l *ledger) transfer(ctx context.Context, now clock, from, to, amount int) 
 	return err
 }
 
-// audit adds up one snapshot while transfers go on. The snapshot must hold all the money, and every transfer that was
-// confirmed before the audit began: a snapshot from the past would balance too.
-func (l *ledger) audit(ctx context.Context, now clock) error {
-	confirmed := l.transfers.Load()
-	return l.inSnapshot(ctx, now, func(txn *badger.Txn) error {
-		var sum account
+func (l *ledger) add(txn *badger.Txn, id, amount int) error {
+	a, err := l.read(txn, id)
+	if err != nil {
+		return err
+	}
+	return save(txn, id, account{Balance: a.Balance + amount, Entries: a.Entries + 1})
+}
+
+// count adds up one snapshot while transfers go on, and returns how many it holds. It fails unless it holds all the money.
+func (l *ledger) count(ctx context.Context, now clock) (transfers int64, _ error) {
+	var sum account
+	err := l.inSnapshot(ctx, now, func(txn *badger.Txn) error {
 		for id := range accountCount {
-			a, err := read(txn, id)
+			a, err := l.read(txn, id)
 			if err != nil {
 				return err
 			}
 			sum.Balance += a.Balance
 			sum.Entries += a.Entries
 		}
-		switch {
-		case sum.Balance != accountCount*openingBalance:
-			return fmt.Errorf("the accounts hold %d, not %d", sum.Balance, accountCount*openingBalance)
-		case sum.Entries < 2*confirmed:
-			return fmt.Errorf("the snapshot lacks %d of %d confirmed transfers", confirmed-sum.Entries/2, confirmed)
-		}
 		return nil
 	})
+	if err == nil && sum.Balance != accountCount*openingBalance {
+		err = fmt.Errorf("the accounts hold %d, not %d", sum.Balance, accountCount*openingBalance)
+	}
+	return sum.Entries / 2, err
 }
 
-// forgetHistory lets Badger drop the versions that no later snapshot can read.
+// audit also demands every transfer that was confirmed before the audit began: a snapshot from the past would balance too.
+func (l *ledger) audit(ctx context.Context, now clock) error {
+	confirmed := l.transfers.Load()
+	held, err := l.count(ctx, now)
+	if err == nil && held < confirmed {
+		return fmt.Errorf("the snapshot lacks %d of %d confirmed transfers", confirmed-held, confirmed)
+	}
+	return err
+}
+
+// forgetHistory lets Badger drop the versions that only snapshots from before keptHistory could read.
 func (l *ledger) forgetHistory(ctx context.Context, now clock) error {
 	l.open.Lock()
 	defer l.open.Unlock()
 	ts, err := now(ctx)
 	if err == nil {
-		l.db.SetDiscardTs(uint64(ts))
+		l.forgotten = ts - tso.Timestamp(keptHistory.Milliseconds()<<18)
+		l.db.SetDiscardTs(uint64(l.forgotten))
 	}
 	return err
 }
 
 func key(id int) []byte { return fmt.Append(nil, "account ", id) }
 
-func read(txn *badger.Txn, id int) (a account, _ error) {
+func load(txn *badger.Txn, id int) (a account, _ error) {
 	item, err := txn.Get(key(id))
 	if errors.Is(err, badger.ErrKeyNotFound) {
 		return account{Balance: openingBalance}, nil
@@ -132,12 +162,8 @@ func read(txn *badger.Txn, id int) (a account, _ error) {
 	return a, err
 }
 
-func add(txn *badger.Txn, id, amount int) error {
-	a, err := read(txn, id)
-	if err != nil {
-		return err
-	}
-	value, err := json.Marshal(account{Balance: a.Balance + amount, Entries: a.Entries + 1})
+func save(txn *badger.Txn, id int, a account) error {
+	value, err := json.Marshal(a)
 	if err != nil {
 		return err
 	}

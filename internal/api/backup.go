@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/notice"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -41,35 +43,51 @@ func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tso
 	return &tsov1.BackupResponse{File: backup.Encode(b)}, nil
 }
 
+// upload is a backup file as it has arrived, with what its caller has said of it.
+type upload struct {
+	pieces        [][]byte
+	advancedTo    stamp.Timestamp
+	clocksAhead   bool
+	waited        time.Duration
+	awaitsGoAhead bool
+}
+
+// receiveFile reads the parts of a backup file.
+func (s *adminService) receiveFile(stream tsov1.Admin_RestoreServer) (u upload, _ error) {
+	for size := 0; !u.awaitsGoAhead; {
+		p, err := stream.Recv()
+		if err == io.EOF {
+			break
+		} else if err != nil {
+			return u, err
+		}
+		if size < longBackupBytes && size+len(p.Part) >= longBackupBytes {
+			if err := s.refuseUnlessLeading(stream.Context()); err != nil {
+				return u, adminError(err)
+			}
+		}
+		u.pieces, size, u.advancedTo = append(u.pieces, p.Part), size+len(p.Part), max(u.advancedTo, stamp.Timestamp(p.AdvancedTo))
+		u.clocksAhead, u.awaitsGoAhead = u.clocksAhead || p.OldClocksAhead, p.AwaitsGoAhead
+		u.waited = max(u.waited, time.Duration(min(p.WaitedMs, uint64(restoreWait.Milliseconds())))*time.Millisecond)
+		if size > backup.MaxBytes {
+			return u, status.Error(codes.InvalidArgument, "the file is larger than any backup")
+		}
+	}
+	return u, nil
+}
+
 // Restore reads a backup file, which arrives in parts, and restores it.
 func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	ctx := stream.Context()
-	var pieces [][]byte
-	var size int
-	var advancedTo stamp.Timestamp
-	var clocksAhead bool
-	var waited time.Duration
-	for p, err := stream.Recv(); err != io.EOF; p, err = stream.Recv() {
-		if err != nil {
-			return err
-		}
-		if size < longBackupBytes && size+len(p.Part) >= longBackupBytes {
-			if err := s.refuseUnlessLeading(ctx); err != nil {
-				return adminError(err)
-			}
-		}
-		pieces, size, advancedTo = append(pieces, p.Part), size+len(p.Part), max(advancedTo, stamp.Timestamp(p.AdvancedTo))
-		clocksAhead = clocksAhead || p.OldClocksAhead
-		waited = max(waited, time.Duration(min(p.WaitedMs, uint64(restoreWait.Milliseconds())))*time.Millisecond)
-		if size > backup.MaxBytes {
-			return status.Error(codes.InvalidArgument, "the file is larger than any backup")
-		}
+	u, err := s.receiveFile(stream)
+	if err != nil {
+		return err
 	}
 	if err := checkCluster(ctx, s.store); err != nil { // Only now, since the store may have formed while the file arrived.
 		return err
 	}
 	// The file is copied a piece at a time. Go cannot interrupt one long copy, so a collection would stop the whole member until its end.
-	file := bytes.Join(pieces, nil)
+	file := bytes.Join(u.pieces, nil)
 	b, err := backup.Decode(file)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
@@ -77,24 +95,26 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if refusal := b.Check(); refusal != nil && b.Version <= version.Newest { // The catalog says that a later one is later.
 		return adminError(refusal)
 	}
-	if refusal := b.CheckCoversClocks(advancedTo); refusal != nil && clocksAhead {
+	if refusal := b.CheckCoversClocks(u.advancedTo); refusal != nil && u.clocksAhead {
 		return adminError(refusal)
 	}
 	if s.credentials != nil { // This member may know of keys that were revoked after the backup was taken.
 		b.RevokedKeys = append(b.RevokedKeys, s.credentials.Revoked.List()...)
 	}
 	event := eventFor(ctx, fmt.Sprintf("restore a backup of cluster %016x", b.Cluster))
-	op := catalog.Operation{Kind: catalog.Restore, Backup: b, To: advancedTo, Force: clocksAhead, ID: commandID(0), Event: event}
+	op := catalog.Operation{Kind: catalog.Restore, Backup: b, To: u.advancedTo, Force: u.clocksAhead, ID: commandID(0), Event: event}
 	ops := op.InParts(backup.Digest(file))
 	for _, part := range ops[:len(ops)-1] {
 		if _, err := s.store.Submit(ctx, part); err != nil {
 			return adminError(err)
 		}
 	}
-	if err := s.submitRestore(ctx, ops[len(ops)-1], restoreWait-waited); err != nil {
+	if err := s.finishRestore(stream, ops[len(ops)-1], u); errors.Is(err, store.ErrGoAheadExpired) {
+		return status.Error(codes.Unavailable, err.Error())
+	} else if err != nil {
 		return adminError(err)
 	}
-	notice.Log(s.log, "restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", advancedTo)
+	notice.Log(s.log, "restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", u.advancedTo)
 	return stream.SendAndClose(&tsov1.RestoreResponse{})
 }
 
@@ -116,12 +136,31 @@ const restoreWait = admin.RestoreWait
 // This does not compile if restoreWait is too short, since a timestamp cannot be negative.
 const _ = stamp.Timestamp((restoreWait-restoreWait/20)/time.Millisecond)*stamp.Millisecond - catalog.RestoreWait
 
-// submitRestore submits a restore, after the rest of restoreWait if the store asks for a wait.
-func (s *adminService) submitRestore(ctx context.Context, op catalog.Operation, rest time.Duration) error {
-	_, err := s.store.Submit(ctx, op)
-	if !errors.Is(err, store.ErrRestoreMustWait) {
-		return err
+// finishRestore submits a restore whose parts are staged, after its wait and its go-ahead.
+func (s *adminService) finishRestore(stream tsov1.Admin_RestoreServer, op catalog.Operation, u upload) (err error) {
+	ctx := stream.Context()
+	if len(op.Backup.Peers) > 0 { // A drill has no wait, so this would carry it out.
+		_, err = s.store.Submit(ctx, op)
+		if !errors.Is(err, store.ErrRestoreMustWait) {
+			return err // A refusal, or a repeat.
+		}
+		if err := s.awaitClock(ctx, restoreWait-u.waited); err != nil {
+			return err
+		}
+		op.Waited = stamp.Span(restoreWait - restoreWait/20)
 	}
+	if u.awaitsGoAhead {
+		op.GoAheadUntil, err = s.awaitGoAhead(stream)
+		if err != nil {
+			return err
+		}
+	}
+	_, err = s.store.Submit(ctx, op)
+	return err
+}
+
+// awaitClock lets the rest of restoreWait pass.
+func (s *adminService) awaitClock(ctx context.Context, rest time.Duration) error {
 	s.log.Info("a restore is waiting for the clock to pass the old cluster's timestamps", "for", rest)
 	if !dial.Sleep(ctx, rest) {
 		return ctx.Err()
@@ -129,7 +168,21 @@ func (s *adminService) submitRestore(ctx context.Context, op catalog.Operation, 
 	if deadline, has := ctx.Deadline(); has && time.Now().After(deadline) { // After a pause, either timer may fire first.
 		return context.DeadlineExceeded
 	}
-	op.Waited = stamp.Span(restoreWait - restoreWait/20)
-	_, err = s.store.Submit(ctx, op)
-	return err
+	return nil
+}
+
+// awaitGoAhead tells the caller that only its word is missing, and returns when that word expires. It first sees an entry
+// commit, so that a restore is not left in the log of a store that is known to be stuck.
+func (s *adminService) awaitGoAhead(stream tsov1.Admin_RestoreServer) (clock.Instant, error) {
+	if err := s.refuseUnlessLeading(stream.Context()); err != nil {
+		return 0, err
+	}
+	if err := stream.SendHeader(metadata.MD{}); err != nil {
+		return 0, err
+	}
+	word, err := stream.Recv()
+	if err != nil || word.GoAheadUntilNs == 0 {
+		return 0, store.ErrGoAheadExpired
+	}
+	return clock.Instant(word.GoAheadUntilNs), nil
 }

@@ -99,7 +99,7 @@ func (s *adminService) Activity(ctx context.Context, p *tsov1.ActivityRequest) (
 			activity := s.store.Activity(of)
 			activity.Top = activity.WithGroups(busiest, of, rows).First(rows)
 			if p.WithoutEvents {
-				activity.Events = []report.Event{}
+				activity.Events, activity.Slowdowns = []report.Event{}, nil
 			}
 			return activity
 		}

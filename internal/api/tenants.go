@@ -2,7 +2,6 @@ package api
 
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -22,7 +21,7 @@ func (s *adminService) describeTenants(response *tsov1.ChangeResponse, op catalo
 	}
 	return adminError(s.store.Read(func(c *catalog.Catalog) *catalog.Error {
 		if outcome == nil {
-			response.Unchanged, response.Compared = numbers(c.Unchanged(op)), c.Version >= version.CommandOutcomes
+			response.Unchanged, response.Compared = numbers(c.Unchanged(op)), true
 		}
 		if op.Kind == catalog.Delete {
 			absence := c.AbsenceAfter(op)

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -205,6 +206,9 @@ func TestTheLargestBatchesTravelAsDatagrams(t *testing.T) {
 				t.Errorf("a message of %d bytes came, as a datagram: %t; want datagrams of %d at most", len(a.Payload), a.Datagram, transport.MaxPostBytes)
 			}
 			message := assert.Must(readMessage(trust.Unchecked.Role, a.Payload))
+			if message.Replies != nil && message.Descent == nil {
+				t.Error("some replies came without the cluster's descent")
+			}
 			arrivals <- len(message.Requests) + len(message.Replies)
 		}
 	}}))
@@ -213,7 +217,7 @@ func TestTheLargestBatchesTravelAsDatagrams(t *testing.T) {
 
 	r, _ := newTestReader(t)
 	r.shell.postAll(1, []msg.Addressed{{To: ids.Address(peer.Address()), Message: &msg.Message{Cluster: most, Requests: slices.Repeat([]wire.Request{request}, msg.MaxBatch)}}})
-	r.shell.postAll(1, []msg.Addressed{{To: ids.Address(peer.Address()), Message: &msg.Message{Cluster: most, Replies: slices.Repeat([]wire.Reply{reply}, msg.MaxBatch)}}})
+	r.shell.postAll(1, []msg.Addressed{{To: ids.Address(peer.Address()), Message: &msg.Message{Cluster: most, Descent: &catalog.Descent{Live: true}, Replies: slices.Repeat([]wire.Reply{reply}, msg.MaxBatch)}}})
 	for missing := 2 * msg.MaxBatch; missing > 0; {
 		select {
 		case n := <-arrivals:

@@ -52,6 +52,7 @@ func (n *memberNode) confirmKeys(now clock.Instant) {
 			return
 		}
 		n.refuseKeys(&n.member.Catalog().RevokedKeys)
+		//plant:pending-revocation drop
 		if len(pending) > 0 {
 			n.keyring.Revoke(time.Now(), pending)
 		}

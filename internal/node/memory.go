@@ -158,7 +158,8 @@ func (f memoryFiles) keep(ctx context.Context, next func(tried catalog.Mark, inF
 	var tried server.Memory
 	var lastPath string // Empty after a failure.
 	for memory := next(tried.Mark, false); ctx.Err() == nil; memory = next(tried.Mark, lastPath != "") {
-		saved := memory.Mark == tried.Mark && memory.Offset == tried.Offset && holds(lastPath, tried)
+		sameView := slices.Equal(memory.RevokedKeys, tried.RevokedKeys) && memory.Membership.Updated == tried.Membership.Updated
+		saved := memory.Mark == tried.Mark && memory.Offset == tried.Offset && sameView && holds(lastPath, tried)
 		if saved || memory.Mark == (catalog.Mark{}) {
 			continue
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/node/kernel"
 )
 
 var verdictLabels = map[wire.Verdict]string{
@@ -22,6 +24,7 @@ var reasonLabels = map[wire.Reason]string{
 	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded", wire.Suspended: "suspended",
 	wire.Confirming: "confirming", wire.Forwarding: "forwarding", wire.OverShare: "over_share", wire.OverLimit: "over_limit",
 	wire.FalseMilestone: "false_milestone", wire.OldVersion: "old_version", wire.PathUnproved: "path_unproved", wire.Drill: "drill",
+	wire.Repeated: "repeated",
 }
 
 // counts holds the shell's counters. The core's lock guards them, so counting a request needs no atomic operation.
@@ -55,6 +58,31 @@ func (c *counts) add(reply *wire.Reply) {
 	}
 }
 
+// waitBounds are the upper bounds of waitHistogram's buckets.
+var waitBounds = [...]time.Duration{time.Millisecond, 5 * time.Millisecond, 25 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, time.Second}
+
+// waitHistogram counts the wait of every parked request. The core's lock guards it, as it does counts.
+type waitHistogram struct {
+	buckets [len(waitBounds) + 1]uint64 // The last has no bound.
+	seconds float64
+}
+
+func (h *waitHistogram) observe(wait time.Duration) {
+	bucket, _ := slices.BinarySearch(waitBounds[:], wait)
+	h.buckets[bucket]++
+	h.seconds += wait.Seconds()
+}
+
+func (h *waitHistogram) metric() prometheus.Metric {
+	count, within := uint64(0), map[float64]uint64{}
+	for i, bound := range waitBounds {
+		count += h.buckets[i]
+		within[bound.Seconds()] = count
+	}
+	desc := prometheus.NewDesc("tso_server_parked_seconds", "The waits of requests that could not be answered at once.", nil, nil)
+	return prometheus.MustNewConstHistogram(desc, count+h.buckets[len(waitBounds)], h.seconds, within)
+}
+
 // scrape holds the metrics of one request for /metrics. Everything is read when the request comes.
 type scrape []prometheus.Metric
 
@@ -83,6 +111,7 @@ func (s *shell) Collect(out chan<- prometheus.Metric) {
 	s.measureRequests(&all)
 	s.measureConnections(&all)
 	s.measureCertificates(&all)
+	kernel.Meter(s.endpoint.Overflows).Collect(out)
 	for _, metric := range all {
 		out <- metric
 	}
@@ -100,7 +129,7 @@ func (s *shell) measureRequests(to *scrape) {
 	for reason, label := range reasonLabels {
 		to.counter("tso_refusals_total", "Replies that were refusals. Clients ask again.", c.refusals[reason], "reason", label)
 	}
-	to.counter("tso_shed_total", "Requests dropped or refused because of overload.", c.shed)
+	to.counter("tso_shed_total", "Requests dropped or refused in a flood.", c.shed)
 	to.counter("tso_datagrams_total", "Datagrams of requests received from clients.", c.datagrams)
 	to.counter("tso_datagram_requests_total", "Requests in those datagrams.", c.requests)
 	to.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.", c.longestStep.Seconds())
@@ -133,6 +162,7 @@ func (s *shell) measureCertificates(to *scrape) {
 func (n *serverNode) measureServer(to *scrape) {
 	n.do(func(now clock.Instant) {
 		core := n.server
+		*to = append(*to, n.waits.metric())
 		to.gauge("tso_server_primaries", "Groups that this server leads.", float64(core.Primaries()))
 		to.gauge("tso_server_ready", "1 while this server is registered and holds its lease.", oneIf(core.Ready(now) == nil))
 		to.gauge("tso_server_lease_seconds", "The length of this server's latest lease.", core.Lease().Seconds())
@@ -142,7 +172,6 @@ func (n *serverNode) measureServer(to *scrape) {
 		to.counter("tso_server_cross_zone_requests_total", "Requests that this server has served to clients known to be in another zone.", crossing)
 		to.gauge("tso_server_busy_tenants", "Tenants of this primary that are so busy that their clients are sent to forwarders.", float64(core.BusyTenants()))
 	})
-	*to = append(*to, n.waits)
 }
 
 func unixOrInfinity(t time.Time) float64 {

@@ -82,6 +82,9 @@ func measureCluster(to *scrape, r report.Status) {
 	for _, state := range report.ServerStates {
 		to.gauge("tso_servers", "Timestamp servers. One that is down is forgotten after an hour.", servers[state], "state", state)
 	}
+	for _, trouble := range report.Troubles {
+		to.gauge("tso_servers_troubled", "Timestamp servers that are given less load, or none, for their stalls or queues.", float64(len(r.Troubled(trouble))), "trouble", trouble)
+	}
 	for _, m := range r.Store.Members {
 		members[m.State]++
 	}
@@ -91,4 +94,6 @@ func measureCluster(to *scrape, r report.Status) {
 	to.gauge("tso_transfers", "Transfers that have not ended.", float64(totals.Transfers))
 	to.gauge("tso_oldest_transfer_seconds", "The age of the oldest transfer that has not ended.", totals.OldestTransfer.Seconds())
 	to.gauge("tso_balancer_paused", "1 while the balancer is paused.", oneIf(r.BalancerPaused))
+	to.gauge("tso_cluster_version", "The cluster version, which names the rules and formats in force.", float64(r.Store.ClusterVersion))
+	to.gauge("tso_upgrade_unfinalized", "1 while some process can run a later cluster version.", oneIf(r.Upgrade().Unfinalized()))
 }

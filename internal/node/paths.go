@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/fallback"
 	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -31,6 +30,7 @@ func (s *shell) postAll(now clock.Instant, messages []msg.Addressed) {
 	batch := s.endpoint.NewBatch()
 	defer batch.Finish()
 	for _, m := range messages {
+		s.paths.noteExchange(now, m.To, m.Message)
 		if m.Message.AboutLease() {
 			s.post(now, batch, m.To, m.Message.AppendLease(batch.Scratch()), true)
 		} else if m.Hedge {
@@ -50,13 +50,13 @@ func asksForCluster(m *msg.Message) bool {
 }
 
 // hedges reports whether a message goes in datagrams too if its link is stuck. Those do without which a server that has a lease
-// soon cannot use it. A member's core hedges those to other members itself. The caller holds the core's lock.
+// soon cannot use it. A member's core hedges those to other members itself.
 func (s *shell) hedges(m *msg.Message) bool {
-	switch core := s.core.(type) {
+	switch s.core.(type) {
 	case *server.Server:
-		return m.Proposal != nil && core.View().Version >= version.Hedges
+		return m.Proposal != nil
 	case *store.Member:
-		return (m.Raised != nil || m.Deltas != nil) && core.Catalog().Version >= version.Hedges
+		return m.Raised != nil || m.Deltas != nil
 	}
 	return false
 }
@@ -71,8 +71,8 @@ func (s *shell) postInParts(now clock.Instant, batch *transport.Batch, to ids.Ad
 		}
 		return
 	}
-	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[:half]})
-	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[half:]})
+	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Descent: message.Descent, Replies: message.Replies[:half]})
+	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Descent: message.Descent, Replies: message.Replies[half:]})
 }
 
 // smallPayloadBytes leaves room for the sender's address and encryption in the 512 bytes that any path should take.
@@ -88,10 +88,11 @@ func needsCopy(m *msg.Message, bytes int) bool {
 // post adds a datagram for a peer to a batch. If the peer has reported that our datagrams do not arrive, a copy goes on
 // the TCP link. If the peer's datagrams do not arrive here, the peer is told so.
 func (s *shell) post(now clock.Instant, batch *transport.Batch, to ids.Address, payload []byte, express bool) {
-	batch.Post(string(to), payload, express)
 	s.paths.mu.Lock()
 	copied, notice := s.paths.state.NoteSent(now, to)
+	port := s.paths.state.Port(to)
 	s.paths.mu.Unlock()
+	batch.PostFrom(port, string(to), payload, express)
 	if notice != nil {
 		s.endpoint.Doubt(string(to))
 		s.send(to, notice)
@@ -109,6 +110,15 @@ func (p *paths) noteArrival(now clock.Instant, a *transport.Arrival) {
 	} else {
 		p.state.NoteReceivedOnLink(ids.Address(a.From), a.Serial)
 	}
+}
+
+func (p *paths) noteExchange(now clock.Instant, peer ids.Address, m *msg.Message) {
+	if m.Renew == nil && m.Requests == nil { // Most messages need no lock.
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.state.NoteExchange(now, peer, m)
 }
 
 func (p *paths) handleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {

@@ -27,15 +27,18 @@ func TestRevocationVoidsWhatRenewalsHaveSaid(t *testing.T) {
 	n.network.Credentials = new(trust.Credentials)
 
 	grants, since := n.member.Grants, ids.Position{Term: 1, Revision: 1}
-	server := catalog.Server{Address: "s:1", Incarnation: 1, Lease: time.Second, State: catalog.Live}
+	const secret = ids.Secret(77)
+	server := catalog.Server{Address: "s:1", Incarnation: secret.Incarnation(), Lease: time.Second, State: catalog.Live}
 	grants.UpdateServers(grant.Standing{Cluster: 7, Serving: true, MembersSince: since}, []catalog.Server{server})
-	grants.Answer(clock.Now(), server.Address, 7, &msg.Renew{Incarnation: 1, Round: 1, Length: time.Second, View: since, Fenced: since, AsksLanes: true})
+	grants.Answer(clock.Now(), server.Address, 7, &msg.Renew{
+		Incarnation: server.Incarnation, Round: 1, Length: time.Second, View: since, Fenced: since, AsksLanes: true, Vouched: ids.Nonce(secret),
+	})
 	server.State = catalog.Dismissing
 	grants.Release(&server)
 
 	knows := func() bool {
 		n.takeEffects()
-		return len(grants.Taken([]ids.Incarnation{1})) > 0
+		return len(grants.Taken([]ids.Incarnation{server.Incarnation})) > 0
 	}
 	if !knows() {
 		t.Fatal("the member does not know what the server took, so this test proves nothing")

@@ -11,51 +11,89 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// shortageLife is how long `tso status` lists a shortage after it was last reported. The alert looks back as far.
-const shortageLife = time.Minute
+const (
+	// shortageLife is how long `tso status` lists a shortage after it was last reported. The alert looks back as far.
+	shortageLife = time.Minute
+	// Any stall can overflow a socket. So the kernel's losses are listed only once lastingChecks in a row have found more, and
+	// only while that goes on.
+	lastingChecks  = 3
+	kernelLossLife = 2 * warnInterval
+)
 
-// shortages lets `tso status` say which processes close connections, and why. No core has a part in that: each shell
-// reports its own shortages to the store's members, whose shells add them to their status.
+// shortages lets `tso status` say which processes close connections or lose datagrams, and why. No core has a part in that:
+// each shell reports its own shortages to the store's members, whose shells add them to their status.
 type shortages struct {
-	checked  clock.Instant
-	dropped  [ids.Shortages]uint64                        // The endpoint's counts at that time.
-	reported [ids.Shortages]map[ids.Address]clock.Instant // When each process last reported the shortage.
+	checked clock.Instant
+	kinds   [ids.Shortcomings]struct {
+		dropped  uint64                        // This process's count at that time.
+		rises    int                           // How many checks in a row have found that higher.
+		reported map[ids.Address]clock.Instant // When each process last reported the shortage.
+	}
 }
 
-// reportShortages tells the members if connections have been closed since the last report. It runs under the core's lock at every tick.
+// reportShortages tells the members what has been dropped since the last report. It runs under the core's lock at every tick.
 func (s *shell) reportShortages(now clock.Instant, members func() []ids.Address) {
 	if !s.shortages.checked.TryReset(warnInterval, now) {
 		return
 	}
-	for kind := range ids.Shortages {
-		maps.DeleteFunc(s.shortages.reported[kind], func(_ ids.Address, at clock.Instant) bool { return !at.Within(shortageLife, now) })
-		if dropped := s.endpoint.Dropped(kind); dropped != s.shortages.dropped[kind] {
-			s.shortages.dropped[kind] = dropped
-			s.shortages.note(now, ids.Address(s.endpoint.Address()), kind)
-			for _, member := range members() {
-				s.send(member, &msg.Message{Shortage: &kind})
-			}
+	for kind := range ids.Shortcomings {
+		if !s.shortages.check(now, kind, s.countDropped(kind)) {
+			continue
+		}
+		s.shortages.note(now, ids.Address(s.endpoint.Address()), kind)
+		for _, member := range members() {
+			s.send(member, &msg.Message{Shortage: &kind})
 		}
 	}
 }
 
-func (s *shortages) note(now clock.Instant, from ids.Address, kind ids.Shortage) {
+func (s *shell) countDropped(kind ids.Shortage) uint64 {
+	switch kind {
+	case ids.SocketsOverflow:
+		return s.endpoint.Overflows()
+	case ids.SendsRefused:
+		return countUnsent()
+	}
+	return s.endpoint.Dropped(kind)
+}
+
+// check forgets old reports, takes in this process's count, and returns whether that should be reported.
+func (s *shortages) check(now clock.Instant, kind ids.Shortage, dropped uint64) (due bool) {
+	k, life, needed := &s.kinds[kind], shortageLife, 1
 	if kind >= ids.Shortages {
+		life, needed = kernelLossLife, lastingChecks
+	}
+	maps.DeleteFunc(k.reported, func(_ ids.Address, at clock.Instant) bool { return !at.Within(life, now) })
+	k.rises++
+	if dropped == k.dropped {
+		k.rises = 0
+	}
+	k.dropped = dropped
+	return k.rises >= needed
+}
+
+func (s *shortages) note(now clock.Instant, from ids.Address, kind ids.Shortage) {
+	if kind >= ids.Shortcomings {
 		return
 	}
-	if s.reported[kind] == nil {
-		s.reported[kind] = map[ids.Address]clock.Instant{}
+	k := &s.kinds[kind]
+	if k.reported == nil {
+		k.reported = map[ids.Address]clock.Instant{}
 	}
-	s.reported[kind][from] = now
+	k.reported[from] = now
+}
+
+func (s *shortages) addTo(status *report.Status) {
+	at := func(kind ids.Shortage) []ids.Address { return slices.Sorted(maps.Keys(s.kinds[kind].reported)) }
+	for kind := range ids.Shortages {
+		status.AddShortage(kind, at(kind))
+	}
+	status.AddKernelLosses(at(ids.SocketsOverflow), at(ids.SendsRefused))
 }
 
 // survey returns the member's whole status, with the shortages among its problems.
 func (n *memberNode) survey() report.Status {
 	status := n.member.Status(n.do)
-	n.do(func(clock.Instant) {
-		for kind := range ids.Shortages {
-			status.AddShortage(kind, slices.Sorted(maps.Keys(n.shortages.reported[kind])))
-		}
-	})
+	n.do(func(clock.Instant) { n.shortages.addTo(&status) })
 	return status
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -56,7 +55,7 @@ func (n *memberNode) tendTickets(now clock.Instant) {
 	}
 	n.keyring.PrepareSecret(time.Now())
 	t := &n.ticketing
-	if n.member.Catalog().Version < version.ColdStarts || !t.listedAt.TryReset(listInterval, now) {
+	if n.member.Catalog().Cluster == 0 || !t.listedAt.TryReset(listInterval, now) {
 		return
 	}
 	if !t.began {

@@ -8,3 +8,5 @@ Date: 2027-01-09. Found by the review of 0.2.0's known issues (J44).
   empties Go's cache if that is what it takes.
 - **Cost.** The planted bugs compile the standard library once in each run.
 - **Tests.** `TestBugsLeaveNothingInTheUsersBuildCache`, `TestCIEmptiesTheBuildCacheOnlyIfItLacksRoom`.
+
+Superseded in part: the bugs now [share one build](../decisions/markers.md), so their own cache and its test are gone.

@@ -11,3 +11,11 @@ Date: 2027-01-09. Found by a seeded run, once its links [added the whole 25 ms](
 - **Cost.** If that member cannot win either, the rival has lost a turn.
 - **What is left.** The first election can still split, and a lost vote still costs a term.
 - **Test.** `TestFarMembersWithSlowDisksSplitNoVoteAfterAFailedElection`. It was not tried on real processes.
+
+**A second case,** on 2027-01-10, under one seed of 72. The member ignored rivals for as long as its own last save had
+taken, 96 ms. But one answer to its request waited behind another member's save, and that member's had been taking
+137 ms. A rival's request came after 102 ms, and was granted. The wait is now as long as a majority's saves take, if that
+is longer. That seed then passed, as did 39 more, which is too few to show a lower rate. The wait still leaves out the
+round trip between members that count as near, so a split remains possible, and costs one term.
+
+The longer wait [does not slow a starved majority](../decisions/catalog-at-scale.md#a-starved-bare-majority).

@@ -21,3 +21,10 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Tests.** `TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer` and
   `TestPrimaryThatDiesSoonAfterARestartLeavesItsGroupToTheStandbyThatClaimsIt`.
   `TestRestartAndTwoFailingPrimariesAlwaysLeaveTime` runs the 5,000 seeds, with `-sim.thorough`.
+
+**A successor's chance was rounded up twice,** found on 2027-01-10. A server looks for claims every 125 ms. It counted a
+successor's 400 ms from the first look that found a request waiting, and acted at a later look, so an urgent claim could take
+over 650 ms. `TestServerThatIsPromotedInPassingKeepsItsUrgentClaim` failed under 2 seeds of 600 in 0.3.0, and under 5 of 600
+since. The chance now counts from the request's arrival, or from the last change of the view if that is later.
+That alone mended none of the five: in the one traced, the clients' first request came 0.2 s after the handover, and the
+wait for a look still used up the margin. So the server also looks at the moment when the chance ends. All 600 then pass.

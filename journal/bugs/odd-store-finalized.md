@@ -7,3 +7,5 @@ Date: 2027-01-09. Found by an independent test of the operator's tools.
 - **Fix.** They are skipped only at the newest version.
 - **Cost.** None.
 - **Test.** `TestOddStoreIsNotFinalizedFromAnyVersion`.
+
+The checks and their test ended with [the floor](../decisions/version-floor.md).

@@ -8,6 +8,8 @@ before them has it too. **Open.**
   caller's first call, on links of 25 ms.
 - **Cause.** The client repeats a slow request under a new ID. The savings have paid for the first, so the second is
   served and charged too. Both replies leave, so nothing is refunded. For the first call, this cause is only inferred.
+- **Through a forwarder** the repeats are added up, and repeated again. A backlog of 19,400 values
+  [cost 600,000](../decisions/outside-check.md#the-traces).
 - **What is left to try.** Let a repeat name the request that it repeats, which changes the protocol. Or repeat no
   large request that is known to be parked, which delays a call whose reply is lost. Neither has been tried.
 - **Cost.** None, since no fix is in this build.

@@ -52,3 +52,4 @@ TiKV's client is in the last row as it starts, since it sends nothing of its lis
   owed service within 10 s. Only the second row is a choice. To refuse there would stop every restarted server of a
   fleet whose list has one mistake, in order to guard against a stranger that has had most of a store's addresses and
   not all. A caller cannot remember its cluster instead, since it keeps no file, and follows a restore by starting anew.
+  A server does keep one, and [now goes by it](old-volumes-served-again.md#restarted-callers-with-no-id-i4).

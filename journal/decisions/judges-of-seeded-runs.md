@@ -117,3 +117,30 @@ Later seeds, which replay at 061707fe:
 In all, the 76,000 seeds from 8100000000 ran on successive commits from 2732d27b to fc5ee8fe. None gave a duplicate or a
 step back. Ten missed the 10 s, nine failed the judge of jumps, one lagged by 1.001 s, and one left that record out of date.
 8100069191, 8100073057 and 8100074624 are not traced.
+
+## The servers' vote counts toward real time
+
+Date: 2027-01-10. Seed 566 failed with a timestamp 5.8 s behind. Four members of six were at work. Two of those, and both
+servers, had wall clocks that were a minute behind. The store went by the servers' vote, as the guarantees say that it does,
+and that code is as in 0.3.0. The judge took real time from all six members, two of which nobody could hear.
+
+The store sees the same in a run whose absent members are behind too, where the judge expects the lag. To follow the faster
+pair would let two fast clocks drag timestamps ahead for good. So the judge now allows such a lag, but only while half of
+every majority at work, and most servers, are that far behind. This excuses more than before.
+
+The guarantees had the servers' vote, but not the lag that follows from it. That sentence is new, so the promise is narrower
+on paper. An independent reading also found the judge too wide: `votedBehind` counts servers that are dead or out of reach,
+and does not demand two voters.
+
+**Narrowed since.** A slow server counts only if it ran, with a working link to a member of that majority, within the time for
+which a member keeps a vote. It takes two such servers, and a majority of those that are listed or run. Seeds 1 to 2000 pass.
+
+**The account of seed 566 above was wrong.** A first narrowing asked for servers that every member of the majority hears, and
+566 failed again. A print in `Tally` showed why: three of the four members, the leader among them, had one vote of two and no
+decision. One server was cut off from them. They went by the slower of the middle two clocks, which needs no servers at all.
+The seed passes because the fourth member heard both servers, and the guarantees' sentence is true of it.
+
+So timestamps also lag when every server's clock is right, if the servers cannot decide. In a scenario with one server left,
+they stood still: 29 s behind after 30 s. The guarantees did not say so. That is now the known issue J59. The judge does not
+excuse it, so a larger search may meet it. To follow the faster pair would let two fast clocks drag every tenant ahead for good.
+Members that saw the two clocks jump back could know better, but not after a restart, and that was not built.

@@ -31,3 +31,6 @@ What had no twin has been fixed: [copies over their originals](../bugs/copy-over
 [a stale server's word](../bugs/stale-server-vouched-for-copies.md),
 [an advance that no file had](../bugs/advance-was-in-no-file.md), and
 [calls that reach only a minority](../bugs/minority-heard-the-successor.md).
+
+Two of these arguments were later overturned: [J12](../bugs/empty-cluster-gave-its-id-away.md), and
+[XR3](../bugs/receipt-named-a-running-cluster.md) where there is a receipt.

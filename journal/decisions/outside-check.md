@@ -23,6 +23,7 @@ Date: 2027-01-05
   [Further episodes](#failovers-that-are-ahead-and-the-bounds) found a false bound.
   [Seed 31](#the-check-with-seed-31) found another at commit 34229a0b, and a new way to be late.
   [Its mending](#mending-the-check-for-020) added three episodes, two of which fail.
+  [The new rules of recovery](#the-new-rules-of-recovery-and-five-traces) held in one shape.
 
 ---
 
@@ -1018,3 +1019,71 @@ runs,** in 111 episodes. 50 runs were invalid, and were not repeated. Eight vali
 | `follow-clients` | 6+tls | 127 | Not traced. |
 
 An invalid run of `replace-returns` broke 9, 10 and 62, as with seed 59. That is not traced either.
+
+## The new rules of recovery, and five traces
+
+Date: 2027-01-10
+
+Commit 48523529 ran 29 episodes on restores, witnesses, old disks, commands and upgrades, **in only one shape,** `4`, with
+seed 71 and release 0.3.0 as `-older`. It had four cores of a busy machine. **All held,** with 2,401,918 answers and 1,939
+confirmed commands. Four were starved at first, and held when the check made them again. No script needed a change.
+`old-membership-unseen`, and the `old-majority` episodes but one, were not run.
+
+Three episodes are new. Each held once on this build, and broke once on release 0.3.0.
+
+| episode | on release 0.3.0 |
+|---|---|
+| `restore-old-volumes` | The replaced cluster served, and a tenant went back by 44 minutes. |
+| `restore-held` | The restore went ahead beside paused members. |
+| `old-store-at-creation` | The store lost the confirmed creation, and called the tenant unknown 291 times. The run was starved. |
+
+### `replace-returns` was the judge's fault
+
+The judge read the balancer's moves once, and went on sampling the status while a starved load stopped. The episode ends
+just as the balancer's 20 s run out, so a later sample showed a move that the list lacked. With 40 more moves in the
+episode, 5 of 7 runs broke, and the events explained all 22 breaches. One remedy was to drop the samples after the
+reading, with which 0 of 6 broke. That leaves them unjudged for every other fact too. So the judge now reads the events
+after the load has stopped, and only then ends the sampling. That form has run in the three new episodes, and not with
+the 40 moves.
+
+### The traces
+
+None of these is mended. Three causes lie in the failure detector, the balancer and the servers' request path, which are
+being redesigned.
+
+**`ahead-slow-link` is O271. Settled.** Promise 122 breaks only by way of 126. It held once alone, and broke in 4 of 9 valid
+runs with three clusters on four cores. In three of those the primary was dismissed 2.5 to 7.6 s late, and in one after
+1.1 s. A build with prints showed why, in one of them: two servers had a bad share of 0.33 together, just after the load
+began. That passes `sharedMargin`, and `troubledAlone` was false until `sharedMemory` had run out, 10 s later. Brief stalls
+of the machine gave such shares several times a run.
+
+**The limited client is EB1, multiplied by a forwarder. The cause was seen, but not the 25 s.** All servers were paused for
+25 s, and then ran in bursts of 3 ms. Of 36 runs with a print at each charge, none had a gap over 6.3 s. In that worst one:
+
+- The client wanted 19,400 values, and kept repeating its request. A standby combined 14 of its requests into one for
+  58,640 values, and repeated that too. The primary charged each copy: 600,000 values in 80 ms.
+- That is the whole credit of ten minutes, which a server gives after a lost lease. The last copy left a debt of 7.8 s, and
+  each debt then made the next backlog (DB1). One copy can leave a debt of up to 66 s at this limit, which covers the 25 s.
+- Wrong guess: that the server had not given the whole credit. It did in every run that was read. About 65 simulated runs
+  of the same story had no gap over 2 s.
+
+So a repeat must name the request that it repeats, and a forwarder must not add it to the original.
+
+**`memory-store-overruled` is late when it is starved. Not settled beyond that.** In `6+tls` with seed 24454 it waited 2.2 and
+1.7 s alone. Seeds 24454 to 24457 waited 2.7 s at most in valid runs, and 4.9 to 13 s when two clusters shared four cores
+with a compiler. All of those were starved, by 1.4 to 2.6 s. In the worst, the store had a leader 0.2 s after the overrule,
+so that worked. It then lost and found its leader again and again for 11 s, and at first only three of six servers registered.
+Wrong guess: a storm of handshakes; the logs have about 20 failed ones. The record of the first long wait was not kept, so
+it is not known whether that run was starved.
+
+**`mixture-wild` is probably C78 or C290. Not settled.** The seed fixes the faults. In five runs of seed 67 with six members,
+TiKV's client waited 5.6 to 7.1 s in the four valid ones, and 10.8 s in a starved one. From 38.7 s to the healing at 49.1 s,
+four servers and a member fall silent in turn, and that stretch is 10.4 s long. In the run that was read, calls lost 3 to
+5 s at each of three of those faults. One that met them all would take 10.5 s. No such call was seen: the check overwrote
+the starved run's record with its repeat, which it no longer does.
+
+**`follow-clients` breaks when it is starved. Not settled.** Six valid runs held, three of them in `6+tls`. With three such
+clusters on four cores all were starved, by 2 to 3.6 s, and two broke 127. Prints in the balancer showed that it was seldom
+asked to bring those tenants home: it listed one in no round, and another in none for 29 s and for 58 s. When it did, the
+group was at times within an operator's 20 s, or the zone had no server that might be given load. Why the servers did not
+report those tenants as strays was not traced. A starved client's calls may not have reached them.

@@ -7,7 +7,7 @@ Date: 2027-01-04
 - **Choice.** Only `./test.sh --long`, which CI runs, uses the race detector and the slowest tests.
 - **Deciding figure.** We measured 799 s before, and 235 to 247 s after.
 - **Superseded in part.** CI now runs from [one queue](one-queue.md).
-- **The aim is no longer met.** At 0d375532 the same measurement gave 1,260 s, and passed. The tests' own times add up
+- **Superseded in part,** by [a quick tier](#a-quick-tier). At 0d375532 the same measurement gave 1,260 s, and passed. The tests' own times add up
   to 2,078 s, and no package has over 132 s of that, so marking a few more as long would not help.
 
 ---
@@ -48,3 +48,27 @@ which is [a mistake that we had made before](process-tests.md). We kept one test
 bugs planted in cores. The models took 38 s on two cores and the full-size simulation 6 s on one, while every other core
 idled. Tests with real processes still have the machine to themselves. On two cores `.ci/run` passed in 1,106 s,
 before bugs were planted in shells. We did not time it on an idle machine with many cores.
+
+## A quick tier
+
+Date: 2027-01-09
+
+The short tests had grown to 21 minutes. `./test.sh` now runs vet, every package of the product, 50 seeds and one cluster
+of real processes. The old run is `./test.sh --all`. One run took 164 s on two cores that other work shared, with a partly
+warm build cache. CI runs the quick tier as a job of its own.
+
+| short tests, without the race detector | seconds of CPU |
+|---|---|
+| `core/client`; `core/catalog`; `core/placement`; `core/server` | 45; 24; 13; 7 |
+| any other package of `core`, `base`, `auth` and `api` | under 4 |
+| the scenarios of `sim/clocks`; of `sim/clones` | 209; 55 |
+
+So the scenarios had to go, and nothing else in-process did. Staticcheck went too, since it takes 33 s to build.
+
+**Not chosen: the 182 tests that planted bugs name.** A sketch of that took 91 to 169 s. But it leaves out most tests of
+whichever package a newcomer has just changed, and starts no cluster.
+
+**A seed that hides a known bug.** A marked test used to fail CI if it passed. For a scenario that says little, since any
+change to a core sends its seed another way. Such a scenario is now skipped, and the suite lists it. The price is that a
+mark can outlive its bug until someone reads that list, which is a step of a release. Marked tests without a seed still
+fail if they pass. We did not try more seeds for each, since some bugs show under one seed in thousands.

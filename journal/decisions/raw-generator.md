@@ -53,3 +53,26 @@ generator was saturated too, and its part in them was not separated from the clu
 
 The limit on retries was first judged by a paused server, where it gained nothing, and was nearly dropped. It matters
 only when every call is waiting.
+
+## In an overload
+
+Date: 2027-01-10. The first raw clients overstated overloads in two ways. A shortcut sent each call at once, where the
+library keeps two datagrams in flight and leaves a gap behind a queue. And a whole batch left by one of 16 sockets, which
+a server takes for [one sender's flood](only-floods.md). Now each client has a `line` to each server, which applies the
+window, and the gap by the library's own estimator. A socket sends six requests, and then the next of 256 has its turn.
+
+This changes the figures by itself, so **compare two builds with one generator** (`--binary`). Here one server shared its
+core with nine busy loops, and 1,000 clients offered it 35,000 requests a second under TLS. The host was shared.
+
+| generator | server sheds only floods: longest wait, ms | datagrams a call | generator's µs a call | server sheds as 0.3.0: longest wait |
+|---|---|---|---|---|
+| the library | 275 | 0.40 | 30 | 3,867 |
+| raw, before | 3,875 | 1.16 | 21 | 3,949 |
+| with lines, and 128 sockets of six *datagrams* each | 4,593, 244, 4,490 | 0.53 to 0.57 | 9 to 22 | 5,022 |
+| **with lines, and 256 sockets of six requests each** | 244, 382, 329 | 0.24 to 0.44 | 8 | not run |
+
+With no overload (three servers, 60,000 a second) a call cost the generator 8.4 and 8.1 µs, against 7.4 and 7.7, and
+still had a datagram to itself. Handing calls to the cores behind a queue was not tried: it costs about 20 µs a call, so
+the generator would fall behind just when it matters. A line does not combine one tenant's calls, nor waive a
+forwarder's acknowledgement, and a shortcut's timeout is still the thread's. Its failovers were
+[mended later](failover-timeline.md#the-generator).

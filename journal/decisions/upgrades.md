@@ -39,7 +39,7 @@ The design is etcd's and CockroachDB's: a number in the replicated state, with n
 Version 2 pins a group that is split off from a pinned group. The gap was real: a split let the balancer move tenants that an operator had told it to leave alone.
 The rule also suits a test, since a member that applied the wrong rule would report a pin that the others lack.
 
-**The first choice of rule was wrong.** It made `tenant create --above` need `--force` for a jump of over a day, as an advance does. But that command is how a database
+**The first choice of rule was wrong.** (Its guard has since [returned](../bugs/slips.md), as a check of the leader.) It made `tenant create --above` need `--force` for a jump of over a day, as an advance does. But that command is how a database
 moves in, and it had been promised to take any legal timestamp. A new cluster forms at the newest version, so every script that relied on the promise would have failed.
 Three existing tests did fail, and were given `--force`, when they should have been read as the warning. The rule was removed before any release, and those tests are as they were.
 A gate makes a change safe to roll in; it does not make the change compatible with what callers rely on. Two other rules were considered, by reasoning only.

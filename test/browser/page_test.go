@@ -50,6 +50,9 @@ func TestThePageFollowsAnOutageWithoutBeingReloaded(t *testing.T) {
 	tab.shows(".zone .down", primary.Address)
 	tab.shows("#answer", "Tenant 7 is in group 8")
 	tab.await("the field has kept its text and its focus", `document.activeElement.value === "7"`)
+	tab.do(chromedp.SendKeys(`input[name="until"]`, "2d"))
+	tab.shows("#events h2", "Tenant 7 before ")
+	tab.shows("#events", "None.")
 
 	for _, server := range c.Servers() {
 		server.Kill()

@@ -108,35 +108,24 @@ func TestPrimaryThatSleptThroughItsLeaseKnowsIt(t *testing.T) {
 	answered()
 }
 
-func TestRestartedStoreHonoursTheLeaseThatItForgot(t *testing.T) {
-	restartUnderALease(t, rig.LongLease)
-}
-
-func TestStoreRestartedWithAShorterLeaseHonoursTheLongerOne(t *testing.T) {
-	restartUnderALease(t, 250*time.Millisecond)
-}
-
-// restartUnderALease restarts every member just after they have granted a long lease, which they keep only in
-// memory. The clocks stand still meanwhile, so the lease has all its time left however long processes take to
-// start. The members' clocks stop first and start last, so that they gain nothing on the primary's clock.
-func restartUnderALease(t *testing.T, newLease time.Duration) {
+// Every member restarts just after it has granted a long lease. The primary's clock stands still, so it believes in that lease
+// while its successor serves.
+func TestPrimaryAnswersNothingOnTheLeaseOfAStoreThatHasRestarted(t *testing.T) {
 	r, members := rig.StartOneGroup(t, 2, rig.LongLease)
 	old, standby := members[0], members[1]
+	requests := r.WarmUp(map[string]rig.Probe{"a datagram": rig.ByDatagram(old, rig.Direct), "a stream": r.ByStream(old, rig.Direct)})
 
-	r.SetClockRates(0, append(r.Members(), old)...)
+	r.SetClockRates(0, old)
 	r.CutFromStore(old)
 	r.CutPower(r.Members()...)
 	for _, p := range r.Members() {
-		p.Args = append(p.Args, "--lease", newLease.String())
 		r.PowerOn(p)
 	}
-	for _, p := range r.Members() {
-		rig.Eventually(t, "the member has started again", func() bool { return strings.Count(p.Log(), "store member started") == 2 })
-	}
-	r.SetClockRates(1, old)
-	r.SetClockRates(1, r.Members()...)
 
-	expectNoOverlap(r, old, standby)
+	answered := askOnceReplaced(r, requests, standby)
+	time.Sleep(200 * time.Millisecond) // The requests arrive.
+	r.SetClockRates(1, old)
+	answered()
 }
 
 // A successor does not wait for the lease, so a primary whose clock is slow still believes in it.

@@ -21,5 +21,5 @@ func TestSpacesInAFlagsListGiveACommandNoMoreToActOn(t *testing.T) {
 func TestSpacesInATimestampMakeNoTenants(t *testing.T) {
 	r := rig.Start(t, rig.Shape{Idle: true})
 	rig.Rejects(t, r.Cluster, "tenant create 4242 --above 471 723 298 100 114 688", "without spaces")
-	r.Operate("tenant create 4242 723 298 --above 471 --must-be-new")
+	r.Operate("tenant create 4242 723 298 --above 471 --must-be-new --force")
 }

@@ -32,7 +32,7 @@ func TestAFailoverIsToldInTheLogTheStatusAndTheMetrics(t *testing.T) {
 	says(r, "status", "! Down: server "+victim.Address)
 	says(r, "group show 1", "Group 1 is served by "+successor.Address+" (one live standby).")
 	says(r, "server show "+victim.Address, "Server "+victim.Address+" is down.")
-	rig.Rejects(t, r.Cluster, "tenant show 999", "tso tenant create 999")
+	rig.Rejects(t, r.Cluster, "tenant show 999", "there is no tenant 999; check the ID and the cluster")
 	rig.Eventually(t, "the failover is timed", func() bool {
 		return rig.Scrape(t, r.Leader())["tso_last_failover_seconds"] >= rig.LongLease.Seconds()*0.9
 	})

@@ -125,7 +125,7 @@ func (o modelOperator) give(ctx context.Context, c sequential.Command) sequentia
 	)
 	switch c.Kind {
 	case catalog.Create:
-		created, err = o.CreateTenants(ctx, admin.CreateOptions{Group: target, Above: to, MustBeNew: c.MustChange}, tenants...)
+		created, err = o.CreateTenants(ctx, admin.CreateOptions{Group: target, Above: to, MustBeNew: c.MustChange, Force: true}, tenants...)
 	case catalog.Delete:
 		deleted, err = o.DeleteTenants(ctx, admin.DeleteOptions{MustExist: c.MustChange}, tenants...)
 	case catalog.Move:

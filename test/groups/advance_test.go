@@ -63,7 +63,7 @@ func TestTenantCreatedAboveAValueStartsAboveIt(t *testing.T) {
 	for i, above := range []uint64{r.Get(1) + rig.Hour/3600, r.Get(1) + rig.Hour, r.Get(1) + century} {
 		tenant := uint64(1000 + i)
 		for range 2 {
-			r.Operate("tenant create %d --group 1 --above %d", tenant, above)
+			r.Operate("tenant create %d --group 1 --above %d --force", tenant, above)
 			if got := r.Get(tenant); got <= above || got > above+rig.Hour {
 				t.Errorf("created above %d, tenant %d got %d", above, tenant, got)
 			}
@@ -92,7 +92,7 @@ func TestBackupFromADeposedLeaderCannotLackAConfirmedAdvance(t *testing.T) {
 
 	next := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	r.Lose()
-	next.Operate(rig.RestoreCommand, file, "none")
+	next.Operate(rig.RestoreCommand+" --gone %s", file, "none", r.StoreFlag()) // Their relays still take connections.
 	r.ContinuesOn(next.Cluster)
 }
 

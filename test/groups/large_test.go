@@ -201,7 +201,7 @@ func longestWait(t testing.TB, c *cluster.Cluster, tenants []uint64, act func())
 }
 
 func createTenants(tenants []uint64, above uint64) *tsov1.ChangeRequest {
-	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{Tenants: tenants, Above: above}}}
+	return &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{Tenants: tenants, Above: above, Force: true}}}
 }
 
 func deleteTenants(tenants []uint64) *tsov1.ChangeRequest {

@@ -22,13 +22,13 @@ func TestReleasedStoreThatSuspendedATenantOpensAndServesIt(t *testing.T) {
 
 	rig.KillAll(r.Processes())
 	for _, p := range r.Processes() {
-		useThisBuild(p)
+		rig.UseBuild(rig.Binary, p)
 	}
 	if got := r.RestartWithout(nil, 1); got <= target {
 		t.Errorf("tenant 1 got %d, and was advanced to %d", got, target)
 	}
 	newcomer := r.StartMember()
-	useThisBuild(newcomer)
+	rig.UseBuild(rig.Binary, newcomer)
 	r.Must(r.AddMember(rig.Deadline(t, rig.Patience), newcomer))
 	r.HasVoters(4)
 	r.Finalize()

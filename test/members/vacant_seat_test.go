@@ -96,73 +96,17 @@ func TestTrustClocksIsRefusedWithTheUpgradeStep(t *testing.T) {
 	}
 }
 
-// useThisBuild changes the command line of a released process, as the changelog says.
-func useThisBuild(p *cluster.Process) {
-	p.Binary, p.Args = rig.Binary, slices.DeleteFunc(p.Args, func(arg string) bool { return arg == "--trust-clocks" })
-}
-
-// Each restart of a member stops service, since the others count the vacant seat. It must not do so for long.
-func TestReleasedStoreOfThreeRollsToThisBuild(t *testing.T) {
-	released, _ := rig.BuildRelease(t, releaseWithOddStores)
-	t.Parallel()
-	for _, flag := range []string{"--trust-clocks", "--strict"} {
-		t.Run(flag, func(t *testing.T) {
-			r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released, Members: 3, MemberFlags: []string{flag}}, Ahead: true})
-			for _, p := range r.Processes() {
-				useThisBuild(p)
-				r.RestartAs(rig.Binary, p)
-				r.ServesAll()
-			}
-		})
-	}
-}
-
-// The released member begins a restart in an era that it wants seconded, and every majority needs its vote.
-func TestStoreOfThreeRollsBackToTrustingItsClocks(t *testing.T) {
-	released, _ := rig.BuildRelease(t, releaseWithOddStores)
-	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released, Members: 3, MemberFlags: []string{"--trust-clocks"}}, Ahead: true})
-	for _, p := range r.Members() {
-		useThisBuild(p)
-		r.RestartAs(rig.Binary, p)
-		r.ServesAll()
-	}
-	for _, p := range r.Members() {
-		p.Args = append(p.Args, "--trust-clocks")
-		r.RestartAs(released, p)
-		r.ServesAll()
-	}
-}
-
-func TestReleasedLeaderIsGivenNoReplacement(t *testing.T) {
-	released, _ := rig.BuildRelease(t, releaseWithOddStores)
-	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released}, Idle: true})
-	replace := exec.CommandContext(rig.Deadline(t, rig.Patience), rig.Binary, rig.Words("member replace %s 127.0.0.1:1 --store %s", r.Store()[0], r.StoreFlag())...)
-	if said, err := replace.CombinedOutput(); err == nil || !strings.Contains(string(said), "lacks this command") {
-		t.Errorf("the command ended with %v, and said: %s", err, said)
-	}
-	r.HasVoters(4)
-}
-
-// The operator has not made the store even before the upgrade, as the changelog asks.
-func TestReleasedOddStoreOpensAndIsFinalizedOnlyOnceItIsEven(t *testing.T) {
+func TestReleasedOddStoreOpensAndIsMadeEven(t *testing.T) {
 	released, _ := rig.BuildRelease(t, releaseWithOddStores)
 	t.Parallel()
 	for flag, members := range map[string]int{"--trust-clocks": 3, "--strict": 5} {
 		t.Run(flag, func(t *testing.T) {
 			r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released, Members: members, MemberFlags: []string{flag}}, Ahead: true})
-			r.Outage(func() {
-				rig.KillAll(r.Processes())
-				for _, p := range r.Processes() {
-					useThisBuild(p)
-				}
-				r.Restart(r.Processes()...)
-			})
+			r.RestartAllAs(rig.Binary)
 			r.ServesAll()
-			rig.Rejects(t, r.Cluster, "upgrade finalize --dry-run", "only with 4 or 6")
-			rig.Rejects(t, r.Cluster, "upgrade finalize", "only with 4 or 6")
 
 			newcomer := r.StartMember()
-			useThisBuild(newcomer)
+			rig.UseBuild(rig.Binary, newcomer)
 			r.Must(r.AddMember(rig.Deadline(t, rig.Patience), newcomer))
 			r.HasVoters(members + 1)
 			r.Finalize()
@@ -173,12 +117,12 @@ func TestReleasedOddStoreOpensAndIsFinalizedOnlyOnceItIsEven(t *testing.T) {
 	}
 }
 
-func TestReleasedStoreOfSixRollsBothWaysAndIsNotFinalizedWhileAChangeIsUnsettled(t *testing.T) {
-	released, _ := rig.BuildRelease(t, releaseWithOddStores)
+func TestReleasedStoreOfSixRollsBothWaysWhileItShrinks(t *testing.T) {
+	released, _ := rig.BuildRelease(t, "../testdata/releases/v0.3.0")
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released, Members: 6}, Ahead: true})
 	r.Roll(rig.Binary, r.ServesAll)
 	r.Roll(released, r.ServesAll)
-	for _, p := range r.Members()[:3] { // The builds are mixed, and count an odd store differently.
+	for _, p := range r.Members()[:3] { // The builds are mixed while the store is odd.
 		p.Kill()
 		p.Binary = rig.Binary
 		r.Restart(p)
@@ -189,7 +133,6 @@ func TestReleasedStoreOfSixRollsBothWaysAndIsNotFinalizedWhileAChangeIsUnsettled
 	dead := rig.Without(r.Members(), r.Leader())[0]
 	dead.Kill()
 	rig.Rejects(t, r.Cluster, "member remove "+dead.Address+" --timeout 7s", "--destroyed")
-	rig.Rejects(t, r.Cluster, "upgrade finalize", "have yet to save the last change")
 	r.Must(r.RemoveMember(rig.Deadline(t, rig.Patience), dead))
 	r.Finalize()
 	r.ServesAll()

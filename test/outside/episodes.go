@@ -159,6 +159,8 @@ func episodes() []episode {
 		{name: "ahead-forgotten", about: "such a primary stalls, and members that heard it last restart, die or lose their disks", script: witnessesForget, dialled: true, shows: startsAbove, extra: largeRanges},
 		{name: "ahead-gathered", about: "among 18 servers, such a primary fails with a gatherer, and then with its zone", script: gatherersFail, shows: gathersRounds, extra: largeRanges, servers: 18, memberCores: 4, extraSlots: 1},
 		{name: "ahead-slow-link", about: "all that such a primary sends is delayed by 80 ms", script: linkSlows, shows: startsAbove, extra: largeRanges},
+		{name: "sick-server", about: "a primary whose groups are ahead is stopped for 70 ms in every 100", script: serverIsThrottled, routine: true, extra: largeRanges},
+		{name: "sick-members", about: "the store's leader and then another member are stopped so, and a primary dies each time", script: membersAreThrottled, routine: true},
 		{name: "failover-shifts", about: "each kind of fault hits a primary, in real time", script: failoversInRealTime, noOperator: true},
 		{name: "follow-clients", about: "the balancer brings tenants that are ahead to their clients' zones, and a zone's servers die", script: tenantsGoHome, shows: followsClients, extra: localCalls, noOperator: true},
 		{name: "disk-reserved", about: "others fill every member's volume; then failovers, restarts and a blackout", script: volumesFill, shows: keepsRoom},
@@ -183,6 +185,10 @@ func episodes() []episode {
 
 		{name: "secrets-lost-no-udp", about: "after 20 s a bare majority returns without its secrets; no UDP passes between clients and members", script: secretsAreLostWithoutUDP, extra: quietCallers, needsTLS: true, onlyUDP: true, goClients: 12, memberCores: 4},
 		{name: "secrets-lost-slow-links", about: "the same with UDP, but each packet to a client takes 20 to 150 ms", script: secretsAreLostOnSlowLinks, extra: quietCallers, needsTLS: true, onlyUDP: true, goClients: 12, memberCores: 4},
+
+		{name: "restore-old-volumes", about: "a cluster is restored at its own addresses, and after a power cut its old volumes return", script: replacedVolumesReturn, shows: refusesReplaced, noOperator: true},
+		{name: "restore-held", about: "a cluster is restored at other addresses while its members are only paused", script: oldMembersAreOnlyPaused, shows: restoreIsHeld, spares: 4, noOperator: true},
+		{name: "old-store-at-creation", about: "old-store-at-once, but the command creates a tenant, and the servers' disks are slow", script: powerFailsAtACreation, shows: markIsSaved, noOperator: true, dialled: true},
 	}))
 }
 

@@ -20,6 +20,7 @@ func (c *cluster) play() (failure string) {
 			c.resume(c.clients...)
 			c.stopLoad(syscall.SIGTERM)
 			c.readCalls()
+			c.readBalancersTransfers()
 		}
 	}()
 	c.boot(c.nodes()...)
@@ -42,7 +43,6 @@ func (c *cluster) play() (failure string) {
 	c.stopOperator()
 	time.Sleep(time.Second)
 	c.look()
-	c.readBalancersTransfers()
 	return ""
 }
 

@@ -79,6 +79,12 @@ const (
 	keepsRoom      = "128"
 	ticketsLast    = "129"
 	grantsUnsaved  = "130"
+
+	refusesReplaced = "150"
+	restoreIsHeld   = "151"
+	markIsSaved     = "152"
+
+	sickIsReplaced = "170"
 )
 
 var promises = []struct{ number, text string }{
@@ -152,6 +158,10 @@ var promises = []struct{ number, text string }{
 	{keepsRoom, "A volume that others fill fails no save"},
 	{ticketsLast, "Tickets outlast a restart"},
 	{grantsUnsaved, "A member that cannot save still grants"},
+	{refusesReplaced, "Servers refuse a cluster that a restore replaced"},
+	{restoreIsHeld, "A restore waits while the old cluster may run"},
+	{markIsSaved, "Most servers have saved a confirmed command's mark"},
+	{sickIsReplaced, "A server that keeps stalling loses its groups, and is named"},
 }
 
 const (

@@ -52,7 +52,7 @@ func (c *cluster) toggle(program *admin.Client, tenant uint64, exists bool) (con
 		done, err := program.DeleteTenants(ctx, admin.DeleteOptions{MustExist: true}, tso.TenantID(tenant))
 		changed, order.bound, failure = done.Deleted, uint64(done.Bound), err
 	} else {
-		done, err := program.CreateTenants(ctx, admin.CreateOptions{Group: firstYard, MustBeNew: true}, tso.TenantID(tenant))
+		done, err := program.CreateTenants(ctx, admin.CreateOptions{Group: firstYard, MustBeNew: true, Force: true}, tso.TenantID(tenant))
 		changed, failure = done.Created, err
 	}
 	order.done, order.confirmed = c.now(), failure == nil

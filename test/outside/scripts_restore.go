@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -49,7 +50,7 @@ func restore(fromDisk bool) func(*cluster) {
 // restoreBackup empties some disks of a stopped cluster, starts it, restores the backup, and restarts the clients.
 func (c *cluster) restoreBackup(advancedTo string, emptied ...*machine) {
 	c.formAfresh(emptied...)
-	c.restoreAndResume(advancedTo)
+	c.restoreAndResume(restoreCommand(advancedTo))
 }
 
 func (c *cluster) formAfresh(emptied ...*machine) {
@@ -65,8 +66,12 @@ func (c *cluster) formAfresh(emptied ...*machine) {
 	require(len(c.await(30*time.Second, starting...)) == 0, "the new cluster did not form")
 }
 
-func (c *cluster) restoreAndResume(advancedTo string) {
-	c.insist(words("restore %s --old-cluster-stopped --advanced-to %s", backupFile, advancedTo))
+func restoreCommand(advancedTo string) command {
+	return words("restore %s --old-cluster-stopped --advanced-to %s", backupFile, advancedTo)
+}
+
+func (c *cluster) restoreAndResume(order command) {
+	c.insist(order)
 	sleep(3)
 	c.stopLoad(syscall.SIGINT)
 	c.startLoad()
@@ -89,6 +94,24 @@ func predecessorReturns(c *cluster) {
 		sleep(8)
 		c.powerOff(old...)
 	}
+}
+
+// Paused members take connections, and answer nothing. Only the operator can say that they will never wake.
+func oldMembersAreOnlyPaused(c *cluster) {
+	c.insist(words("backup %s", backupFile))
+	old := c.members
+	c.pause(old...)
+	c.kill(c.servers...)
+	c.estrange(restoreIsHeld, old...)
+	c.note("the new store is", c.spares, func(m *machine) { c.members, m.retired = c.spares, false })
+	c.formAfresh()
+	out, confirmed := c.give(restoreCommand("none").with("--timeout 40s"))
+	c.expect(restoreIsHeld, !confirmed && strings.Contains(out.complaint, "--gone"), "beside paused members, a restore says %q", out.complaint)
+	if !confirmed {
+		c.restoreAndResume(restoreCommand("none").with("--gone " + addresses(old)))
+	}
+	c.powerOff(old...)
+	sleep(3)
 }
 
 // No caller has the drill's ID: neither those that name no cluster, nor the agents, which start afresh.
@@ -155,9 +178,9 @@ func restoreUntold(c *cluster) {
 	sleep(3)
 	c.kill(c.nodes()...)
 	c.formAfresh(c.members...)
-	for _, order := range []command{words("init --groups 4 --tenants 40"), words("restore %s --old-cluster-stopped --advanced-to none", backupFile)} {
+	for _, order := range []command{words("init --groups 4 --tenants 40"), restoreCommand("none")} {
 		said, _ := c.tsoCommand(order.args...).CombinedOutput()
 		c.expect(restoresAdvances, bytes.Contains(said, []byte("by the files of")), "tso %v says: %s", order.args, said)
 	}
-	c.restoreAndResume(fmt.Sprintf("%d=%d", kept, leap.above))
+	c.restoreAndResume(restoreCommand(fmt.Sprintf("%d=%d", kept, leap.above)))
 }

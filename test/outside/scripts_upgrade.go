@@ -23,13 +23,35 @@ func (c *cluster) roll(older bool) {
 	}
 }
 
-func rollAndFinalize(c *cluster) {
+// lowestServed is the cluster version below which the newer build does not serve.
+const lowestServed = 4
+
+// stopAllAndUpgrade is operations.md's way for a cluster below that version, which cannot roll to the newer build, or go back.
+func stopAllAndUpgrade(c *cluster) {
+	c.install(false, append(c.nodes(), c.desk)...)
+	c.blackout(c.nodes()...)
+	unready := c.await(30*time.Second, c.nodes()...)
+	c.expect(upgrades, len(unready) == 0, "%v were not ready after the blackout", names(unready))
+	c.expect(upgrades, c.status().Store.Version == lowestServed, "the cluster does not serve at version %d", lowestServed)
+}
+
+// rollBothWays ends with the newer build everywhere.
+func rollBothWays(c *cluster) {
 	before := c.status().Store.Version
 	c.roll(false)
 	c.install(false, c.desk)
 	c.roll(true)
 	c.expect(upgrades, c.status().Store.Version == before, "the cluster's version changed before it was finalized")
 	c.roll(false)
+}
+
+func rollAndFinalize(c *cluster) {
+	if c.status().Store.Version < lowestServed {
+		stopAllAndUpgrade(c)
+	} else {
+		rollBothWays(c)
+	}
+	before := c.status().Store.Version
 	c.expect(upgrades, c.try(words("upgrade finalize --timeout 40s")), "the upgrade could not be finalized")
 	c.expect(upgrades, c.status().Store.Version > before, "the cluster's version is still %d", before)
 	sleep(2)
@@ -70,7 +92,8 @@ func openOlderFiles(c *cluster) {
 // No process exits in order, so each build opens files as the other was writing them. Then primaries that are ahead die
 // just as the upgrade is finalized, when only some of their renewals have said what they took.
 func crashBackAndForth(c *cluster) {
-	for _, older := range []bool{false, true, false} {
+	canGoBack := c.status().Store.Version >= lowestServed
+	for _, older := range []bool{false, canGoBack, false} {
 		c.install(older, append(c.nodes(), c.desk)...)
 		c.blackout(c.nodes()...)
 		unready := c.await(30*time.Second, c.nodes()...)

@@ -1,5 +1,7 @@
 package main
 
+import "time"
+
 // In these scripts a store has gone back or been replaced, and little shows it.
 
 // A server is down from the moment of the copies on, and is the only one to keep its file.
@@ -23,9 +25,28 @@ func laterMarksVouch(c *cluster) {
 	c.expectHaltOn(old, ignorant...)
 }
 
-func powerFailsAtAnAdvance(c *cluster) {
+func powerFailsAtAnAdvance(c *cluster) { c.losePowerAt(c.leap(kept)) }
+
+// Slow syncs make the servers' files trail, unless the command waits for them.
+func powerFailsAtACreation(c *cluster) {
+	c.slowDisks(100*time.Millisecond, c.servers...)
+	c.losePowerAt(create(kept+keptSize-1, firstYard))
+}
+
+func (c *cluster) losePowerAt(order command) {
 	old := each(c.members, c.snapshotDisk)
-	c.insist(c.leap(kept))
+	c.insist(order)
+	c.powerOff(c.nodes()...)
+	c.expectHaltOn(old)
+}
+
+// The operator restores at the same addresses while the members' volumes are away. After a power cut those are mounted again.
+func replacedVolumesReturn(c *cluster) {
+	c.insist(words("backup %s", backupFile))
+	c.kill(c.nodes()...)
+	old := each(c.members, c.snapshotDisk)
+	c.restoreBackup("none", c.members...)
+	c.confirmLasting()
 	c.powerOff(c.nodes()...)
 	c.expectHaltOn(old)
 }

@@ -77,7 +77,7 @@ func TestTheKnownIssuesNameJustTheTestsThatAreExpectedToFail(t *testing.T) {
 }
 
 // withoutATest lists the known issues that no test shows. Each entry says so, and how the bug is known.
-var withoutATest = []string{"P272"}
+var withoutATest = []string{"P272", "P285"}
 
 func TestEveryKnownIssueNamesATest(t *testing.T) {
 	var lacking []string

@@ -13,7 +13,7 @@ import (
 // deployedNumber returns the number that follows a pattern in a file of deploy/, or fallback if the file has no such setting.
 func deployedNumber(t *testing.T, file, pattern string, fallback int) int {
 	t.Helper()
-	found := regexp.MustCompile(pattern + ` (\d+)`).FindStringSubmatch(rig.ReadFile(t, "../../deploy/"+file))
+	found := regexp.MustCompile(pattern + ` ?(\d+)`).FindStringSubmatch(rig.ReadFile(t, "../../deploy/"+file))
 	if found == nil {
 		return fallback
 	}
@@ -31,7 +31,7 @@ func TestDeploymentsHaveAnEvenStoreAndAgreeOnItsMembers(t *testing.T) {
 	if pods != 6 {
 		t.Errorf("store.yaml spreads %d members over zones; three zones need 6", pods)
 	}
-	if certified := deployedNumber(t, "kubernetes/secret.sh", "--members store", 0); certified != pods {
+	if certified := deployedNumber(t, "kubernetes/secret.sh", `--members store "\$\{MEMBERS:-`, 0); certified != pods {
 		t.Errorf("secret.sh certifies %d members of %d", certified, pods)
 	}
 	for file, members := range map[string]int{
@@ -114,6 +114,7 @@ func TestOnlyTheAgentCanWriteToTheSidecarsVolume(t *testing.T) {
 // Servers' files are the only witnesses against old disks after a blackout, and a blackout may well replace every pod.
 func TestAServersFileOutlivesItsPod(t *testing.T) {
 	manifest := rig.ReadFile(t, "../../deploy/kubernetes/server.yaml")
+	manifest = regexp.MustCompile(`- name: zone\n\s+emptyDir`).ReplaceAllString(manifest, "") // Each pod learns that anew.
 	if !regexp.MustCompile(`volumeClaimTemplates:\s+- metadata:\s+name: data\n`).MatchString(manifest) || strings.Contains(manifest, "emptyDir") {
 		t.Error("a server's pod claims no volume for its data")
 	}

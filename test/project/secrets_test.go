@@ -16,8 +16,12 @@ import (
 
 // printSecrets runs secret.sh in a directory.
 func printSecrets(dir, servers string) (printed, complaint string, _ error) {
+	return runSecrets(assert.Must(filepath.Abs("../../deploy/kubernetes/secret.sh")), dir, servers)
+}
+
+func runSecrets(script, dir string, args ...string) (printed, complaint string, _ error) {
 	var stderr strings.Builder
-	cmd := exec.Command(assert.Must(filepath.Abs("../../deploy/kubernetes/secret.sh")), servers)
+	cmd := exec.Command(script, args...)
 	cmd.Dir, cmd.Stderr = dir, &stderr
 	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(rig.Binary)+":"+os.Getenv("PATH"))
 	out, err := cmd.Output()
@@ -85,7 +89,7 @@ func TestAPodGetsEachRenewalOfItsOwnSecretAndNoOtherKey(t *testing.T) {
 		}
 	}
 	project("..1", "a/tls.crt", "a/tls.key", "b/tls.key")
-	copier := exec.CommandContext(t.Context(), "sh", "../../deploy/cert-manager/own-key.sh")
+	copier := exec.CommandContext(t.Context(), "sh", "../../deploy/helm/tso/files/own-key.sh")
 	copier.Env = append(os.Environ(), "POD=a", "SECRETS="+secrets, "OWN="+own)
 	assert.NoError(copier.Start())
 	t.Cleanup(func() { _ = copier.Wait() })

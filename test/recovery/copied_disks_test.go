@@ -311,3 +311,30 @@ func TestOperatorCanVouchForMovedMembersBesideTwoThatNeverStopped(t *testing.T) 
 	r.Operate("member overrule %s", r.Members()[0].Address)
 	r.GetsAbove(before)
 }
+
+func TestCopiesFromBeforeTheFirstTenantUndoNoAdvance(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	config := rig.Secure
+	config.Secure = false
+	r := &rig.Rig{Cluster: rig.StartCluster(t, config), T: t}
+	members := r.Members()
+	for _, p := range members {
+		r.Must(p.WaitReady(rig.Deadline(t, rig.Patience)))
+	}
+	time.Sleep(time.Second) // By then each has recorded its origin.
+	putBack := copyDirectories(r, members[:2])
+	r.Operate("init --groups 1 --tenants 1")
+	r.AwaitMemories()
+	members[2].Kill()
+	r.Operate("tenant advance 1 --to %d", uint64(stamp.At(time.Now().Add(time.Hour))))
+	before := r.Get(1)
+	rig.KillAll(r.Processes())
+	putBack()
+	startWithoutServersFiles(r, members[:3])
+	if got, err := r.Run(rig.Deadline(t, rig.Promise), "get", "1"); err == nil {
+		t.Fatalf("tenant 1 had %d, and then %s", before, got)
+	}
+	r.Restart(members[3])
+	r.GetsAbove(before)
+}

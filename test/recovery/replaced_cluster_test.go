@@ -24,14 +24,15 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/convert"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/test/rig"
 )
 
 // hideMembers puts relays in place of a backup's members, which pass nothing on until heal is called. To a restore of that
-// backup, and to the cluster that it makes, the members are cut off.
-func hideMembers(t *testing.T, file string) (heal func()) {
+// backup, and to the cluster that it makes, the members are cut off. The operator must vouch for the relays' addresses.
+func hideMembers(t *testing.T, file string) (relays string, heal func()) {
 	var healed atomic.Bool
 	b := assert.Must(backup.Decode([]byte(rig.ReadFile(t, file))))
 	for i, member := range b.Peers {
@@ -49,7 +50,7 @@ func hideMembers(t *testing.T, file string) (heal func()) {
 		}()
 	}
 	assert.NoError(os.WriteFile(file, backup.Encode(b), 0o600))
-	return func() { healed.Store(true) }
+	return strings.Join(convert.Strings[string](b.Peers), ","), func() { healed.Store(true) }
 }
 
 func relayIf(open bool, near net.Conn, address string) {
@@ -133,7 +134,8 @@ func TestAReplacedClusterThatWasOnlyPausedHalts(t *testing.T) {
 	for _, p := range old.Processes() {
 		p.Pause()
 	}
-	next.Operate(rig.RestoreCommand, file, "none")
+	rig.Rejects(t, next.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "--gone "+strings.Join(slices.Sorted(slices.Values(old.Store())), ","))
+	next.Operate(rig.RestoreCommand+" --gone %s", file, "none", old.StoreFlag())
 	for _, p := range old.Processes() {
 		p.Resume()
 	}
@@ -144,9 +146,9 @@ func TestAReplacedClusterThatStartedOutOfReachHaltsOnceItIsReached(t *testing.T)
 	rig.LongTest(t)
 	old := rig.Start(t, rig.Shape{Idle: true})
 	next, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, old.TakeBackup()
-	heal := hideMembers(t, file)
+	relays, heal := hideMembers(t, file)
 	rig.KillAll(old.Processes())
-	next.Operate(rig.RestoreCommand, file, "none")
+	next.Operate(rig.RestoreCommand+" --gone %s", file, "none", relays)
 	old.Restart(old.Processes()...)
 	old.ServesAll()
 	heal()
@@ -158,8 +160,9 @@ func TestAReplacedClusterThatWasOnlyCutOffHaltsOnceItIsReached(t *testing.T) {
 	rig.LongTest(t)
 	old := rig.Start(t, rig.Shape{Idle: true})
 	next, file := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}, old.TakeBackup()
-	heal, tenants := hideMembers(t, file), old.Tenants
-	next.Operate(rig.RestoreCommand, file, "none")
+	relays, heal := hideMembers(t, file)
+	tenants := old.Tenants
+	next.Operate(rig.RestoreCommand+" --gone %s", file, "none", relays)
 	heal()
 	halts(old)
 

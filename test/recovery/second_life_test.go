@@ -95,9 +95,9 @@ func TestRestoreBesideAnUnreachableOldClusterSendsNoTimestampBack(t *testing.T) 
 	old := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	old.Operate("init --groups 3 --tenants 9")
 	old.Operate("backup %s", file)
-	hideMembers(t, file)
+	relays, _ := hideMembers(t, file)
 	next := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
-	next.Operate(rig.RestoreCommand, file, uint64(stamp.At(time.Now().Add(time.Hour))))
+	next.Operate(rig.RestoreCommand+" --gone %s", file, uint64(stamp.At(time.Now().Add(time.Hour))), relays)
 	before := next.Get(1)
 	old.GetsAbove(before)
 }

@@ -66,7 +66,8 @@ func ReplayDisk(t *testing.T, dir string) *catalog.Catalog {
 	return c
 }
 
-// BuildRelease returns a release's tso, and its test/asker. Call it before t.Parallel, like olderBuild.
+// BuildRelease returns a release's tso, and its test/asker. Call it before t.Parallel, so that the compiler does not run
+// beside tests that keep time.
 func BuildRelease(t *testing.T, dir string) (tso, asker string) {
 	t.Helper()
 	LongTest(t)
@@ -87,11 +88,18 @@ func BuildRelease(t *testing.T, dir string) (tso, asker string) {
 	return filepath.Join(into, "bin", "tso"), filepath.Join(into, "bin", "asker")
 }
 
-func (r *Rig) DatagramsAtServers() (sum int) {
+func (r *Rig) DatagramsAtServers(dead ...*cluster.Process) (sum int) {
 	client := &http.Client{Transport: cluster.HTTPTransport(r.Credentials(), trust.Process), Timeout: Patience}
 	defer client.CloseIdleConnections()
+	scheme := "https://"
+	if r.Credentials() == nil {
+		scheme = "http://"
+	}
 	for _, server := range r.Servers() {
-		response, err := client.Get("https://" + server.Address + "/metrics")
+		if slices.Contains(dead, server) {
+			continue
+		}
+		response, err := client.Get(scheme + server.Address + "/metrics")
 		r.Must(err)
 		metrics, err := io.ReadAll(response.Body)
 		r.Must(errors.Join(err, response.Body.Close()))
@@ -127,6 +135,28 @@ func (r *Rig) RestartAs(build string, p *cluster.Process) {
 	p.Binary = build
 	r.Restart(p)
 	r.AwaitVoters()
+}
+
+// RestartAllAs kills every process, and starts them all from another build.
+func (r *Rig) RestartAllAs(build string) {
+	r.T.Helper()
+	restart := func() {
+		KillAll(r.Processes())
+		for _, p := range r.Processes() {
+			UseBuild(build, p)
+		}
+		r.Restart(r.Processes()...)
+	}
+	if r.Clients == nil {
+		restart()
+	} else {
+		r.Outage(restart)
+	}
+}
+
+// UseBuild changes the command line of a released process, as the changelog says.
+func UseBuild(build string, p *cluster.Process) {
+	p.Binary, p.Args = build, slices.DeleteFunc(p.Args, func(arg string) bool { return arg == "--trust-clocks" })
 }
 
 func (r *Rig) AwaitVoters() {

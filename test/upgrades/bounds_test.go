@@ -11,13 +11,12 @@ import (
 	"github.com/ledgerline/tso/test/rig"
 )
 
-func TestReleasedClusterGivesARealMinimumOnceFinalized(t *testing.T) {
+func TestReleasedClusterGivesARealMinimumOnceItsVersionIsRaised(t *testing.T) {
 	rig.LongTest(t)
 	released, _ := rig.BuildRelease(t, firstRelease)
 	began := time.Now()
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released}, Idle: true})
-	r.Roll(rig.Binary, func() {})
-	r.Operate("upgrade finalize")
+	r.RestartAllAs(rig.Binary)
 	var bounds tso.Bounds
 	said, err := exec.CommandContext(t.Context(), rig.Binary, "bounds", "--json", "--store", r.Members()[0].Address).Output()
 	r.Must(err)

@@ -10,15 +10,14 @@ import (
 )
 
 // The tenant leaves at version 2, which keeps no record of that, and the command is answered at a version that demands one.
-func TestDeleteThatSpansAFinalizeGivesItsBound(t *testing.T) {
+func TestDeleteThatSpansTheRaiseToTheFloorGivesItsBound(t *testing.T) {
 	released, _ := rig.BuildRelease(t, firstRelease)
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released}, Idle: true})
-	r.Roll(rig.Binary, func() {})
 	const tenant, stranger = 1000, 1001
 	r.Insist("tenant create %d --above %d", tenant, r.Get(1)+rig.Hour)
 	last := r.Get(tenant)
 	attemptDelete(r, tenant) // This answer is lost.
-	r.Finalize()
+	r.RestartAllAs(rig.Binary)
 
 	if answer := attemptDelete(r, tenant); answer.Bound < last || len(answer.Unknown) > 0 {
 		t.Errorf("the tenant had %d, and its delete answers %v", last, answer)

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/cluster"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/test/rig"
 )
 
@@ -31,16 +30,14 @@ func TestDrillByAReleasedCommandServesOnlyCallersThatNameIt(t *testing.T) {
 }
 
 func TestDrillGivesNothingToAReleasedAgentThatStartedBeforeIt(t *testing.T) {
-	if knownbug.ExpectSlow(t, `the drill gave \d`) {
-		return
-	}
+	rig.LongTest(t)
 	released, _ := rig.BuildRelease(t, releaseWithOpenDrills)
 	live := rig.StartBare(t, cluster.Config{})
 	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	agent := assert.Must(drill.NewAgent())
 	agent.Binary, agent.Args = released, rig.Words("agent --listen %s --store %s,%s", agent.Address, drill.Store()[0], drill.Store()[1])
 	drill.Must(agent.Start())
-	time.Sleep(4 * time.Second) // It works out the ID of the empty cluster.
+	time.Sleep(4 * time.Second) // It tries to work out the ID of the empty cluster.
 	drill.Operate("restore %s --drill --advanced-to none", live.TakeBackup())
 	drill.Operate("get 1 --cluster %s", drill.OwnCluster().Hex())
 	if a := rig.PostOnce(rig.Deadline(t, rig.Patience), rig.TimestampsURL(agent.Address, 1)); a.First != 0 {

@@ -13,7 +13,7 @@ import (
 
 // Commands that come at once share an entry, and a released member stops at a field that it does not know.
 func TestReleasedMembersReadTheEntriesOfManyCommandsAtOnce(t *testing.T) {
-	released, _ := rig.BuildRelease(t, "../testdata/releases/v0.2.0")
+	released, _ := rig.BuildRelease(t, floorRelease)
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released}, Idle: true})
 	old := r.Members()[0]
 	for _, p := range r.Members()[1:] {

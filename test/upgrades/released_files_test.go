@@ -4,13 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
-	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -76,11 +74,7 @@ func TestReleasedServersFilesHaltAStoreThatHasGoneBack(t *testing.T) {
 		startAsThisBuild(r)
 
 		r.AwaitHalt()
-		var witnesses []string
-		for address := range rig.Printed[report.Status](r, "status").Store.Witnesses {
-			witnesses = append(witnesses, string(address))
-		}
-		r.Operate("member overrule %s", strings.Join(witnesses, " "))
+		overruleWitnesses(r)
 		r.Must(r.WaitReady(rig.Deadline(r.T, rig.Patience)))
 	})
 }

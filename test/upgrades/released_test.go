@@ -138,10 +138,11 @@ func startAsker(r *rig.Rig, asker string, flags ...string) (ask func()) {
 }
 
 // The cluster has TLS, so the two builds must also agree on certificates, tickets and encrypted datagrams. The operator's
-// commands are the release's throughout.
+// commands are the release's throughout. A release from before the floor goes by way of the floor's.
 func TestReleasedClusterRollsToThisBuildAndBack(t *testing.T) {
 	rig.ForEachRelease(t, func(t *testing.T, dir string) {
 		released, asker := rig.BuildRelease(t, dir)
+		atFloor, _ := rig.BuildRelease(t, floorRelease)
 		r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released, Secure: true}, Ahead: true})
 		ask, target := startAsker(r, asker), 0
 		works := func() {
@@ -150,16 +151,15 @@ func TestReleasedClusterRollsToThisBuildAndBack(t *testing.T) {
 			ask()
 			r.ServesAll()
 		}
+		if r.Upgrade().ClusterVersion.BelowFloor() {
+			released = atFloor
+			r.Roll(released, works)
+			r.Insist("upgrade finalize")
+		}
 		r.Roll(rig.Binary, works)
 		r.Roll(released, works)
 
-		r.Outage(func() { // This build restarts the store from the release's disks.
-			rig.KillAll(r.Processes())
-			for _, p := range r.Processes() {
-				p.Binary = rig.Binary
-			}
-			r.Restart(r.Processes()...)
-		})
+		r.RestartAllAs(rig.Binary) // This build restarts the store from the release's disks.
 		r.Finalize()
 		works()
 	})
@@ -171,15 +171,18 @@ func TestReleasedClientIsServedByDatagramsAndByStreams(t *testing.T) {
 		_, asker := rig.BuildRelease(t, dir)
 		r := rig.Start(t, rig.Shape{Config: rig.Secure, Idle: true})
 		startAsker(r, asker, "-streams")()
-		ask := startAsker(r, asker)
-		rig.Eventually(t, "many calls in a row take one datagram each", func() bool {
-			const calls = 50
-			before := r.DatagramsAtServers()
-			for range calls {
-				ask()
-			}
-			return r.DatagramsAtServers()-before == calls
-		})
+		expectOneDatagramForEachCall(r, startAsker(r, asker))
+	})
+}
+
+func expectOneDatagramForEachCall(r *rig.Rig, ask func(), dead ...*cluster.Process) {
+	rig.Eventually(r.T, "many calls in a row take one datagram each", func() bool {
+		const calls = 50
+		before := r.DatagramsAtServers(dead...)
+		for range calls {
+			ask()
+		}
+		return r.DatagramsAtServers(dead...)-before == calls
 	})
 }
 

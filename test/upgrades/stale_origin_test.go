@@ -15,9 +15,10 @@ func TestDirectoriesThatWereMovedAfterARollbackCountAsOriginals(t *testing.T) {
 		return
 	}
 	released, _ := rig.BuildRelease(t, releaseWithoutAncestry)
+	later, _ := rig.BuildRelease(t, floorRelease)
 	r := rig.StartBare(t, cluster.Config{Binary: released})
 	for _, p := range r.Members() {
-		r.RestartAs(rig.Binary, p)
+		r.RestartAs(later, p)
 		rig.Eventually(t, "the member has recorded its origin", func() bool {
 			origin, _ := os.ReadFile(filepath.Join(p.DataDir, "origin"))
 			return len(origin) > 0

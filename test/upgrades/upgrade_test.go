@@ -1,8 +1,6 @@
 package upgrades
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,61 +16,21 @@ import (
 	"github.com/ledgerline/tso/test/rig"
 )
 
+// The older build of these tests is the last release, which runs olderVersion at most.
 const (
-	olderName = "before-inherited-pin"
-	tooOld    = "this build can run version 1 at most"
+	olderName    = "v0.3.0"
+	olderVersion = version.Newest - 1
 )
 
-// withoutVersion2 lists the edits, as pairs of old and new text, that turn this source into that of a build from before
-// version 2. Such a build has neither the version nor its rule. A later version needs only the edit of Newest changed.
-var withoutVersion2 = map[string][]string{
-	"internal/base/version/version.go": {
-		"InheritedPin Cluster = 2\n", "\n",
-		"Newest = Fourth", "Newest = First",
-	},
-	"internal/core/catalog/transfer.go": {
-		"if c.Version >= version.InheritedPin {\n\t\t\ttarget.Pinned = source.Pinned\n\t\t}", "",
-	},
-}
-
-// buildOlder compiles the edited source. The edits reach the compiler as an overlay, so the product has no switch for them.
-func buildOlder(older string) error {
-	dir, replace := rig.BuildDir, map[string]string{}
-	for file, edits := range withoutVersion2 {
-		source, err := os.ReadFile("../../" + file)
-		if err != nil {
-			return err
-		}
-		for edit := range slices.Chunk(edits, 2) {
-			if bytes.Count(source, []byte(edit[0])) != 1 {
-				return fmt.Errorf("%s does not hold %q exactly once", file, edit[0])
-			}
-			source = bytes.Replace(source, []byte(edit[0]), []byte(edit[1]), 1)
-		}
-		replace["../../"+file] = filepath.Join(dir, filepath.Base(file))
-		if err := os.WriteFile(replace["../../"+file], source, 0o600); err != nil {
-			return err
-		}
-	}
-	overlay := filepath.Join(dir, "overlay.json")
-	text, _ := json.Marshal(map[string]any{"Replace": replace})
-	if err := os.WriteFile(overlay, text, 0o600); err != nil {
-		return err
-	}
-	return rig.GoBuild(".", "-overlay", overlay, "-ldflags", rig.NameFlag(olderName), "-o", older, "../../cmd/tso")
-}
-
-// olderBuild returns a tso that knows only version 1. Call it before t.Parallel, so that the compiler does not run
-// beside tests that keep time.
+// olderBuild returns that release's tso. Call it before t.Parallel.
 func olderBuild(t *testing.T) string {
 	t.Helper()
-	rig.LongTest(t)
-	older, err := rig.BuildOnce("tso-older", buildOlder)
-	if err != nil {
-		t.Fatal(err)
-	}
+	older, _ := rig.BuildRelease(t, "../testdata/releases/"+olderName)
 	return older
 }
+
+// tooOld is in the last words of any release that meets a later cluster version than it can run.
+const tooOld = "so start this process from the newer build"
 
 // refusesToFinalize repeats the command until it is refused with a mention. On a busy machine the leader may take a
 // member to be down for a moment, and refuse for that reason.
@@ -82,7 +40,7 @@ func refusesToFinalize(r *rig.Rig, mention string, flags ...string) {
 		_, err := r.Run(rig.Deadline(r.T, rig.Patience), append([]string{"upgrade", "finalize"}, flags...)...)
 		return err != nil && strings.Contains(err.Error(), mention)
 	})
-	r.ExpectVersion(1)
+	r.ExpectVersion(olderVersion)
 }
 
 // stopsAsTooOld starts a process from the older build, and expects it to exit and say why.
@@ -96,23 +54,23 @@ func stopsAsTooOld(r *rig.Rig, older string, p *cluster.Process) {
 	}
 }
 
-// createFarAhead creates a tenant two days ahead, which takes an offset that every member must save.
+// createFarAhead creates a tenant half a day ahead, which takes an offset that every member must save.
 func createFarAhead(r *rig.Rig, tenant uint64) {
 	r.T.Helper()
-	r.Insist("tenant create %d --above %d", tenant, r.Get(1)+48*rig.Hour)
+	r.Insist("tenant create %d --above %d", tenant, r.Get(1)+12*rig.Hour)
 	r.EveryMemberReports(fmt.Sprint("the offset of tenant ", tenant), func(status report.Status) bool {
 		return slices.ContainsFunc(status.Offsets, func(o report.Offset) bool { return uint64(o.Tenant) == tenant && o.OffsetMS > 0 })
 	})
 	r.Tenants = append(r.Tenants, tenant)
 }
 
-// splitPinnedGroup splits a tenant off from group 1, which is pinned. It checks whether each member has pinned the new
+// splitPinnedGroup splits a tenant off from group 1, which is pinned. It checks that each member has pinned the new
 // group, and then merges that group back.
-func splitPinnedGroup(r *rig.Rig, wantPinned bool) {
+func splitPinnedGroup(r *rig.Rig) {
 	r.T.Helper()
 	child := r.Split(1, 4)
-	r.EveryMemberReports(fmt.Sprintf("group %d with pinned=%t", child, wantPinned), func(status report.Status) bool {
-		return slices.ContainsFunc(status.Groups, func(g report.Group) bool { return uint64(g.ID) == child && g.Pinned == wantPinned })
+	r.EveryMemberReports(fmt.Sprintf("group %d as pinned", child), func(status report.Status) bool {
+		return slices.ContainsFunc(status.Groups, func(g report.Group) bool { return uint64(g.ID) == child && g.Pinned })
 	})
 	r.Operate("group merge %d --into 1", child)
 }
@@ -121,18 +79,17 @@ func TestUpgradeRollsAndRollsBackUntilItIsFinalized(t *testing.T) {
 	older := olderBuild(t)
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: older}, Ahead: true})
 	tenant := uint64(1000)
-	behavesAsVersion1 := func() {
-		// A newer member that followed its own rule would pin the new group, and so part from the older members.
-		splitPinnedGroup(r, false)
+	behavesAsBefore := func() {
+		splitPinnedGroup(r)
 		tenant++
 		createFarAhead(r, tenant)
 		r.Operate("tenant move 1 --to %d", 1+tenant%3)
 		r.ServesAll()
-		r.ExpectVersion(1)
+		r.ExpectVersion(olderVersion)
 	}
 
-	r.Roll(rig.Binary, behavesAsVersion1)
-	r.Roll(older, behavesAsVersion1)
+	r.Roll(rig.Binary, behavesAsBefore)
+	r.Roll(older, behavesAsBefore)
 
 	lastMember, lastServer := r.Members()[2], r.Servers()[2]
 	for _, p := range rig.Without(rig.Without(r.Processes(), lastMember), lastServer) {
@@ -147,7 +104,7 @@ func TestUpgradeRollsAndRollsBackUntilItIsFinalized(t *testing.T) {
 	r.RestartAs(rig.Binary, lastMember)
 	// An older server that is between two incarnations holds nothing back, so a real command could succeed.
 	refusesToFinalize(r, lastServer.Address+" runs "+olderName, "--dry-run")
-	behavesAsVersion1()
+	behavesAsBefore()
 
 	// A server that sleeps through the end of the upgrade is revoked, and so does not hold it back.
 	lastServer.Pause()
@@ -160,11 +117,11 @@ func TestUpgradeRollsAndRollsBackUntilItIsFinalized(t *testing.T) {
 	stopsAsTooOld(r, older, lastServer)
 	r.RestartAs(rig.Binary, lastServer)
 
-	splitPinnedGroup(r, true)
+	splitPinnedGroup(r)
 	createFarAhead(r, tenant+1)
 }
 
-// finalized returns a cluster that began at version 1, and each member's log from just before the upgrade was finalized.
+// finalized returns a cluster that began at the older version, and each member's log from just before the upgrade was finalized.
 func finalized(t *testing.T, older string) (r *rig.Rig, oldLogs [][]byte) {
 	r = rig.Start(t, rig.Shape{Config: cluster.Config{Binary: older}})
 	r.Roll(rig.Binary, func() {})
@@ -227,7 +184,7 @@ func TestStoreThatRestartsFromBeforeAnUpgradeCanFinalizeItAgain(t *testing.T) {
 		r.Restart(r.Processes()...)
 	})
 	r.ServesAll()
-	r.ExpectVersion(1)
+	r.ExpectVersion(olderVersion)
 	r.Finalize()
 }
 
@@ -243,16 +200,11 @@ func TestStoreThatHasLostAnUpgradeWaitsUntilOverruledAndCanFinalizeItAgain(t *te
 			}
 			r.AwaitHalt()
 		})
-		var witnesses []string
-		for address := range rig.Printed[report.Status](r, "status").Store.Witnesses {
-			witnesses = append(witnesses, string(address))
-		}
-		r.Operate("member overrule %s", strings.Join(witnesses, " "))
+		overruleWitnesses(r)
 	})
 	r.ServesAll()
-	r.ExpectVersion(1)
+	r.ExpectVersion(olderVersion)
 
-	// At this version the servers get no later marks, so their files still have the overruled ones.
 	r.Outage(func() {
 		rig.KillAll(r.Processes())
 		r.Restart(r.Processes()...)
@@ -269,7 +221,7 @@ func TestClusterOfMixedBuildsFormsAtTheOlderVersion(t *testing.T) {
 			p.Binary = older
 		}
 	}}})
-	r.ExpectVersion(1)
+	r.ExpectVersion(olderVersion)
 	r.RestartAs(rig.Binary, r.Members()[1])
 	r.RestartAs(rig.Binary, r.Servers()[1])
 	r.Finalize()
@@ -288,7 +240,7 @@ func TestOlderBuildRestoresABackupOnlyFromBeforeTheUpgradeWasFinalized(t *testin
 	next := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{Binary: older}), T: t}
 	rig.Rejects(t, next.Cluster, fmt.Sprintf(rig.RestoreCommand, after, "none"), "use a newer tso")
 	err := admin.Client{Members: next.Store()}.Restore(rig.Deadline(t, rig.Patience), []byte(rig.ReadFile(t, after)), 0, false)
-	if err == nil || !strings.Contains(err.Error(), "this cluster is at version 1") {
+	if err == nil || !strings.Contains(err.Error(), fmt.Sprint("this cluster is at version ", olderVersion)) {
 		t.Errorf("a newer client's restore ended with %v; want it refused for the cluster's version", err)
 	}
 	next.Operate(rig.RestoreCommand, before, "none")

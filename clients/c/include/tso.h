@@ -42,7 +42,9 @@ typedef enum tso_status {
     TSO_CLOSED,         /* The client was closed. */
     TSO_FORKED,         /* The client belongs to a parent process. Open another. */
     TSO_IN_CALLBACK,    /* A callback made a blocking call, which could never end. */
-    TSO_OTHER           /* The agent gave a status that is newer than this library. */
+    TSO_OTHER,          /* The agent gave a status that is newer than this library. */
+    TSO_AHEAD,          /* The tenant has not reached the value given to tso_next_above or tso_validate. */
+    TSO_UNSUPPORTED     /* The agent is too old for the call. */
 } tso_status;
 
 typedef struct tso_result {
@@ -53,6 +55,11 @@ typedef struct tso_result {
     uint64_t first; /* With TSO_OK, the first timestamp. The others follow it. From tso_bounds, the minimum. */
     uint64_t max;   /* With TSO_OK from tso_bounds, the maximum. */
 } tso_result;
+
+/* A timestamp that the tenant was given earlier, perhaps for another caller. Never commit at it. */
+typedef struct tso_stale_timestamp {
+    uint64_t value;
+} tso_stale_timestamp;
 
 typedef struct tso_client tso_client;
 
@@ -84,6 +91,19 @@ tso_result tso_reserve_async(tso_client *client, uint64_t tenant, uint32_t count
 /* Gets two timestamps that hold for all tenants. A call that begins afterwards gets only values above `first`, and no
  * tenant had received one above `max` when this call began. */
 tso_result tso_bounds(tso_client *client, uint32_t timeout_ms);
+
+/* Takes one timestamp that is above `value`. It waits until the tenant's time has passed `value`, and never advances
+ * the tenant. If that lies beyond the timeout, it fails at once with TSO_AHEAD. */
+tso_result tso_next_above(tso_client *client, uint64_t tenant, uint64_t value, uint32_t timeout_ms);
+
+/* Sets `*stale` to a timestamp for a stale read, or to 0 if it fails. That is at or above all that the tenant had
+ * received `max_age_ms` before the call began. The agent asks the cluster only if it has none. `first` is always 0. */
+tso_result tso_recent(tso_client *client, uint64_t tenant, uint64_t max_age_ms, uint32_t timeout_ms,
+                      tso_stale_timestamp *stale);
+
+/* Gives TSO_OK if `value` is safe to read at: no call that begins afterwards gets a timestamp at or below it. It gives
+ * TSO_AHEAD if it is not. */
+tso_result tso_validate(tso_client *client, uint64_t tenant, uint64_t value, uint32_t timeout_ms);
 
 /* Returns a name such as "timed_out", for logs and metrics. */
 const char *tso_status_name(tso_status status);

@@ -28,6 +28,9 @@ struct Bounds {
     Timestamp min, max;
 };
 
+// See tso_recent.
+using StaleTimestamp = tso_stale_timestamp;
+
 // Why a call gave no timestamp.
 class Error : public std::runtime_error {
 public:
@@ -117,6 +120,27 @@ public:
     Bounds bounds(Timeout timeout = default_timeout) const {
         tso_result result = tso_bounds(handle(), milliseconds(timeout));
         return {value(result), result.max};
+    }
+
+    // Takes one timestamp that is above another, or throws an Error. See tso_next_above.
+    Timestamp next_above(std::uint64_t tenant, Timestamp above, Timeout timeout = default_timeout) const {
+        return value(tso_next_above(handle(), tenant, above, milliseconds(timeout)));
+    }
+
+    // Gets a timestamp for a stale read, or throws an Error. See tso_recent.
+    StaleTimestamp recent(std::uint64_t tenant, std::chrono::milliseconds max_age,
+                          Timeout timeout = default_timeout) const {
+        auto max_age_ms = static_cast<std::uint64_t>(std::max(max_age, max_age.zero()).count());
+        StaleTimestamp stale;
+        value(tso_recent(handle(), tenant, max_age_ms, milliseconds(timeout), &stale));
+        return stale;
+    }
+
+    // Returns whether a timestamp is safe to read at, or throws an Error. See tso_validate.
+    [[nodiscard]] bool validate(std::uint64_t tenant, Timestamp timestamp, Timeout timeout = default_timeout) const {
+        tso_result result = tso_validate(handle(), tenant, timestamp, milliseconds(timeout));
+        if (result.status != TSO_AHEAD) value(result);
+        return result.status == TSO_OK;
     }
 
     // The client, for the functions of tso.h.

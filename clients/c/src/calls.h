@@ -4,15 +4,15 @@
 
 #include <stdlib.h>
 
+#include "frame.h"
 #include "tso.h"
 
 enum { FEWEST_SLOTS = 256 };
 
 struct call {
     uint64_t id; /* 0 in an empty slot. */
-    uint64_t tenant;
+    struct request request;
     int64_t deadline_ns;
-    uint32_t count;
     uint8_t reason; /* Why the agent has given up, if it has. */
     tso_callback callback;
     void *argument;

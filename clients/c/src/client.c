@@ -114,7 +114,7 @@ static void fill_output(tso_client *c) {
         if (!call || call->deadline_ns <= now) continue;
         int64_t left_ns = call->deadline_ns - now;
         int64_t timeout_ms = ceiling_ms(left_ns - least(left_ns / 16, REASON_MARGIN_NS));
-        frame_call(c->output + c->output_to, call->id, call->tenant, call->count, (uint32_t)timeout_ms);
+        frame_call(c->output + c->output_to, call->id, call->request, (uint32_t)timeout_ms);
         c->output_to += FRAME_SIZE;
     }
 }
@@ -235,13 +235,12 @@ static bool keep_to(tso_client *c, uint64_t cluster) {
 
 /* Returns false if the answer cannot have come from a working agent. */
 static bool take_answer(tso_client *c, struct answer answer) {
-    if (!answer.well_formed || answer.id == 0 || answer.id > c->last_written) return false;
+    if (answer.id == 0 || answer.id > c->last_written) return false;
     struct call *call = calls_find(&c->calls, answer.id);
     if (!call) return true; /* It is late. */
-    if (answer.count != call->count) return false;
-    if (answer.result.status == TSO_OK && call->count > 0) {
-        if (answer.result.first == 0 || answer.result.first > UINT64_MAX - (call->count - 1)) return false;
-        if (!keep_to(c, answer.cluster)) answer.result = failure(TSO_WRONG_CLUSTER);
+    if (!frame_answers(answer, call->request)) return false;
+    if (answer.result.status == TSO_OK && answer.kind != FRAME_BOUNDS && !keep_to(c, answer.cluster)) {
+        answer.result = failure(TSO_WRONG_CLUSTER);
     }
     if (answer.result.status == TSO_TIMED_OUT && call->deadline_ns - now_ns() <= REASON_MARGIN_NS) {
         call->reason = answer.result.reason; /* No call times out before its deadline. */
@@ -413,10 +412,11 @@ static int defer_cancellation(void) {
     return before;
 }
 
-static tso_result call_async(tso_client *c, uint8_t kind, struct call call, uint32_t timeout_ms) {
+static tso_result call_async(tso_client *c, struct call call, uint32_t timeout_ms) {
     /* A child would write IDs that its parent also uses, on the parent's connection. */
     if (is_inherited(c)) return failure(TSO_FORKED);
-    if (kind != frame_kind(call.count) || call.count > TSO_MAX_COUNT) return failure(TSO_INVALID);
+    uint32_t count = call.request.count;
+    if (call.request.kind == FRAME_RESERVE && (count == 0 || count > TSO_MAX_COUNT)) return failure(TSO_INVALID);
     if (timeout_ms == 0) return failure(TSO_TIMED_OUT);
     call.deadline_ns = now_ns() + least(timeout_ms, TSO_MAX_TIMEOUT_MS) * MILLISECOND_NS;
 
@@ -428,13 +428,13 @@ static tso_result call_async(tso_client *c, uint8_t kind, struct call call, uint
     return failure(status);
 }
 
-static tso_result call_and_wait(tso_client *c, uint8_t kind, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
+static tso_result call_and_wait(tso_client *c, struct request request, uint32_t timeout_ms) {
     if (pthread_equal(pthread_self(), c->thread) && !is_inherited(c)) return failure(TSO_IN_CALLBACK);
     int cancellation = defer_cancellation();
     struct waiter waiter;
     sem_init(&waiter.ended, 0, 0);
-    struct call call = {.tenant = tenant, .count = count, .callback = keep_result, .argument = &waiter};
-    tso_result result = call_async(c, kind, call, timeout_ms);
+    struct call call = {.request = request, .callback = keep_result, .argument = &waiter};
+    tso_result result = call_async(c, call, timeout_ms);
     if (result.status == TSO_OK) {
         while (sem_wait(&waiter.ended) < 0) continue; /* A signal has interrupted it. */
         result = waiter.result;
@@ -453,14 +453,32 @@ static tso_result call_and_wait(tso_client *c, uint8_t kind, uint64_t tenant, ui
 
 tso_result tso_reserve_async(tso_client *c, uint64_t tenant, uint32_t count, uint32_t timeout_ms, tso_callback callback,
                              void *argument) {
-    struct call call = {.tenant = tenant, .count = count, .callback = callback, .argument = argument};
-    return call_async(c, FRAME_RESERVE, call, timeout_ms);
+    struct call call = {.request = {FRAME_RESERVE, count, tenant, 0}, .callback = callback, .argument = argument};
+    return call_async(c, call, timeout_ms);
 }
 
 tso_result tso_reserve(tso_client *c, uint64_t tenant, uint32_t count, uint32_t timeout_ms) {
-    return call_and_wait(c, FRAME_RESERVE, tenant, count, timeout_ms);
+    return call_and_wait(c, (struct request){FRAME_RESERVE, count, tenant, 0}, timeout_ms);
 }
 
-tso_result tso_bounds(tso_client *c, uint32_t timeout_ms) { return call_and_wait(c, FRAME_BOUNDS, 0, 0, timeout_ms); }
+tso_result tso_bounds(tso_client *c, uint32_t timeout_ms) {
+    return call_and_wait(c, (struct request){.kind = FRAME_BOUNDS}, timeout_ms);
+}
+
+tso_result tso_next_above(tso_client *c, uint64_t tenant, uint64_t value, uint32_t timeout_ms) {
+    return call_and_wait(c, (struct request){FRAME_NEXT_ABOVE, 0, tenant, value}, timeout_ms);
+}
+
+tso_result tso_recent(tso_client *c, uint64_t tenant, uint64_t max_age_ms, uint32_t timeout_ms,
+                      tso_stale_timestamp *stale) {
+    tso_result result = call_and_wait(c, (struct request){FRAME_RECENT, 0, tenant, max_age_ms}, timeout_ms);
+    stale->value = result.first;
+    result.first = 0;
+    return result;
+}
+
+tso_result tso_validate(tso_client *c, uint64_t tenant, uint64_t value, uint32_t timeout_ms) {
+    return call_and_wait(c, (struct request){FRAME_VALIDATE, 0, tenant, value}, timeout_ms);
+}
 
 tso_result tso_next(tso_client *c, uint64_t tenant) { return tso_reserve(c, tenant, 1, TSO_DEFAULT_TIMEOUT_MS); }

@@ -28,6 +28,8 @@ static const struct {
     [TSO_FORKED] = {"forked", "the client belongs to a parent process; make a new one"},
     [TSO_IN_CALLBACK] = {"in_callback", "a callback cannot make a blocking call"},
     [TSO_OTHER] = {"other", "the agent has refused, with a status that is newer than this library"},
+    [TSO_AHEAD] = {"ahead", "the tenant has not reached the value, and will not in the call's time"},
+    [TSO_UNSUPPORTED] = {"unsupported", "the agent does not know this call; upgrade it"},
 };
 
 /* By their numbers in docs/agent-protocol.md. */
@@ -51,7 +53,9 @@ static const char *const reasons[] = {
     "the tenant's timestamps have gone back",
 };
 
-static tso_status known(tso_status status) { return (unsigned)status < TSO_OTHER ? status : TSO_OTHER; }
+static tso_status known(tso_status status) {
+    return (unsigned)status < sizeof statuses / sizeof *statuses ? status : TSO_OTHER;
+}
 
 const char *tso_status_name(tso_status status) { return statuses[known(status)].name; }
 

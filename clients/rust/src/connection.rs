@@ -149,7 +149,7 @@ impl<'a> Connection<'a> {
             } else if let Some(cluster) = frame::notice(frame) {
                 self.keep_to(cluster)
             } else {
-                frame::answer(frame).and_then(|answer| self.take_answer(state, answer)).is_some()
+                self.take_answer(state, frame::answer(frame)).is_some()
             };
             if !valid {
                 return self.disconnect(state, ErrorKind::Protocol);
@@ -173,13 +173,12 @@ impl<'a> Connection<'a> {
         let call = match state.calls.get_mut(&answer.id) {
             _ if !(1..=state.last_written).contains(&answer.id) => return None,
             None => return Some(()), // It is late.
-            Some(call) if call.request.count() != answer.count => return None,
+            Some(call) if !call.request.is_answered_by(&answer) => return None,
             Some(call) => call,
         };
         match &answer.outcome {
             Ok(_) if call.request == Request::Bounds => {}
-            Ok(values) => {
-                values.first.0.checked_sub(1)?.checked_add(answer.count.into())?; // They must be from 1 to u64::MAX.
+            Ok(_) => {
                 if !self.keep_to(answer.cluster) {
                     answer.outcome = Err(ErrorKind::WrongCluster.into());
                 }

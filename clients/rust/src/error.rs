@@ -34,6 +34,10 @@ pub enum ErrorKind {
     Forked,
     /// The agent gave a status that is newer than this library.
     Other,
+    /// The tenant will not pass the value given to `next_above` within the timeout.
+    Ahead,
+    /// The agent is too old for the call.
+    Unsupported,
 }
 
 impl ErrorKind {
@@ -54,6 +58,8 @@ impl ErrorKind {
             Self::Closed => "the client is closed",
             Self::Forked => "the client belongs to a parent process; make a new one",
             Self::Other => "the agent has refused, with a status that is newer than this library",
+            Self::Ahead => "the tenant has not reached the value, and will not in the call's time",
+            Self::Unsupported => "the agent does not know this call; upgrade it",
         }
     }
 }

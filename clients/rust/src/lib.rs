@@ -49,6 +49,10 @@ impl fmt::Display for Timestamp {
     }
 }
 
+/// A timestamp that the tenant was given earlier, perhaps for another caller. Never commit at it.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct StaleTimestamp(pub u64);
+
 /// Two timestamps that hold for all of a cluster's tenants.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Bounds {
@@ -97,6 +101,29 @@ impl Client {
     /// Gets the bounds of all tenants' timestamps. It blocks.
     pub fn bounds(&self, timeout: Duration) -> Result<Bounds, Error> {
         self.call(Request::Bounds, timeout).map(|values| Bounds { min: values.first, max: values.max })
+    }
+
+    /// Takes one timestamp that is above `value`. It blocks until the tenant's time has passed `value`, and never
+    /// advances the tenant. If that lies beyond the timeout, it fails at once with [`ErrorKind::Ahead`].
+    pub fn next_above(&self, tenant: u64, value: Timestamp, timeout: Duration) -> Result<Timestamp, Error> {
+        Ok(self.call(Request::NextAbove { tenant, value: value.0 }, timeout)?.first)
+    }
+
+    /// Gets a timestamp for a stale read. It is at or above all that the tenant had received `max_age` before the call
+    /// began. It blocks, and the agent asks the cluster only if it has none.
+    pub fn recent(&self, tenant: u64, max_age: Duration, timeout: Duration) -> Result<StaleTimestamp, Error> {
+        let max_age_ms = max_age.as_millis().try_into().unwrap_or(u64::MAX);
+        Ok(StaleTimestamp(self.call(Request::Recent { tenant, max_age_ms }, timeout)?.first.0))
+    }
+
+    /// Returns whether `value` is safe to read at: no call that begins afterwards gets a timestamp at or below it. It
+    /// blocks.
+    pub fn validate(&self, tenant: u64, value: Timestamp, timeout: Duration) -> Result<bool, Error> {
+        match self.call(Request::Validate { tenant, value: value.0 }, timeout) {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind == ErrorKind::Ahead => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     fn call(&self, request: Request, timeout: Duration) -> Outcome {

@@ -117,7 +117,7 @@ impl Shared {
         let (call, ending) = Call::new();
         if call.process != self.process {
             return Err(ErrorKind::Forked); // A child would write IDs that its parent also uses, on the same connection.
-        } else if request != Request::Bounds && !(1..=MAX_COUNT).contains(&request.count()) {
+        } else if matches!(request, Request::Reserve { count, .. } if !(1..=MAX_COUNT).contains(&count)) {
             return Err(ErrorKind::Invalid);
         } else if timeout.is_zero() {
             return Err(ErrorKind::TimedOut);

@@ -46,8 +46,8 @@ func (v *listValue[Item]) wasCut() bool { return v.cut }
 func refuseCutLists(cmd *cobra.Command, args []string) (err error) {
 	goesOn := slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, ",") })
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		list, isList := flag.Value.(interface{ wasCut() bool })
-		if isList && (list.wasCut() && len(args) > 0 || goesOn) {
+		list, canTell := flag.Value.(interface{ wasCut() bool })
+		if canTell && flag.Value.Type() == "list" && (list.wasCut() && len(args) > 0 || goesOn) {
 			err = fmt.Errorf("the list of --%s ends in a comma, so the rest of it would be taken for arguments\n"+
 				"write it without spaces, or put it in quotes", flag.Name)
 		}

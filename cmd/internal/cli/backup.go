@@ -90,6 +90,9 @@ func backupOfDirectory(dir string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
+	//plant:backup-dated-now before b.Time = stamp.At(time.Now())
+	//plant:backup-dated-now import "time"
+	//plant:backup-dated-now import "github.com/ledgerline/tso/internal/base/stamp"
 	return backup.Encode(b), nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/node/agent"
 )
 
@@ -39,9 +41,24 @@ func init() {
 		defer client.Close()
 		first, err := client.Reserve(ctx, tso.TenantID(tenant), int(count))
 		if errors.Is(err, tso.ErrUnknownTenant) {
-			err = fmt.Errorf("there is no tenant %d; make it with `tso tenant create %[1]d`", tenant)
+			err = explainAbsence(ctx, store, ids.TenantID(tenant))
 		}
 		decimal := fmt.Sprint(uint64(first))
 		return result{decimal, map[string]any{"first": decimal, "count": count}}, err
 	}))
+}
+
+// absencePatience is how long an error may wait for its details.
+const absencePatience = time.Second
+
+// explainAbsence says when a tenant was deleted, if the store tells. It does not tell the holder of a client's certificate.
+func explainAbsence(ctx context.Context, store admin.Client, tenant ids.TenantID) error {
+	ctx, cancel := context.WithTimeout(ctx, absencePatience)
+	defer cancel()
+	status, err := store.Outline(ctx, report.Focus{Tenant: tenant})
+	if err != nil {
+		return errors.New(report.NoTenantHere(tenant))
+	}
+	problem, next := report.NoTenant(tenant, status.DeletedAt)
+	return fmt.Errorf("%s; %s", problem, next)
 }

@@ -31,7 +31,7 @@ The command line outranks it. "tso completion --help" sets up your shell.`,
 
 // finishFlags checks the command line before it adds the environment, whose values no shell has cut.
 func finishFlags(cmd *cobra.Command, args []string) error {
-	return cmp.Or(refuseCutLists(cmd, args), fromEnvironment(cmd))
+	return cmp.Or(refuseCutLists(cmd, args), fromEnvironment(cmd), refuseMisspeltVariables(cmd))
 }
 
 // Main runs the tso command. If the command fails, Main exits the process.
@@ -48,6 +48,7 @@ func Execute(arrange func(root *cobra.Command)) {
 	})
 	finishHelp()
 	walk(root, enforceUsage)
+	walk(root, readAsMeant)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, root.Name()+":", err)
 		os.Exit(1)

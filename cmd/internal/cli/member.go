@@ -29,8 +29,9 @@ any member that it could not tell.
 After a blackout, a member with an empty disk waits if only half of the disks are left. Overrule that
 member to restart from those, if the others are gone for good and none of those left is an old copy.
 Likewise, overrule one of the members whose data directories are copies, if none of those is old,
-or if a member is up whose own disk served until the store stopped. And overrule
-a member whose disk had failed before a blackout, if none of the other disks is old.`,
+or if a member is up whose own disk served until the store stopped. That only vouches for its copy,
+and is safe to repeat. And overrule a member whose disk had failed before a blackout, if none of the
+other disks is old.`,
 		Example: `  tso member overrule 127.0.0.1:7101
   tso member overrule $(tso status --json | jq -r '.store.witnesses | keys[]')     # all of them`,
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {

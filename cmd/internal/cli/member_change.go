@@ -139,10 +139,7 @@ A machine that takes over a dead member's address needs no command, and that is 
 
 func planReplacement(c memberChange) ([]*tsov1.ChangeRequest, string, error) {
 	old, newcomer := c.Addresses[0], c.Addresses[1]
-	steps, err := c.Replacement()
-	if err != nil {
-		return nil, "", err
-	}
+	steps := c.Replacement()
 	if !c.Known {
 		return steps, fmt.Sprintf("%s is a member of the store now, and %s is not\nIf it was one, stop it and destroy its data directory.\n%s", newcomer, old, oldCopies), nil
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/internal/node"
@@ -30,7 +29,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 func clusterFlag(cmd *cobra.Command, cluster *ids.ClusterID) {
 	usage := "use only the cluster with this `ID`, as tso status prints it (default: the one that has had the addresses in --store)"
 	cmd.Flags().Func("cluster", usage, func(text string) (err error) {
-		*cluster, err = ids.ParseCluster(address.Trim(text))
+		*cluster, err = ids.ParseCluster(text)
 		return err
 	})
 }

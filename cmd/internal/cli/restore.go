@@ -24,6 +24,9 @@ It takes at least 15 s, in which the clock passes those timestamps.
 Two things cannot be learned from a backup, so you must state them. Run it
 without them to see what the file holds, and what is assumed.
 
+It looks for the old cluster throughout. If it finds that, or cannot tell what answers
+at an old address, it restores nothing. Nor does it if this command ends during the wait.
+
 The new members then keep calling the old members' addresses, so that the old store
 waits for an operator if it starts again within their reach. To rehearse, give --drill.`,
 		Example: `  tso restore tso.backup
@@ -48,6 +51,11 @@ waits for an operator if it starts again within their reach. To rehearse, give -
 	// A dry run finds a bad file or a live old cluster beforehand; there is nothing to measure. It is off because it
 	// restores nothing. Turn it on to rehearse. journal/decisions/operator-code.md says why it was kept.
 	cmd.Flags().BoolVar(&r.DryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
+	// --force allows a target near the year 2187; there is nothing to measure. It is off because such a number is usually
+	// a time in nanoseconds. Turn it on if a tenant was advanced so far. See journal/bugs/undecided-look.md.
+	cmd.Flags().BoolVar(&r.Force, "force", false, "accept a target of --advanced-to that looks like a Unix time")
+	cmd.Flags().StringArrayVar(&r.Gone, "gone", nil,
+		"`ADDRESSES` and IDs of clusters that a refusal has named: you vouch that nothing there can serve these tenants again")
 	cmd.Flags().BoolVar(&r.Overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		outcome, err := r.Run(ctx, store, args[0])

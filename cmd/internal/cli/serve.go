@@ -3,7 +3,6 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/node"
 )
@@ -24,7 +23,6 @@ It remembers its cluster across a restart, in one small file, and so can stop a 
 back to old disks. It serves all the same if that file is lost, or cannot be read or written.`,
 		Example: `  tso serve --listen 127.0.0.1:7101 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004 --zone east`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config.Zone = address.Trim(config.Zone)
 			dirs := []string{dir}
 			if dir == "" {
 				dirs = node.StateDirs()
@@ -39,5 +37,5 @@ back to old disks. It serves all the same if that file is lost, or cannot be rea
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's servers are kept in different ones")
 	cmd.Flags().IntVar(&config.Busy.Rate, "forward-above", config.Busy.Rate,
 		"requests a second above which one tenant's clients are spread over other servers, which forward for them; 0 is never")
-	root.AddCommand(withDiagnostics(cmd, &config.Log))
+	root.AddCommand(withDiagnostics(withZoneFile(cmd, &config.Zone), &config.Log))
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/net/convert"
 )
 
-const uncompared = "\nthe cluster cannot tell which tenants existed: its upgrade to version 3 was not finalized in time, or too many commands came meanwhile"
+const uncompared = "\nthe cluster cannot tell which tenants existed: too many commands came meanwhile, or this one began under release 0.1.0"
 
 // created says what a `tenant create` has done.
 func created(tenants []uint64, above stamp.Timestamp, done public.Creation) result {

@@ -256,12 +256,14 @@ func TestStatusIsTheLeadersThoughItIsFarAway(t *testing.T) {
 
 func TestRestoreFindsAnOldClusterThatIsFarAway(t *testing.T) {
 	t.Parallel()
-	old := far(t, newMember(t).address, 3200*time.Millisecond)
-	for cluster, want := range map[ids.ClusterID][]string{1: {old}, 3: nil} {
+	near, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: &restored{overrulable{cluster: 1}, 9}})
+	old := far(t, near, 3200*time.Millisecond)
+	for cluster, runs := range map[ids.ClusterID]bool{1: true, 3: false} {
 		t.Run(cluster.Hex(), func(t *testing.T) {
 			t.Parallel()
-			if got := (&admin.Lookout{Client: client()}).Survivors(t.Context(), &catalog.Backup{Cluster: cluster, Peers: []ids.Address{dead, ids.Address(old)}}); !reflect.DeepEqual(got, want) {
-				t.Errorf("Survivors = %v; want %v", got, want)
+			b := &catalog.Backup{Cluster: cluster, Peers: []ids.Address{dead, ids.Address(old)}}
+			if err := (&admin.Lookout{Client: client()}).Watch(t.Context(), b).Clear(t.Context(), nothing); runs && !runsOnlyAt(err, old) || !runs && err != nil {
+				t.Errorf("the look gave %v", err)
 			}
 		})
 	}

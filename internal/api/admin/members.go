@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -77,28 +76,12 @@ func (c MemberChange) Left() (members int, shrinks bool) { return c.Size() - c.n
 
 // Replacement returns the steps that put the second of two addresses in place of the first. Only the leader can tell whether
 // that is half done, and so it checks the addresses.
-func (c MemberChange) Replacement() ([]*tsov1.ChangeRequest, error) {
+func (c MemberChange) Replacement() []*tsov1.ChangeRequest {
 	old, newcomer := c.Addresses[0], c.Addresses[1]
 	// The store would have a vacant seat for as long as it waited. It still waits for a member that is healthy.
 	c.Destroyed = append(c.Destroyed, old)
 	replace := &tsov1.RemoveMember{Address: old, Destroyed: c.Destroyed, Replacement: newcomer}
-	first, knownFrom := &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_ReplaceMember{ReplaceMember: replace}}, version.Fourth
-	if c.ClusterVersion == version.Third { // Release 0.1.0, which would take this form for a plain removal, can no longer lead.
-		first.Operation, knownFrom = &tsov1.ChangeRequest_RemoveMember{RemoveMember: replace}, version.Third
-	}
-	for _, m := range c.Members {
-		switch {
-		case !m.Reachable || m.Newest >= version.Fourth:
-		case m.Newest < knownFrom:
-			return nil, refuse("nothing was replaced: %s runs %s, which lacks this command; upgrade it, or use `tso member add` and `tso member remove`", m.Address, m.Name)
-		case quorum.Of(c.Size()).HasVacantSeat(): // It may be half done. Otherwise check here, since release 0.2.0 does not.
-		case c.named() == 0:
-			return nil, refuse("nothing was replaced: %s", c.NotAMember(old))
-		case c.named() == 2:
-			return nil, refuse("nothing was replaced: %s is a member already; to do without %s, use `tso member remove`", newcomer, old)
-		}
-	}
-	return []*tsov1.ChangeRequest{first, c.add(newcomer)}, nil
+	return []*tsov1.ChangeRequest{{Operation: &tsov1.ChangeRequest_ReplaceMember{ReplaceMember: replace}}, c.add(newcomer)}
 }
 
 // NotAMember says that the store does not list an address.

@@ -48,6 +48,7 @@ type Source interface {
 }
 
 // New returns the page's handler. With ?tenant=N, ?group=N or ?server=ADDRESS, the page is about that subject.
+// ?since= and ?until= narrow its events to a span of time.
 func New(source Source) http.Handler {
 	// Pages are rendered one at a time, so that any number of browsers take at most one core from lease renewals.
 	var drawing sync.Mutex
@@ -92,6 +93,11 @@ type templateData struct {
 	Kinds  map[string]int // How many events there are of each kind. The empty kind stands for all.
 	Kind   string         // The kind whose tab is chosen.
 	Events []report.Run
+
+	Since, Until string // The text of the fields for a span of time.
+	Span         report.Span
+	SpanProblem  string // Why that text is no span.
+	Slowdowns    []report.Run
 }
 
 // excerpt is the first rows of a table.
@@ -124,6 +130,8 @@ func newTemplateData(r report.Status, opened subject, a report.Activity, query u
 		v.Alive, v.BusiestRate = v.Alive+z.Alive, max(v.BusiestRate, z.busiestRate)
 	}
 	v.AtRisk = report.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g report.Group) bool { return len(g.Risks) == 0 }))
+	v.chooseSpan(query)
+	a.Events, v.Slowdowns = v.Span.Of(a.Events), report.Runs(v.Span.Of(a.Slowdowns), false)
 	v.Kinds, v.Events = map[string]int{"": len(a.Events)}, report.Runs(a.Events, true)
 	for _, e := range a.Events {
 		v.Kinds[e.Kind]++
@@ -132,6 +140,16 @@ func newTemplateData(r report.Status, opened subject, a report.Activity, query u
 		v.Kind, v.Events = kind, report.Runs(report.OfKinds(a.Events, kind), false)
 	}
 	return v
+}
+
+// chooseSpan reads ?since= and ?until=. If they make no span, the page shows all times.
+func (v *templateData) chooseSpan(query url.Values) {
+	v.Since, v.Until = query.Get("since"), query.Get("until")
+	span, err := report.ParseSpan(v.Since, v.Until, v.Store.Time)
+	v.Span = span
+	if err != nil {
+		v.SpanProblem = err.Error()
+	}
 }
 
 type zone struct {

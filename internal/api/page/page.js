@@ -28,12 +28,15 @@ async function refresh() {
 }
 
 find.form.onsubmit = event => event.preventDefault();
-find.oninput = () => {
-  history.replaceState(null, "", find.value ? "?find=" + encodeURIComponent(find.value) : location.pathname);
+find.form.oninput = ({ target }) => {
+  const query = new URLSearchParams(location.search);
+  if (target === find) for (const name of ["tenant", "group", "server", "events"]) query.delete(name);
+  target.value ? query.set(target.name, target.value) : query.delete(target.name);
+  history.replaceState(null, "", query.size ? "?" + query : location.pathname);
   refresh();
 };
 onkeydown = event => {
-  if (event.key !== "/" || event.target === find) return;
+  if (event.key !== "/" || find.form.contains(event.target)) return;
   event.preventDefault();
   find.select();
 };

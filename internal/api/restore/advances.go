@@ -73,15 +73,17 @@ func (a Advances) String() string {
 	return strings.Join(words, ",")
 }
 
-// oldestBackup is the greatest age that is allowed for, in a backup or in an advance that came before it.
-const oldestBackup = 10 * 365 * 24 * 3600 * stamp.Second
-
 // checkTargets refuses a target that is too low to be any advance's. Such a number is a slip, and would count as "none".
-func (a Advances) checkTargets(b *catalog.Backup) error {
+// Unless forced, it also refuses one that looks like a Unix time, which would set tenants ahead by centuries.
+func (a Advances) checkTargets(b *catalog.Backup, force bool) error {
 	for _, to := range append(slices.Sorted(maps.Values(a.Tenants)), a.Any) {
-		if to != 0 && to+oldestBackup < b.Time {
+		if to != 0 && to+stamp.Ancient < b.Time {
 			return fmt.Errorf("--advanced-to has %d, which is no timestamp since the backup: it stands for the year %d\n"+
 				"give whole timestamps with no separators, such as %d, and each tenant its own TENANT=TIMESTAMP", to, to.Time().UTC().Year(), b.Time)
+		}
+		if guess := to.Mistaken(b.Time); guess != "" && !force {
+			return fmt.Errorf("--advanced-to has %d, which stands for the year %d: %s\n"+
+				"nothing can undo it; add --force if a tenant was really advanced so far", to, to.Time().UTC().Year(), guess)
 		}
 	}
 	return nil

@@ -2,8 +2,11 @@ package restore
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -30,18 +33,30 @@ type world struct {
 type testCluster struct {
 	*world
 	*catalog.Catalog
-	term  uint64
-	ahead stamp.Timestamp // How wrong its clocks are.
+	waiting sync.Mutex // A restore asks for the status during its wait.
+	term    uint64
+	ahead   stamp.Timestamp // How wrong its clocks are.
 
 	oldBuild bool  // Its leader is of release 0.1.0, which takes any restore of the same origin for a repeat.
 	lostWith error // What the caller of a restore gets in place of its success.
 
 	interrupted bool         // The operator gives a restore up during its wait.
 	meanwhile   func() error // What else happens in that wait. An error ends the restore.
-	unformed    bool         // Its status has no cluster version.
+	stalled     func() error // What happens after the go-ahead, in place of the restore.
+	sight       sight
+	unformed    bool // Its status has no cluster version.
+	leaderless  bool
 	remembered  []report.Recollection
 	members     []report.Member
 }
+
+// sight is a watch that finds nothing running. It holds the addresses at which no machine answers.
+type sight []ids.Address
+
+func (sight) Clear(_ context.Context, lastly func() error) error { return lastly() }
+func (sight) Survivors() error                                   { return nil }
+func (sight) Doubts() error                                      { return nil }
+func (s sight) Silent(address ids.Address) bool                  { return slices.Contains(s, address) }
 
 func (w *world) newCluster() *testCluster {
 	w.drawn++
@@ -102,17 +117,22 @@ func (c *testCluster) must(op catalog.Operation) {
 }
 
 func (c *testCluster) Summary(context.Context, ids.Address) (report.Status, error) {
+	c.waiting.Lock()
+	defer c.waiting.Unlock()
 	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered, ClusterVersion: c.Version, Members: c.members}
+	if c.members == nil {
+		store.Members = report.List(c.Membership.Members, func(a ids.Address) report.Member { return report.Member{Address: a} })
+	}
 	if c.unformed {
 		store.ClusterVersion = 0
 	}
-	return report.Status{Store: store, Groups: make([]report.Group, len(c.Groups))}, nil
+	return report.Status{Store: store, Unconfirmed: c.leaderless, Groups: make([]report.Group, len(c.Groups))}, nil
 }
 
-func (c *testCluster) Survivors(context.Context, *catalog.Backup) []string { return nil }
-func (c *testCluster) OverruleWitnesses(context.Context) error             { return nil }
+func (c *testCluster) watch(context.Context, *catalog.Backup) watch { return c.sight }
+func (c *testCluster) OverruleWitnesses(context.Context) error      { return nil }
 
-func (c *testCluster) Restore(_ context.Context, file []byte, to stamp.Timestamp, force bool) error {
+func (c *testCluster) RestoreIf(ctx context.Context, file []byte, to stamp.Timestamp, force bool, gate admin.Gate) error {
 	op := catalog.Operation{Kind: catalog.Restore, Backup: assert.Must(backup.Decode(file)), To: to, Force: force}
 	if c.interrupted {
 		return context.Canceled
@@ -123,8 +143,16 @@ func (c *testCluster) Restore(_ context.Context, file []byte, to stamp.Timestamp
 		}
 	}
 	if c.MustWait(op) {
+		c.waiting.Lock()
 		c.run(catalog.RestoreWait)
+		c.waiting.Unlock()
 		op.Waited = catalog.RestoreWait
+	}
+	if err := gate(ctx, func() error { return nil }); err != nil {
+		return err
+	}
+	if c.stalled != nil {
+		return c.stalled()
 	}
 	if !c.oldBuild {
 		op = c.Trim(op)

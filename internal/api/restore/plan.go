@@ -130,7 +130,7 @@ func adviceAfter(after Advances, leastOffset stamp.Timestamp, ofAll bool) string
 	switch {
 	case after.isEmpty():
 		return ""
-	case after.Any != 0 && leastOffset+oldestBackup > stamp.Max.Past(after.Any):
+	case after.Any != 0 && leastOffset+stamp.Ancient > stamp.Max.Past(after.Any):
 		return fmt.Sprintf(advancedPastTheLimit, after)
 	case ofAll:
 		return fmt.Sprintf(advancedByRestore, "every tenant", after)

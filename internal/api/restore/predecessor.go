@@ -2,21 +2,38 @@ package restore
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
-	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/net/convert"
 )
 
-// lookInterval is store.SupersedeInterval. To import that would link Raft into every program that uses package admin.
-const lookInterval = 250 * time.Millisecond
+// gone is the value of --gone.
+type gone struct {
+	addresses []ids.Address
+	clusters  catalog.Ancestry
+}
+
+// parseGone reads lists of addresses and IDs of clusters, with commas between.
+func parseGone(lists []string) (g gone, _ error) {
+	for _, word := range address.Split(strings.Join(lists, ",")) {
+		if id, err := ids.ParseCluster(word); err == nil || word == id.Hex() { // A receipt has zeros if its store had yet to form.
+			g.clusters = append(g.clusters, id)
+			continue
+		}
+		parsed, err := address.ParseList(address.NoPort, word)
+		if err != nil {
+			return g, fmt.Errorf("--gone has %q; it takes addresses with their ports, and IDs of clusters in 16 hexadecimal digits", word)
+		}
+		g.addresses = append(g.addresses, convert.Strings[ids.Address](parsed)...)
+	}
+	return g, nil
+}
 
 func membersOf(store report.Store) []ids.Address {
 	return report.List(store.Members, func(m report.Member) ids.Address { return m.Address })
@@ -64,11 +81,44 @@ func repeatsFirst(all []catalog.Predecessor, peers []ids.Address) []catalog.Pred
 	return append(repeats, rest...)
 }
 
-// checkNoOtherRestore returns an error if a receipt has appeared for a cluster that this restore would not replace. Of two
-// restores that overlap, at least one sees the other, since each writes its receipt before its wait.
+// checkEarlierRestoresEnded returns an error while a receipt names a cluster that may run unseen, and that the operator has not
+// named. The operator's word about the old cluster may come from somebody who has never heard of that one.
+func (a *attempt) checkEarlierRestoresEnded() error {
+	replaced := slices.Concat(a.file.Ancestry(), a.gone.clusters)
+	for _, f := range a.receipts {
+		if !f.Pending {
+			replaced = append(replaced, f.Lineage...)
+		}
+	}
+	var lines, unseen []string
+	for _, f := range a.receipts {
+		into, _ := ids.ParseCluster(f.Into)
+		silent := slices.DeleteFunc(slices.Clone(f.Members), func(m ids.Address) bool { return !a.watch.Silent(m) })
+		if replaced.HasAny(into) || f.Members != nil && len(silent) == 0 {
+			continue
+		}
+		why := "its addresses are not on record"
+		if f.Members != nil {
+			why = "nothing answers at " + report.Abridge(silent) + ", which may only be cut off"
+		}
+		lines = append(lines, fmt.Sprintf("\n  cluster %s, at %s, by %s: %s", f.Into, dateOf(f.At), f.path, why))
+		replaced, unseen = append(replaced, into), append(unseen, f.Into)
+	}
+	if unseen == nil {
+		return nil
+	}
+	return refusal(fmt.Errorf("nothing was restored, since these tenants have been restored before, into a cluster that may be still running:%s\n"+
+		"restore its own backup if you can; otherwise make sure that it has stopped for good, and add --gone %s", strings.Join(lines, ""), strings.Join(unseen, ",")))
+}
+
+// checkNoOtherRestore returns an error if a receipt has appeared for a cluster that this restore would not replace, or one that
+// cannot be read. Of two restores that overlap, at least one sees the other, since each writes its receipt before its wait.
 func (a *attempt) checkNoOtherRestore() error {
 	known := slices.Concat(membersOf(a.before.Store), a.file.Peers, a.known)
-	now, _ := findReceipts(a.dirs, a.file) // Any damage has come since vet.
+	now, err := findReceipts(a.dirs, a.file)
+	if err != nil {
+		return refusal(err)
+	}
 	for _, f := range now {
 		if f.Members != nil && !slices.ContainsFunc(f.Members, func(m ids.Address) bool { return slices.Contains(known, m) }) {
 			return refusal(fmt.Errorf("another restore of these tenants has begun, into %s; two clusters would issue the same timestamps\n"+
@@ -76,37 +126,4 @@ func (a *attempt) checkNoOtherRestore() error {
 		}
 	}
 	return nil
-}
-
-// checkStopped returns an error if a cluster that a restore of b replaces still answers.
-func checkStopped(ctx context.Context, client cluster, b *catalog.Backup) error {
-	if survivors := client.Survivors(ctx, b); len(survivors) > 0 {
-		return refusal(fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
-			"stop all of it for good, then retry; or to rehearse, give --drill in place of --old-cluster-stopped", strings.Join(survivors, ", ")))
-	}
-	return nil
-}
-
-// whileSafe runs a restore, and calls it off if a check fails meanwhile, as when the old cluster starts. The new members become
-// witnesses against that cluster only when the restore's wait is over, and it could serve before then.
-func whileSafe(ctx context.Context, check, restore func(context.Context) error) error {
-	watching, cancel := context.WithCancelCause(ctx)
-	var looks sync.WaitGroup
-	defer looks.Wait() // The caller goes on to change what the check reads.
-	defer cancel(nil)
-	look := func() {
-		if err := check(watching); err != nil {
-			cancel(err)
-		}
-	}
-	looks.Go(func() {
-		for dial.Sleep(watching, lookInterval) {
-			looks.Go(look) // The last look may be stuck on a machine that was off.
-		}
-	})
-	err := restore(watching)
-	if err != nil && ctx.Err() == nil && watching.Err() != nil {
-		return context.Cause(watching)
-	}
-	return err
 }

@@ -7,13 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/witness"
@@ -133,7 +137,7 @@ func TestRestoreIsCalledOffIfAnotherBeginsElsewhere(t *testing.T) {
 	waiting.meanwhile = func() error {
 		other := receipt{Format: receiptFormat, Into: ids.ClusterID(99).Hex(), Members: []ids.Address{"elsewhere:1"}, Pending: true}
 		assert.NoError(newDraft(l.dir, l.files[0].read()).write(other))
-		time.Sleep(2 * lookInterval)
+		time.Sleep(2 * admin.LookInterval)
 		return context.Canceled
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -215,7 +219,7 @@ func TestSlowRepeatTakesNoOldReceiptForAnotherRestore(t *testing.T) {
 	live := l.newCluster()
 	live.restores(stopped("none"), l.files[0])
 	live.meanwhile = func() error {
-		time.Sleep(2 * lookInterval)
+		time.Sleep(2 * admin.LookInterval)
 		return context.DeadlineExceeded
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -229,11 +233,11 @@ func TestSlowRepeatTakesNoOldReceiptForAnotherRestore(t *testing.T) {
 func TestRestoreThatIsCalledOffTooLateIsNotSaidToBeRefused(t *testing.T) {
 	l := newLife(t, 0)
 	stalled := l.newCluster()
-	stalled.meanwhile = func() error {
+	stalled.stalled = func() error {
 		time.Sleep(16 * time.Second)
 		other := receipt{Format: receiptFormat, Into: ids.ClusterID(99).Hex(), Members: []ids.Address{"elsewhere:1"}, Pending: true}
 		assert.NoError(newDraft(l.dir, l.files[0].read()).write(other))
-		time.Sleep(2 * lookInterval)
+		time.Sleep(2 * admin.LookInterval)
 		return context.Canceled
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -250,5 +254,62 @@ func TestRestoreSaysThatItHasLeftNoReceipt(t *testing.T) {
 	next.meanwhile = func() error { return os.RemoveAll(l.dir) }
 	if next.restores(stopped("none"), l.files[0]).Unrecorded == nil {
 		t.Error("nothing says that a later restore will not know of this one")
+	}
+}
+
+// The second operator has the receipt, and has never heard of the first restore.
+func TestRestoreNeedsTheIDOfAnEarlierOneThatMayRunUnseen(t *testing.T) {
+	for _, why := range []string{"nothing answers at elsewhere:1", "its addresses are not on record"} {
+		l := newLife(t, 0)
+		first, second := l.newClusterElsewhere(), l.newCluster()
+		first.restores(stopped("none"), l.files[0])
+		if second.sight = (sight{"elsewhere:1"}); !strings.Contains(why, "elsewhere") {
+			f := receiptsIn(l.dir, l.files[0].read())[0]
+			f.Members = nil
+			assert.NoError(os.WriteFile(f.path, codec.Encode(f.receipt), 0o600))
+		}
+		request := stopped("none")
+		request.Overrule, request.Gone = true, []string{"elsewhere:1," + l.Cluster.Hex()}
+		if said := second.refuses(request, l.files[0], why); !strings.HasSuffix(said, "--gone "+first.Cluster.Hex()) {
+			t.Errorf("the refusal says: %s", said)
+		}
+		request.Gone = []string{first.Cluster.Hex()}
+		second.restores(request, l.files[0])
+	}
+}
+
+// No check of the wait has had its turn, so only the gate can see these.
+func TestGateChecksTheReceiptsAndTheStoreOnceMore(t *testing.T) {
+	l := newLife(t, 0)
+	waiting := l.newCluster()
+	waiting.meanwhile = func() error {
+		return os.WriteFile(newDraft(l.dir, l.files[0].read()).path, []byte("damaged"), 0o600)
+	}
+	waiting.refuses(stopped("none"), l.files[0], "is damaged")
+
+	l = newLife(t, 0)
+	waiting = l.newCluster()
+	waiting.meanwhile = func() error {
+		waiting.leaderless = true
+		return nil
+	}
+	if _, err := stopped("none").run(t.Context(), waiting, nil, l.files[0].path); err == nil || len(waiting.Groups) > 0 {
+		t.Errorf("with no leader to say what the servers remember, the restore gave %v", err)
+	}
+}
+
+func TestDrillIsRefusedInAStoreThatMayHaveGivenItsIDAway(t *testing.T) {
+	l := newLife(t, 0)
+	for _, unformed := range []bool{false, true} {
+		old := l.newCluster()
+		old.Version, old.unformed = version.Fourth, unformed
+		old.meanwhile = func() error {
+			old.unformed = false
+			return nil
+		}
+		b := l.files[0].read()
+		b.Version = version.Fourth
+		assert.NoError(os.WriteFile(l.files[0].path, backup.Encode(b), 0o600))
+		old.refuses(Request{Drill: true, AdvancedTo: []string{"none"}}, l.files[0], "were not given its ID")
 	}
 }

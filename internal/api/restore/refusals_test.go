@@ -46,6 +46,14 @@ func (f savedFile) read() *catalog.Backup {
 	return assert.Must(backup.Decode(assert.Must(os.ReadFile(f.path))))
 }
 
+func TestATimeInNanosecondsIsATargetOnlyByForce(t *testing.T) {
+	l := newLife(t, 0)
+	request := stopped("2=%d", l.now.Time().UnixNano())
+	l.newCluster().refuses(request, l.files[0], "Unix nanoseconds")
+	request.Force = true
+	l.newCluster().restores(request, l.files[0])
+}
+
 func TestATargetThatCanBeNoTimestampIsRefused(t *testing.T) {
 	l := newLife(t, 0)
 	digits := fmt.Sprint(uint64(l.now + hour))
@@ -130,8 +138,12 @@ func TestAReleasedReceiptBindsByTheOffsetsThatItsRestoreGave(t *testing.T) {
 
 	l.newCluster().refuses(stopped("%d", now+2*hour), l.files[0], "was itself an advance")
 	l.newCluster().refuses(stopped("%v", given), l.files[1], "was itself an advance")
-	l.newCluster().restores(stopped("%v", given), l.files[0])
-	l.newCluster().restores(stopped("%v", after), l.files[1])
+	l.newCluster().refuses(stopped("%v", given), l.files[0], "--gone 0000000000000000")
+	for i, value := range []Advances{given, after} {
+		request := stopped("%v", value)
+		request.Gone = []string{"0000000000000000"}
+		l.newCluster().restores(request, l.files[i])
+	}
 }
 
 func TestAnOutageLongBeforeTheBackupAddsNothingToAnAdvance(t *testing.T) {

@@ -4,20 +4,25 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 )
@@ -30,6 +35,8 @@ type Request struct {
 	DryRun      bool
 	Drill       bool
 	Overrule    bool
+	Force       bool
+	Gone        []string // Addresses and IDs of clusters, in lists with commas between.
 }
 
 // Outcome is what the operator must be told of a restore.
@@ -46,16 +53,32 @@ type Outcome struct {
 // cluster is the new cluster, as admin.Lookout reaches it.
 type cluster interface {
 	Summary(context.Context, ids.Address) (report.Status, error)
-	Survivors(context.Context, *catalog.Backup) []string
+	watch(context.Context, *catalog.Backup) watch
 	OverruleWitnesses(context.Context) error
-	Restore(_ context.Context, file []byte, advancedTo stamp.Timestamp, oldClocksAhead bool) error
+	RestoreIf(_ context.Context, file []byte, advancedTo stamp.Timestamp, oldClocksAhead bool, gate admin.Gate) error
 	Backup(context.Context) ([]byte, error)
 }
+
+// watch is an admin.Watch.
+type watch interface {
+	Clear(_ context.Context, lastly func() error) error
+	Survivors() error
+	Doubts() error
+	Silent(ids.Address) bool
+}
+
+type lookout struct{ *admin.Lookout }
+
+func (l lookout) watch(ctx context.Context, b *catalog.Backup) watch { return l.Watch(ctx, b) }
 
 // Run restores the backup in a file into a new cluster. An error that would come again is an admin.ErrRefused.
 func (r Request) Run(ctx context.Context, client admin.Client, path string) (Outcome, error) {
 	client.OnUnconfirmed = nil // The status is polled during the wait.
-	return r.run(ctx, &admin.Lookout{Client: client, Overrule: r.Overrule}, client.Credentials, path)
+	gone, err := parseGone(r.Gone)
+	if err != nil {
+		return Outcome{}, refusal(err)
+	}
+	return r.run(ctx, lookout{&admin.Lookout{Client: client, Overrule: r.Overrule, Gone: gone.addresses}}, client.Credentials, path)
 }
 
 // attempt is one run of the command.
@@ -64,6 +87,8 @@ type attempt struct {
 	plan
 	into   cluster
 	before report.Status // Of the new cluster.
+	gone   gone
+	watch  watch
 
 	dirs     []string // Where receipts are kept.
 	receipts []filed
@@ -76,10 +101,13 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	if err != nil {
 		return Outcome{}, refusal(err)
 	}
-	if err := checkStopped(ctx, into, b); err != nil {
+	ctx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	a := &attempt{Request: r, into: into}
+	a.gone, _ = parseGone(r.Gone) // Run has checked it.
+	if err := a.watchFor(ctx, b); err != nil {
 		return Outcome{}, err
 	}
-	a := &attempt{Request: r, into: into}
 	a.before, err = into.Summary(ctx, "")
 	if err != nil {
 		return Outcome{}, err
@@ -88,7 +116,9 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	if err == nil {
 		err = a.vet(ctx, credentials, path)
 	}
-	if err != nil {
+	if err != nil && errors.Is(err, ctx.Err()) { // A look was cut short.
+		return Outcome{}, err
+	} else if err != nil {
 		return Outcome{}, refusal(err)
 	}
 	outcome := a.outcome(contents)
@@ -97,6 +127,12 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	}
 	outcome.Unrecorded, err = a.carryOut(ctx)
 	return outcome, err
+}
+
+// watchFor begins to watch for the clusters that a restore of b replaces, and waits for a first look at each address.
+func (a *attempt) watchFor(ctx context.Context, b *catalog.Backup) error {
+	a.watch = a.into.watch(ctx, b)
+	return a.watch.Clear(ctx, func() error { return nil })
 }
 
 // refusal makes an error an admin.ErrRefused, with the same words.
@@ -154,7 +190,7 @@ func (r Request) stated(b *catalog.Backup) (Advances, error) {
 	if err != nil {
 		return given, err
 	}
-	return given, given.checkTargets(b)
+	return given, given.checkTargets(b, r.Force)
 }
 
 func dateOf(t stamp.Timestamp) string { return t.Time().UTC().Format(time.RFC3339) }
@@ -190,7 +226,7 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 	}
 	a.replaceEarlierRestores()
 	if len(a.sent.Predecessors) > len(a.file.Predecessors) {
-		if err := checkStopped(ctx, a.into, a.sent); err != nil {
+		if err := a.watchFor(ctx, a.sent); err != nil {
 			return err
 		}
 	}
@@ -198,7 +234,17 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 	for _, e := range earlier {
 		a.keepGroupsLead(e.leads.Groups)
 	}
-	return a.check(append(earlier, a.recollected(a.before.Store)...))
+	return cmp.Or(a.checkNewStore(a.before.Store, earlier...), a.checkEarlierRestoresEnded())
+}
+
+// checkNewStore returns an error unless the plan covers some evidence and all that the new cluster's servers remember, and a
+// drill there would keep callers out.
+func (a *attempt) checkNewStore(store report.Store, earlier ...evidence) error {
+	if has := store.ClusterVersion; a.Drill && has != 0 && has < version.Fifth && !a.isRepeat() {
+		return fmt.Errorf("nothing was restored, since a drill at cluster version %d can serve callers that were not given its ID\n"+
+			"start the drill's members from this build, on empty disks", has)
+	}
+	return a.check(append(earlier, a.recollected(store)...))
 }
 
 func (a *attempt) outcome(contents backup.Contents) Outcome {
@@ -220,9 +266,6 @@ func (a *attempt) outcome(contents backup.Contents) Outcome {
 	return o
 }
 
-// callOffTime is for how long a restore can surely be called off. The rest of its wait is for that to reach the store.
-const callOffTime = catalog.RestoreWait - 2*stamp.Second
-
 // carryOut restores the backup, and reads the result back.
 func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	if a.Overrule {
@@ -233,20 +276,7 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	if !a.isRepeat() {
 		_ = a.record(a.before.Store, true) // It is tried again below.
 	}
-	var tooLate bool // To call the restore off. Its entry may be in the log, though no status shows it yet.
-	restore := func(ctx context.Context) error {
-		began := time.Now()
-		err := a.into.Restore(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead)
-		tooLate = !errors.Is(err, admin.ErrRefused) && stamp.Span(time.Since(began)) >= callOffTime
-		return err
-	}
-	stillStopped := func(ctx context.Context) error {
-		if err := a.checkNoOtherRestore(); err != nil {
-			return err
-		}
-		return checkStopped(ctx, a.into, a.sent)
-	}
-	err = whileSafe(ctx, stillStopped, func(ctx context.Context) error { return whileSafe(ctx, a.checkLateServers, restore) })
+	tooLate, err := a.restore(ctx)
 	if errors.Is(err, admin.ErrRefused) && tooLate {
 		return nil, fmt.Errorf("%v\nthat was found late, so this restore may still take effect, and halt the other cluster; "+
 			"to keep that one, stop the new members now and empty their disks", err)
@@ -269,10 +299,54 @@ func (a *attempt) carryOut(ctx context.Context) (unrecorded, err error) {
 	return a.record(after, false), nil
 }
 
-// checkLateServers returns an error if servers that have started since the plan was vetted know better.
+// restore sends the backup, and gives the go-ahead if all is well after the wait. It reports whether it called the restore off
+// after a go-ahead, when its entry may be in the log though no status shows it yet.
+func (a *attempt) restore(ctx context.Context) (tooLate bool, err error) {
+	ctx, callOff := context.WithCancelCause(ctx)
+	var checks sync.WaitGroup
+	defer checks.Wait() // The caller goes on to change what the checks read.
+	defer callOff(nil)
+	heed := func(err error) error {
+		if errors.Is(err, admin.ErrRefused) {
+			callOff(err)
+		}
+		return err
+	}
+	// These only spare the operator the rest of the wait. It is the gate that keeps the restore from taking effect.
+	for _, check := range []func() error{a.watch.Survivors, a.checkNoOtherRestore, func() error { return a.checkLateServers(ctx) }} {
+		checks.Go(func() {
+			for dial.Sleep(ctx, admin.LookInterval) {
+				_ = heed(check())
+			}
+		})
+	}
+	var wentAhead atomic.Bool
+	err = a.into.RestoreIf(ctx, backup.Encode(a.sent), a.to, a.ClocksAhead, func(ctx context.Context, lastly func() error) error {
+		err := a.watch.Clear(ctx, func() error { return cmp.Or(a.checkLateServers(ctx), a.checkNoOtherRestore(), lastly()) })
+		wentAhead.CompareAndSwap(false, err == nil)
+		return heed(err)
+	})
+	switch cause := context.Cause(ctx); {
+	case err == nil || errors.Is(err, admin.ErrRefused):
+		return false, err
+	case errors.Is(cause, admin.ErrRefused):
+		return wentAhead.Load(), cause
+	case wentAhead.Load():
+		return false, fmt.Errorf("%w\nthe store had the go-ahead, so the restore may still take effect; repeat the command to find out", err)
+	}
+	return false, errors.Join(err, a.watch.Doubts())
+}
+
+// checkLateServers returns an error if servers that have started since the plan was vetted know better, or if no leader says.
 func (a *attempt) checkLateServers(ctx context.Context) error {
-	now, _ := a.into.Summary(ctx, "") // The restore itself reports a store that does not answer.
-	return refusal(a.check(a.recollected(now.Store)))
+	now, err := a.into.Summary(ctx, "")
+	switch refused := refusal(a.checkNewStore(now.Store)); {
+	case refused != nil:
+		return refused
+	case err != nil || now.Unconfirmed:
+		return admin.ErrUnconfirmed
+	}
+	return nil
 }
 
 // mayHaveRestored reports whether a restore that has failed may have taken effect: it can be called off too late.

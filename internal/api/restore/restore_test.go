@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/store"
 )
@@ -27,7 +28,7 @@ func TestAdviceAllowsForWhatALaterRestoreAdds(t *testing.T) {
 }
 
 func TestRestoreLooksForTheOldClusterAsOftenAsItsMembersWill(t *testing.T) {
-	if lookInterval != store.SupersedeInterval {
-		t.Errorf("it looks every %v; want %v", lookInterval, store.SupersedeInterval)
+	if admin.LookInterval != store.SupersedeInterval {
+		t.Errorf("it looks every %v; want %v", admin.LookInterval, store.SupersedeInterval)
 	}
 }

@@ -40,13 +40,35 @@ func newCipher(key []byte) cipher.AEAD {
 	return assert.Must(cipher.NewGCM(assert.Must(aes.NewCipher(key))))
 }
 
-// encrypt appends a nonce and the encrypted datagram to head.
+// Nonces gives the nonces for some datagrams. The first is 96 bits from package entropy, since a lasting counter would repeat
+// after a restore from a snapshot. Nor can a reply reuse its request's nonce, because a replayed request is answered anew.
 //
-// Each nonce is 96 bits from package entropy, since a counter would repeat after a restore from a snapshot.
-// Nor can a reply reuse its request's nonce, because a replayed request is answered anew.
+// The rest count on from the first, because a draw costs more than the encryption. So all the datagrams, their keys and their
+// order must be settled before the first is sealed. A snapshot that holds the count then holds those too, and its copy can only
+// send the same bytes again. The zero Nonces is ready for use.
+type Nonces struct {
+	drawn bool
+	last  [nonceBytes]byte
+}
+
+func (n *Nonces) next(nonce []byte) {
+	if n.drawn {
+		be.PutUint64(n.last[:], be.Uint64(n.last[:])+1)
+		copy(nonce, n.last[:])
+		return
+	}
+	entropy.Read(nonce)
+	n.drawn, n.last = true, [nonceBytes]byte(nonce)
+}
+
+// encrypt appends a nonce and the encrypted datagram to head.
 func encrypt(key cipher.AEAD, head, datagram []byte) []byte {
+	return new(Nonces).encrypt(key, head, datagram)
+}
+
+func (n *Nonces) encrypt(key cipher.AEAD, head, datagram []byte) []byte {
 	b := slices.Grow(head, nonceBytes)[:len(head)+nonceBytes]
-	entropy.Read(b[len(head):])
+	n.next(b[len(head):])
 	return key.Seal(b, b[len(head):], datagram, b[:len(head)])
 }
 

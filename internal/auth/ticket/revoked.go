@@ -12,8 +12,10 @@ import (
 // that its key can have fetched.
 func RevocationOf(holder trust.Identity) ids.RevokedKey {
 	return ids.RevokedKey{
-		Key:         holder.Key,
-		Until:       holder.Expires.Add(MaxSecretLife).UnixMilli(),
+		Key: holder.Key,
+		//plant:short-revocation value = holder.Expires.UnixMilli()
+		Until: holder.Expires.Add(MaxSecretLife).UnixMilli(),
+		//plant:secret-not-retired value = false
 		KnewSecrets: holder.Role.In(trust.Process | trust.Issuer), // An authority can make a process's certificate.
 	}
 }
@@ -26,6 +28,7 @@ func RevocationsKeptWith(credentials *trust.Credentials) ([]ids.RevokedKey, erro
 
 func revocationsOf(revoked []trust.Certificate) (keys []ids.RevokedKey) {
 	for _, c := range revoked {
+		//plant:kept-revocations drop
 		keys = append(keys, RevocationOf(c.Identity))
 	}
 	return keys

@@ -100,6 +100,7 @@ func (v *Verifier) lookup(ticket []byte) *Session {
 	serial, version := be.Uint64(ticket[serialAt:]), v.keyring.version.Load()
 	set := &v.cache[serial%cacheSets]
 	for way := range set {
+		//plant:revoked-ticket term3 = version != 0
 		if s := set[way].Load(); s != nil && s.serial == serial && s.version == version && bytes.Equal(s.ticket, ticket) {
 			return s
 		}
@@ -136,6 +137,11 @@ func (v *Verifier) derive(ticket []byte, secret Secret, version uint64) (*Sessio
 // Seal encrypts a reply into an envelope in buffer, like cipher.AEAD's Seal. The envelope adds
 // wire.EnvelopeBytes, which is less than any request's envelope adds.
 func (s *Session) Seal(buffer, datagram []byte) []byte {
+	return s.SealAmong(new(Nonces), buffer, datagram)
+}
+
+// SealAmong is Seal for one of several replies that are all settled. See Nonces.
+func (s *Session) SealAmong(nonces *Nonces, buffer, datagram []byte) []byte {
 	kind := byte(kindServerReply)
 	if s.verifier.keyring.role == trust.Store {
 		kind = kindStoreReply
@@ -144,5 +150,5 @@ func (s *Session) Seal(buffer, datagram []byte) []byte {
 	if s.retired {
 		form |= renewFlag
 	}
-	return encrypt(s.key, be.AppendUint64(append(buffer[:0], kind, form), s.serial), datagram)
+	return nonces.encrypt(s.key, be.AppendUint64(append(buffer[:0], kind, form), s.serial), datagram)
 }

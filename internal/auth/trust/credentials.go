@@ -190,6 +190,7 @@ func (c *Credentials) processAt(at string, roles Role, chain []*x509.Certificate
 		return Identity{}, err
 	}
 	host, _, _ := net.SplitHostPort(at) // If the address is malformed, host is empty and no certificate matches.
+	//plant:any-port term1 = id.Role.In(Process)
 	alias := id.Role == Store && chain[0].VerifyHostname(host) == nil
 	if !id.Role.In(roles&Process) || (!address.Same(id.Name, at) && !alias) {
 		return Identity{}, fmt.Errorf("expected the %v at %s, but found the certificate of %v", roles, at, id)
@@ -212,6 +213,7 @@ func (c *Credentials) Accepted(state tls.ConnectionState) (Identity, error) {
 	switch {
 	case err != nil:
 		return Identity{}, err
+	//plant:revoked-handshake cond = false
 	case c.Revoked.Covers(id):
 		return Identity{Role: Unauthenticated, Revoked: true}, nil
 	case !id.Role.In(Process | Unauthenticated):

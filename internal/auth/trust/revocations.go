@@ -82,6 +82,7 @@ func (r *Revocations) Add(now time.Time, entries []ids.RevokedKey) (changed []id
 	}
 	r.keys.Store(&keys)
 	r.changes.Add(1)
+	//plant:revoked-stays-open drop
 	go r.endWatches() // There may be thousands of connections to close, and the caller may hold up a lease.
 	return changed
 }

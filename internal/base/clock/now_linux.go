@@ -10,6 +10,8 @@ import (
 // suspended, which would extend a lease. The system call cannot block, so RawSyscall is safe.
 func Now() Instant {
 	var ts unix.Timespec
+	//plant:sleeping-clock arg2 = unix.CLOCK_MONOTONIC
+	//plant:wall-clock-lease arg2 = unix.CLOCK_REALTIME
 	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0); errno != 0 {
 		panic("clock: " + errno.Error())
 	}

@@ -15,3 +15,9 @@ func Allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
 // PunchHole needs Linux.
 func PunchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }
+
+// SharesBlocks needs Linux.
+func SharesBlocks(*os.File) bool { return false }
+
+// VolumeOf needs Linux.
+func VolumeOf(string) (Volume, error) { return Volume{}, errors.ErrUnsupported }

@@ -20,13 +20,16 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	defer os.Remove(next.Name())
+	//plant:short-backup after err = nil
 	_, err = next.Write(data)
+	//plant:unsynced-backup drop arg2
 	if err := errors.Join(err, next.Sync(), next.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(next.Name(), path); err != nil {
 		return err
 	}
+	//plant:unsynced-backup-name value = nil
 	return SyncDir(filepath.Dir(path))
 }
 
@@ -62,6 +65,7 @@ func MkdirAll(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	//plant:unsynced-dir-name value = nil
 	return SyncDir(parent)
 }
 
@@ -84,4 +88,10 @@ func SyncDir(path string) error {
 	}
 	defer dir.Close()
 	return dir.Sync()
+}
+
+// Volume is what a file system says of itself.
+type Volume struct {
+	Free        int64 // The bytes that any user may still take.
+	CopiesShare bool  // It overwrites blocks in place, except those that a copy shares. A plain cp makes such a copy.
 }

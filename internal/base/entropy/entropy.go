@@ -65,6 +65,9 @@ func fromClock() uint64 {
 }
 
 // NewRand returns a generator for a core. The generator keeps no state, and asks the kernel for each number.
+//
+//plant:pid-incarnation arg1 = rand.NewPCG(0, uint64(os.Getpid()))
+//plant:pid-incarnation import "os"
 func NewRand() *rand.Rand { return rand.New(source{}) }
 
 type source struct{}

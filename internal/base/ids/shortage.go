@@ -11,6 +11,13 @@ const (
 	Shortages
 )
 
+// A kernel's losses of datagrams are reported as shortages are, and older releases ignore them. Shortcomings is the number of both.
+const (
+	SocketsOverflow = Shortages + iota
+	SendsRefused
+	Shortcomings
+)
+
 func (s Shortage) String() string { return [...]string{"files", "memory", "handshake time"}[s] }
 
 // Cure tells an operator what to do about the shortage.

@@ -29,6 +29,8 @@ func Of(members int) Rule { return Rule{members} }
 func (r Rule) HasVacantSeat() bool { return r.members%2 == 1 }
 
 // Half is half of the seats. So many members include one of every quorum, which is enough only if none has forgotten.
+//
+//plant:no-vacant-seat drop term1.term2
 func (r Rule) Half() int { return (r.members + 1) / 2 }
 
 // Size is the least number of members that make a quorum. A process that knows only one address needs that one.

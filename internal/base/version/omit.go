@@ -25,11 +25,11 @@ func (c Cluster) omitLater(v reflect.Value) {
 		}
 	case reflect.Struct:
 		for i := range v.NumField() {
-			field := v.Field(i)
-			if !field.CanSet() || field.IsZero() {
+			field, tag := v.Field(i), v.Type().Field(i).Tag
+			if !field.CanSet() || field.IsZero() || tag.Get("cbor") == "-" { // No older build sees what is not encoded.
 				continue
 			}
-			since, _ := strconv.Atoi(v.Type().Field(i).Tag.Get("since"))
+			since, _ := strconv.Atoi(tag.Get("since"))
 			if Cluster(since) > c {
 				field.SetZero()
 			}

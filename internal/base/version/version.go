@@ -1,8 +1,11 @@
 // Package version says which build this is, and lists the cluster versions.
 //
 // A cluster version names the rules and formats that all the processes of a cluster use. The catalog holds it. A build
-// can run its newest version and every earlier one, and behaves as the catalog's version says. So builds can be mixed,
+// serves at every version from Floor to Newest, and behaves as the catalog's version says. So builds can be mixed,
 // and an older one can come back, until an operator raises the version with `tso upgrade finalize`.
+//
+// Below Floor a build only reads. A member replays an old log by the rules that wrote it, and the store then raises its
+// version to Floor before it serves: see core/store/replica/upgrade.go.
 //
 // Code that a version changes sits behind a gate: a comparison of the catalog's version with a constant below.
 // CONTRIBUTING.md says which changes need one.
@@ -23,41 +26,30 @@ const (
 	// InheritedPin pins a group that is split off from a pinned group. In the first version the new group was never
 	// pinned, so the balancer could move tenants that an operator had told it to leave alone.
 	InheritedPin Cluster = 2
-	// Third is the version of release 0.2.0. Each of its rules has a name below.
+	// Third is the version of release 0.2.0.
 	Third Cluster = 3
-	// Fourth is the version of release 0.3.0. Each of its rules has a name below.
+	// Fourth is the version of release 0.3.0.
 	Fourth Cluster = 4
+	// Fifth is the version of release 0.4.0. Each of its rules has a name below.
+	Fifth Cluster = 5
 
+	// Floor is the lowest version at which this build serves. Earlier ones could give wrong answers.
+	Floor = Fourth
 	// Newest is the highest version that this build can run.
-	Newest = Fourth
+	Newest = Fifth
 )
 
-// The rules that begin at the third version.
+// The rules that begin at the third version. Only those that bear on stored data have names.
 const (
 	// NoSuspension makes a restart of the store put an announced offset in use, and not suspend its tenant. That is safe once
 	// every process counts the vacant seat of package quorum, which needs no gate of its own: a larger quorum is always safe.
 	NoSuspension = Third
-
-	// SharedStrictness makes members tell each other of --strict, which then binds all that hear of it.
-	SharedStrictness = Third
 
 	// ClosingCeilings makes a planned change or a failover carry a bound on what its source took, and not the running ceiling.
 	ClosingCeilings = Third
 
 	// Bounds makes primaries say how far their groups have passed, so that the store can bound all later timestamps.
 	Bounds = Third
-
-	// Lanes lets servers ask members on how many cores they answer renewals, and renew so much more often.
-	Lanes = Third
-
-	// Gathering lets a server send an early round through one member, which bundles it with other servers' rounds.
-	Gathering = Third
-
-	// LaterServers lets a member that cannot save grant to servers whose registrations it has not applied.
-	LaterServers = Third
-
-	// MemberZones makes members tell each other their zones.
-	MemberZones = Third
 
 	// Witnesses lets processes that remember more than the store stop it.
 	Witnesses = Third
@@ -70,9 +62,6 @@ const (
 
 	// EarlyMilestones makes a change of members a milestone when it is committed, and not only when it has settled.
 	EarlyMilestones = Third
-
-	// Hedges sends what a primary needs in datagrams too, in fragments, while its link is stuck.
-	Hedges = Third
 
 	// PackedOwners stores and sends the tenants as an owners.Table, and so allows 20 million of them.
 	PackedOwners = Third
@@ -89,31 +78,15 @@ const (
 
 	// Homes makes servers report which zones their requests come from, so that primaries can follow their clients.
 	Homes = Third
-
-	// ColdStarts makes members save the tickets' secrets, send crowds of new clients to servers for their handshakes, and
-	// exchange what those give for tickets.
-	ColdStarts = Third
 )
 
-// The rules that begin at the fourth version.
+// The rules that begin at the fourth version. Only those that bear on stored data have names.
 const (
-	// LostLogs makes a member tell the others that its log was deleted or changed while it ran.
-	LostLogs = Fourth
-
 	// DisklessVoters lets one member whose disk has failed vote from memory, once the catalog has a record of that.
 	DisklessVoters = Fourth
 
-	// SecretRenewals puts the incarnation's secret in each renewal, so that no thief can tell a member that it has missed nothing.
-	SecretRenewals = Fourth
-
-	// HeldUpRequests lets a forwarder pass on that a request was held up.
-	HeldUpRequests = Fourth
-
 	// CarriedCommands makes the catalog carry a command to its end once it has accepted it, and tell a retry only how it went.
 	CarriedCommands = Fourth
-
-	// RecordedReplacements puts a replacement of a member in the membership, so that any leader can finish it.
-	RecordedReplacements = Fourth
 
 	// SplitGroupsApart keeps new tenants out of the groups that splits have made, while other groups have room.
 	SplitGroupsApart = Fourth
@@ -124,6 +97,27 @@ const (
 	// Founders makes a restored cluster keep the first cluster of its line, the date of its backup, and the old members whose
 	// addresses it has taken over.
 	Founders = Fourth
+)
+
+// The rules that begin at the fifth version.
+const (
+	// SavedCommands makes a leader confirm a command only once most servers have saved a mark of it.
+	SavedCommands = Fifth
+
+	// BlanketRaises lets a server have all its ceilings raised without listing its groups.
+	BlanketRaises = Fifth
+
+	// BriefDeltas sends a group's floor and seal only to its primary, and joins the deltas of creations and deletions.
+	BriefDeltas = Fifth
+
+	// Symptoms makes renewals report their servers' stalls and queues. Without them, every server gets an even share of the load.
+	Symptoms = Fifth
+
+	// NamedRepeats makes a forwarder say whose request it passes on for a limited tenant, and whether that is a repeat.
+	NamedRepeats = Fifth
+
+	// Slowdowns makes the catalog record what has held tenants up, and keeps creations and deletions from filling its history.
+	Slowdowns = Fifth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
@@ -166,4 +160,18 @@ func (v Cluster) Check() error {
 		return &TooNewError{Met: v}
 	}
 	return nil
+}
+
+// BelowFloor reports whether v is too old to be served. Zero, the version of a cluster that has not formed, is not.
+func (v Cluster) BelowFloor() bool { return v != 0 && v < Floor }
+
+// HowToReachFloor tells the operator of a cluster below Floor what to do.
+const HowToReachFloor = "Either start this process from its old build again, upgrade the cluster to release 0.3.0, and run `tso upgrade finalize` there, " +
+	"which needs no outage. Or stop every member and server, and start them all from this build, which rules out a return to any release before 0.3.0"
+
+// TooOldError says why a process takes no part in a running cluster.
+type TooOldError struct{ Met Cluster }
+
+func (e *TooOldError) Error() string {
+	return fmt.Sprintf("the cluster runs at version %d, and this build serves only from version %d. %s", e.Met, Floor, HowToReachFloor)
 }

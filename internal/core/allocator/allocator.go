@@ -100,6 +100,9 @@ func (a *Allocator) SkipTo(realTime stamp.Timestamp) { a.last = a.next(realTime)
 // Last returns the highest value that has been taken or skipped, or the floor if that is higher.
 func (a *Allocator) Last() stamp.Timestamp { return a.last }
 
+// Ceiling returns the highest value that may be issued.
+func (a *Allocator) Ceiling() stamp.Timestamp { return a.ceiling }
+
 // Lag returns how far the ceiling would keep the next value behind real time.
 func (a *Allocator) Lag(realTime stamp.Timestamp) stamp.Timestamp {
 	return realTime.Past(a.next(realTime))

@@ -58,6 +58,7 @@ func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.
 	period := max(periodOf(now), s.group.period)
 	taken := s.group.asOf(period)
 	share, shareOfRoom := (budget-taken)/budgetParts, min(room, budget)*roomMultiple
+	//plant:unlimited-share drop
 	if (taken+count)*contended > min(share, shareOfRoom) {
 		own := s.byTenant[tenant].asOf(period) + count
 		switch {

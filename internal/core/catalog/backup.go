@@ -293,9 +293,7 @@ func (c *Catalog) Trim(op Operation) Operation {
 	switch {
 	case op.Kind == Stage && !c.isNewPart(op): // So an attempt that follows a change of leader soon gets to where the last one ended.
 		op.Backup = nil
-	case op.Backup == nil:
-	case c.Initial.Groups == 0:
-		op.Backup = op.Backup.knownAt(c.Version)
+	case op.Backup == nil || c.Initial.Groups == 0:
 	case c.isRepeatOf(op.Backup):
 		op.Backup = op.Backup.withoutContents()
 		op.Backup.Term = c.RestoredFrom.At.Term // It must still be a repeat if it is trimmed again.
@@ -303,17 +301,6 @@ func (c *Catalog) Trim(op Operation) Operation {
 		op.Backup = new(Backup)
 	}
 	return op
-}
-
-// knownAt returns b without the fields that a backup of any version may have, if a member of an older build would stop at them.
-func (b Backup) knownAt(v version.Cluster) *Backup {
-	if v < version.Witnesses {
-		b.Predecessors = nil
-	}
-	if v < version.Founders {
-		b.InDoubtSince = 0
-	}
-	return &b
 }
 
 // withoutContents returns only what identifies a backup, or nil for nil.

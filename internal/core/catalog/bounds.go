@@ -14,10 +14,12 @@ import (
 // Bounds returns a value below all that calls will get if they begin from now on, and one that no tenant's values have exceeded.
 // The second is true only of a catalog that has applied every committed entry. There must be a group.
 func (c *Catalog) Bounds() (low, high stamp.Timestamp) {
+	//plant:bounds-without-past drop arg2
 	low, high = math.MaxUint64, max(c.Watermark, c.HighestPast)
 	for _, g := range c.inOrder {
 		low, high = min(low, g.Passed), max(high, g.Ceiling)
 	}
+	//plant:bounds-without-offsets drop arg2
 	offset := max(c.LeastOffset, c.highestOffset)
 	for tenant := range c.announced { // A suspended tenant may have been served with it, by an entry that a restart lost.
 		offset = max(offset, c.Offsets[tenant].Announced)
@@ -35,6 +37,7 @@ func (c *Catalog) notePassed(g *Group, passed stamp.Timestamp) {
 
 // passFloor counts g's floor as passed, unless g has a primary that may know only a lower one.
 func (c *Catalog) passFloor(g *Group) {
+	//plant:unheard-floor drop term2
 	if c.Version >= version.Bounds && (g.Primary == "" || g.Promoted == c.Applied.Revision) {
 		g.Passed = max(g.Passed, g.Floor)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/slowdown"
 )
 
 // Catalog is the state at one position of the log. Only Apply changes it.
@@ -24,15 +25,15 @@ type Catalog struct {
 	View
 	Ledger
 
-	tenants   map[ids.GroupID]owners.List          // The inverse of Owners.
-	inOrder   []*Group                             // The values of Groups, by ID.
-	bySize    sizeHeap                             // See room.go.
-	accepted  acceptedIndex                        // See accepted.go.
-	deletions deletionIndex                        // See deletions_index.go.
-	led       map[ids.Address]map[ids.GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
-	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
-	archive   archive                              // The offsets of deleted tenants; see archive.go.
-	change    change                               // What the entry being applied has done so far.
+	tenants   map[ids.GroupID]owners.List            // The inverse of Owners.
+	inOrder   []*Group                               // The values of Groups, by ID.
+	bySize    sizeHeap                               // See room.go.
+	accepted  acceptedIndex                          // See accepted.go.
+	deletions deletionIndex                          // See deletions_index.go.
+	led       map[ids.Address]map[ids.GroupID]*Group // The groups that each server leads, or led last: the inverse of Members[0].
+	announced map[ids.TenantID]bool                  // The tenants whose Offsets have an announcement.
+	archive   archive                                // The offsets of deleted tenants; see archive.go.
+	change    change                                 // What the entry being applied has done so far.
 
 	highestOffset stamp.Timestamp // Of those that are in use.
 }
@@ -94,6 +95,8 @@ type Ledger struct {
 	Trail Trail `cbor:"70,keyasint,omitzero" since:"3"` // See trail.go.
 
 	History History `cbor:"50,keyasint"` // See events.go.
+	// Slowdowns is like the history: no decision rests on it, and a backup leaves it out.
+	Slowdowns slowdown.Log `cbor:"162,keyasint,omitempty" since:"5"`
 }
 
 // New returns the catalog of a cluster that has not formed.
@@ -102,7 +105,7 @@ func New() *Catalog {
 		View:      NewView(),
 		Ledger:    Ledger{Boots: map[ids.Address]ids.Nonce{}},
 		tenants:   map[ids.GroupID]owners.List{},
-		led:       map[ids.Address]map[ids.GroupID]bool{},
+		led:       map[ids.Address]map[ids.GroupID]*Group{},
 		announced: map[ids.TenantID]bool{},
 	}
 }
@@ -130,6 +133,7 @@ func (c *Catalog) GroupsWhere(match func(*Group) bool) (found []*Group) {
 func (c *Catalog) addGroup(g *Group) {
 	c.Groups[g.ID], c.inOrder = g, append(c.inOrder, g)
 	c.bySize.set(g.ID, 0)
+	c.change.rerouted = true
 	c.indexPrimary(g)
 }
 
@@ -153,9 +157,10 @@ func (c *Catalog) Restarting() bool { return c.Cluster == 0 || ids.EraOf(c.Appli
 
 // Result is what servers and operators must be told about one entry.
 type Result struct {
-	Delta    *Delta    // Nil if the view did not change.
-	Raised   []Raise   // The saved ceilings, which are sent only to the server that asked for them.
-	Outcomes []Outcome // One for each submission that ended in this entry.
+	Delta    *Delta          // Nil if the view did not change.
+	Raised   []Raise         // The saved ceilings, which are sent only to the server that asked for them.
+	Blanket  stamp.Timestamp // Likewise. No group that the server leads has a lower ceiling.
+	Outcomes []Outcome       // One for each submission that ended in this entry.
 }
 
 // Apply applies the log entry at a position. The zero Command advances the position and changes nothing else.
@@ -202,6 +207,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 			c.submit(&Submit{Request: more.Request, Operations: []Operation{more.Operation}})
 		}
 	}
+	c.recordSlowdowns(cmd.Slowdowns)
 	c.advanceTransfers()
 	c.archiveOffsets()
 	return c.finishChange()

@@ -22,6 +22,7 @@ type Closing struct {
 // No report takes a closing ceiling below where a primary is likely to be, so a renewal need not list such values.
 const (
 	// timeMargin, beyond the store's time, covers a group that follows the clock.
+	//plant:closing-ahead term1 = 60
 	timeMargin = 10 * stamp.Millisecond
 	// floorMargin, beyond its floor, covers a group that is ahead of the clock and is not busy. The clock gains as much in a
 	// quarter of a millisecond, which is less than a transfer takes, so the margins of successive transfers do not add up.
@@ -31,10 +32,14 @@ const (
 // closingCeiling returns a value that no tenant which g's primary has stopped serving can have passed. Without a report, that
 // is the group's ceiling.
 func (c *Catalog) closingCeiling(g *Group, report *Closing) stamp.Timestamp {
+	//plant:missing-report before if report == nil { report = new(Closing) }
 	if report == nil || c.Version < version.ClosingCeilings {
 		return g.Ceiling
 	}
 	// The floor stands for earlier issuers, of which the primary may not have heard. Passed matters if clocks were set back.
+	//plant:report-below-floor drop arg2.arg2
+	//plant:closing-ignores-taken drop arg2.arg1
+	//plant:below-bounds drop arg4
 	return min(g.Ceiling, max(report.Taken[g.ID], g.Floor+floorMargin, c.Time+timeMargin, g.Passed))
 }
 
@@ -42,15 +47,17 @@ func (c *Catalog) closingCeiling(g *Group, report *Closing) stamp.Timestamp {
 func (c *Catalog) closingCeilingOf(t *Transfer) stamp.Timestamp {
 	source := c.Groups[t.Source]
 	if source.Promoted >= t.Sealed && c.Version >= version.ClosingCeilings {
+		//plant:closing-without-floor drop term1
 		return source.Floor + 1 // The last primary to be named has never seen the tenants unsealed.
 	}
+	//plant:ignored-report arg2 = nil
 	return c.closingCeiling(source, t.report)
 }
 
 // closeGroups saves the closing ceilings of a server that leaves. A ceiling may be lowered only as its epoch ends, since
 // an allocator keeps the highest that it has been told.
 func (c *Catalog) closeGroups(s *Server, report *Closing) {
-	for _, g := range c.ledBy(s) {
+	for _, g := range c.led[s.Address] {
 		if g.Primary == s.Address {
 			g.Ceiling = c.closingCeiling(g, report)
 		}

@@ -27,6 +27,7 @@ func (c *Catalog) checkConflicts(op Operation) *Error {
 		mergedAway := t.Kind == Merge && (homes[t.Source] || t.Source == op.Target)
 		awaitsTenants := t.Kind == Create && op.Kind == Merge && contains(op.Groups, t.Target)
 		if sameTenant || sameGroup || sameServer || mergedAway || awaitsTenants {
+			//plant:overtaken-command instead if op.Kind != Create { $ }
 			return busy("an earlier %s from group %d has not ended", t.Kind, t.Source)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func withID(id uint64, op Operation) Operation {
@@ -186,16 +185,8 @@ func TestAClusterThatKeepsNoDeletionsGivesEveryBoundAndTakesNoDemand(t *testing.
 }
 
 // The first answer is lost, and other commands take the room of this one's record before it is tried again.
-func TestARetryIsKnownThoughManyCommandsCameBetween(t *testing.T) { retryAfterManyCommands(small(t)) }
-
-func TestARetryIsKnownBelowVersion4ThoughManyCommandsCameBetween(t *testing.T) {
-	if knownbug.Expect(t, `left \[20\] unchanged`) {
-		return
-	}
-	retryAfterManyCommands(smallAt(t, version.CarriedCommands-1))
-}
-
-func retryAfterManyCommands(s *fixture) {
+func TestARetryIsKnownThoughManyCommandsCameBetween(t *testing.T) {
+	s := small(t)
 	s.leavesUnchanged(withID(1, create(0, 20)))
 	for id := range uint64(queuedCommands) {
 		s.do(withID(2+id, remove(span[ids.TenantID](1000, MaxCommandTenants)...)))

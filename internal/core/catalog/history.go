@@ -104,6 +104,7 @@ func (h history) findEntry(term uint64, entry Step) Containment {
 		return Lacking
 	}
 	if digest, known := h.trail.digest(h.last.Revision - entry.Revision); known {
+		//plant:mark-by-revision arg1 = true
 		return containedIf(digest == entry.Digest)
 	}
 	if len(h.trail.Digests) < minTrail*digestBytes {
@@ -121,6 +122,7 @@ func (h history) findCommand(end ids.Position, command Step) Containment {
 		_, found := slices.BinarySearchFunc(h.Commands, command, func(a, b Step) int {
 			return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Digest, b.Digest))
 		})
+		//plant:command-assumed arg1 = true
 		return containedIf(found)
 	}
 	return h.findEntry(end.Term, command)

@@ -57,6 +57,7 @@ type Horizon struct {
 // The elapsed time matters only after the wall clocks have been set back. The wall clocks cannot measure elapsed time
 // then, because a step forward may be a correction.
 func (h *Horizon) moveTo(now, elapsed stamp.Timestamp) {
+	//plant:still-horizon drop arg2.term2
 	h.Limit = max(now+Lead+burst, h.RestoredLimit+now.Past(h.RestoredAt)/2, h.Limit+elapsed/2)
 	h.Time = max(h.Time, now)
 }
@@ -89,14 +90,14 @@ func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 		c.raiseCeiling(g, g.Floor+MinReserve)
 	}
 	c.passFloor(g)
-	c.changedGroup(g)
+	c.changedIssuing(g)
 }
 
 // restart opens an era. Old disks may have lost entries, so restart assumes the worst of those entries: that they took
 // every group to the horizon, and put every announced offset in use.
 //
 // Dismissing every incarnation at once is safe here. A majority of members stopped granting when they entered the era,
-// and the leader has since waited for the longest lease to run out.
+// so no round can confirm another answer.
 func (c *Catalog) restart(r *Restart) {
 	c.Era, c.change.forceDelta = ids.EraOf(c.Applied.Term), true
 	c.Membership.Updated = c.Applied
@@ -113,6 +114,7 @@ func (c *Catalog) restart(r *Restart) {
 	floor := c.Horizon.Limit + ClockSkew
 	for _, g := range c.GroupsWhere(nil) {
 		g.Primary = ""
+		//plant:restart-without-lift drop arg2.arg2
 		c.lift(g, max(g.Ceiling, floor))
 	}
 	// Servers are told the floor once, and get a record only of a group that an earlier restart took beyond that floor.
@@ -121,6 +123,8 @@ func (c *Catalog) restart(r *Restart) {
 	// The reserve is kept for the next primaries. Put below the ceilings now, it would be skipped when they are promoted.
 	c.Horizon.AfterRestart = floor + restartReserve
 	c.Watermark = max(c.Watermark, floor)
+	//plant:announced-left-out drop
+	//plant:announced-cancelled instead for tenant := range c.announced { c.setOffset(tenant, Offset{InUse: c.Offsets[tenant].InUse}) }
 	c.settleAnnounced()
 	c.restartWaits()
 }

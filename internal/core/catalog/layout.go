@@ -61,9 +61,14 @@ func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
 // makeRoom sizes the tables of a catalog that has no groups yet. Growing them would be much of the work of making thousands.
 func (c *Catalog) makeRoom(groups int) {
 	assert.That(len(c.Groups) == 0, "laid out groups twice")
-	c.Groups, c.tenants = make(map[ids.GroupID]*Group, groups), make(map[ids.GroupID]owners.List, groups)
+	c.Groups, c.change.groups = make(map[ids.GroupID]*Group, groups), slices.Grow(c.change.groups, 2*groups)
+	c.sizeIndexes(groups)
+}
+
+// sizeIndexes empties the indexes of groups, and gives them room for so many.
+func (c *Catalog) sizeIndexes(groups int) {
+	c.tenants, c.inOrder = make(map[ids.GroupID]owners.List, groups), make([]*Group, 0, groups)
 	c.bySize = sizeHeap{make([]sized, 0, groups), make(map[ids.GroupID]int, groups)}
-	c.inOrder, c.change.groups = make([]*Group, 0, groups), slices.Grow(c.change.groups, 2*groups)
 }
 
 // populate gives the groups that layOut has just made their tenants. The table and the lists must agree.

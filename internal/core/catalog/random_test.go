@@ -138,6 +138,9 @@ func (a *adversary) proposal() *Proposal {
 	if a.IntN(2) == 0 {
 		p.Fenced = a.Applied.Revision - ids.Revision(a.IntN(3))
 	}
+	if a.IntN(3) == 0 {
+		p.Blanket = a.Changed.Revision
+	}
 	for _, g := range a.GroupsWhere(nil) {
 		if a.IntN(3) == 0 {
 			p.Raise = append(p.Raise, Raise{Group: g.ID, Epoch: g.Epoch - ids.Epoch(a.IntN(2)), Ceiling: g.Ceiling + stamp.Second})
@@ -175,6 +178,7 @@ func (a *adversary) operation() Operation {
 type checker struct {
 	*fixture
 	follower  View
+	briefed   map[ids.Address]*briefed
 	issuers   map[ids.TenantID]issuer          // The last that any view allowed to serve.
 	past      map[ids.TenantID]stamp.Timestamp // The most that a tenant may have been given.
 	confirmed map[ids.Incarnation]ids.Revision
@@ -191,7 +195,7 @@ type issuer struct {
 }
 
 func newChecker(s *fixture) *checker {
-	w := &checker{fixture: s, follower: NewView(), issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
+	w := &checker{fixture: s, follower: NewView(), briefed: map[ids.Address]*briefed{}, issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
 		confirmed: map[ids.Incarnation]ids.Revision{}, dismissed: map[ids.Incarnation]bool{}}
 	w.follower.Follow(s.Whole())
 	w.fenceThenCarry()
@@ -232,6 +236,9 @@ func (w *checker) commit(cmd Command) {
 		w.confirmed[p.Incarnation] = max(w.confirmed[p.Incarnation], p.Fenced)
 	}
 	for tenant, i := range w.issuers {
+		if result.Blanket != 0 && i.incarnation == cmd.Proposal.Incarnation {
+			w.past[tenant] = max(w.past[tenant], result.Blanket+w.offset(tenant))
+		}
 		for _, raise := range result.Raised {
 			if raise.Group == i.group && raise.Epoch == i.epoch {
 				w.past[tenant] = max(w.past[tenant], raise.Ceiling+w.offset(tenant))
@@ -241,6 +248,7 @@ func (w *checker) commit(cmd Command) {
 	w.nothingGoesBack(before)
 	w.fenceThenCarry()
 	w.followerAgrees(result.Delta)
+	w.briefedAgree(result.Delta)
 }
 
 func (w *checker) offset(tenant ids.TenantID) stamp.Timestamp {

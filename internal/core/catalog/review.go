@@ -25,7 +25,9 @@ func (c *Catalog) Review(op Operation, now stamp.Timestamp) (Operation, *Outcome
 	case op.Kind == Create && op.To != 0:
 		return c.reviewCreateAbove(op.normalized(), now)
 	case op.Churn():
-		err = cmp.Or(c.checkNoneAwaited(op), c.checkBoundIsTrue(op))
+		err = cmp.Or(c.checkNoneAwaited(op), c.checkBoundIsTrue(op), c.checkNeverDeleted(op))
+	case op.Kind == Advance:
+		err = c.checkNotAncient(op)
 	case op.Kind == Split && len(op.Tenants) > 0 && len(op.Groups) == 1:
 		err = c.checkSplitIsNoPart(op.normalized())
 	case op.is(AddMember, RemoveMember):
@@ -52,7 +54,10 @@ func (c *Catalog) reviewCreateAbove(op Operation, now stamp.Timestamp) (Operatio
 		return op, failure(err)
 	}
 	later, begun := c.sinceFirstStep(op)
-	if !begun || !c.isDisturbed(op, later) {
+	if !begun {
+		return op, failure(cmp.Or(c.checkAbove(op, now), c.checkNoJump(op, now), c.checkNotAncient(op)))
+	}
+	if !c.isDisturbed(op, later) {
 		return op, failure(c.checkAbove(op, now))
 	}
 	if rest := c.remainderOf(op, later); len(rest.Tenants) > 0 {

@@ -26,6 +26,12 @@ const (
 	listedBytes = 5
 )
 
+// These are the most that an ID takes in a snapshot, and that a command adds for each tenant that it names.
+const (
+	idBytes            = 9
+	commandTenantBytes = 2*offsetBytes + 2*idBytes
+)
+
 // Snapshot encodes the whole catalog. Catalogs that have applied the same log give equal bytes.
 func (c *Catalog) Snapshot() []byte {
 	encode, _ := c.Freeze()
@@ -38,6 +44,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen(), Archive: c.archive.encoded()}
 	l := s.Ledger
 	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests) + l.Trail.Lineage.bytes()
+	size += l.Slowdowns.Bytes()
 	for _, events := range l.History.ByKind {
 		size += recordBytes * len(events)
 	}
@@ -48,7 +55,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 func (l Ledger) frozen() *Ledger {
 	l.Deletions, l.Merges, l.Trail.Digests = slices.Clip(l.Deletions), slices.Clip(l.Merges), slices.Clip(l.Trail.Digests) // Only appended to.
 	l.Trail.Lineage = l.Trail.Lineage.frozen()
-	l.Boots, l.Creations = maps.Clone(l.Boots), maps.Clone(l.Creations)
+	l.Boots, l.Creations, l.Slowdowns = maps.Clone(l.Boots), maps.Clone(l.Creations), maps.Clone(l.Slowdowns)
 	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
 	for i, t := range l.Transfers {
 		l.Transfers[i] = new(*t)
@@ -63,8 +70,9 @@ func (l Ledger) frozen() *Ledger {
 func (c *Catalog) Clone() *Catalog {
 	clone := New()
 	clone.Ledger = *c.Ledger.frozen()
-	clone.Follow(c.Whole())
-	clone.index(c.tenants)
+	whole := c.Whole()
+	clone.Follow(whole)
+	clone.index(whole.Groups, c.tenants)
 	clone.deletions, clone.archive = c.deletions.clone(), c.archive
 	return clone
 }
@@ -81,6 +89,9 @@ func Load(data []byte) (*Catalog, error) {
 	}
 	c.Follow(&s.View)
 	c.archive = archive{s.Archive.Table()}
+	if len(s.View.Groups) != len(c.Groups) || len(s.View.RemovedGroups) > 0 {
+		return nil, errors.New("catalog snapshot: a group is listed twice, or is not in the view")
+	}
 	listed := s.View.Table.Table().Len()
 	for _, owned := range s.View.Owners {
 		listed += len(owned.Tenants)
@@ -88,7 +99,7 @@ func Load(data []byte) (*Catalog, error) {
 	if listed != c.Owners.Len() || c.Owners.Of(0) != 0 {
 		return nil, errors.New("catalog snapshot: a tenant is in no group, or in two")
 	}
-	c.index(c.Owners.Lists(MaxGroups))
+	c.index(s.View.Groups, c.Owners.Lists(MaxGroups))
 	for _, d := range c.Deletions {
 		c.deletions.add(d.Tenant)
 	}
@@ -98,9 +109,13 @@ func Load(data []byte) (*Catalog, error) {
 	return c, nil
 }
 
-// index works out all that a snapshot leaves out.
-func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
-	c.inOrder = sortedWhere(c.Groups, nil, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
+// index works out all that a snapshot leaves out, once the view has taken in these groups.
+func (c *Catalog) index(groups []Group, lists map[ids.GroupID]owners.List) {
+	c.sizeIndexes(len(groups))
+	for i := range groups {
+		c.inOrder = append(c.inOrder, c.Groups[groups[i].ID])
+	}
+	slices.SortFunc(c.inOrder, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) }) // A pass, since they come in order.
 	for _, g := range c.inOrder {
 		c.setTenants(g.ID, lists[g.ID])
 		if len(g.Members) > 0 { // Verify rejects a group with no members.
@@ -122,6 +137,37 @@ func (c *Catalog) index(lists map[ids.GroupID]owners.List) {
 // so a tenant counts for no less than in a list: however well it is packed, a member that loads it must index it.
 func (c *Catalog) ApproximateBytes() int {
 	return max(c.Owners.Bytes(), listedBytes*c.Owners.Len()) + c.archive.Bytes() + c.Staging.bytes() + recordBytes*(len(c.Groups)+len(c.Servers))
+}
+
+// SnapshotBound errs high on the size of a snapshot, once the transfers in the queue are done. Unlike ApproximateBytes it counts the
+// records of commands, which can be many times as large as the rest.
+func (c *Catalog) SnapshotBound() int {
+	records := len(c.Groups) + len(c.Servers) + len(c.Accepted) + len(c.Transfers) + len(c.Merges) + len(c.Outages)
+	for _, events := range c.History.ByKind {
+		records += 2 * len(events) // An event has sentences.
+	}
+	bytes := c.Owners.Bytes() + c.archive.Bytes() + c.Staging.bytes() + len(c.Trail.Digests) + c.Trail.Lineage.bytes() + c.Slowdowns.Bytes()
+	for _, t := range c.Transfers {
+		bytes += commandTenantBytes * len(t.Tenants)
+	}
+	tenants := len(c.Offsets) + len(c.announced) + len(c.Limits) + len(c.Deletions) + len(c.Creations)
+	return bytes + recordBytes*records + offsetBytes*tenants + 2*idBytes*c.accepted.names // A name may be among the Unchanged too.
+}
+
+// GrowthBound errs high on what an operation adds to a snapshot.
+func (op *Operation) GrowthBound() int {
+	return recordBytes*(4+len(op.Groups)) + commandTenantBytes*len(op.Tenants)
+}
+
+// GrowthBound is the sum for all the operations of an entry.
+func (s *Submit) GrowthBound() (bytes int) {
+	for i := range s.Operations {
+		bytes += s.Operations[i].GrowthBound()
+	}
+	for i := range s.More {
+		bytes += s.More[i].Operation.GrowthBound()
+	}
+	return bytes
 }
 
 // Verify checks the invariants that Apply keeps and relies on.
@@ -175,7 +221,7 @@ func (c *Catalog) verifyRecords() error {
 	if listed != c.Owners.Len() {
 		return errors.New("a tenant is in no group, or in two")
 	}
-	return c.History.verify()
+	return errors.Join(c.History.verify(), c.Slowdowns.Verify())
 }
 
 func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
@@ -189,7 +235,7 @@ func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
 		return fmt.Errorf("it has %d members", len(g.Members))
 	case g.Primary != "" && (primary == nil || primary.State == Dismissed || g.Members[0] != g.Primary):
 		return errors.New("its primary is dismissed, or is not its first member")
-	case !c.led[g.Members[0]][g.ID]:
+	case c.led[g.Members[0]][g.ID] != g:
 		return errors.New("its first member does not list it")
 	case tenants > MaxGroupTenants:
 		return fmt.Errorf("it has %d tenants", tenants)

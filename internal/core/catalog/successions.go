@@ -77,6 +77,9 @@ func (v *View) followResumed(list []Resumed, members []ids.Address) {
 			g.Members = members
 		}
 		g.Primary, g.Epoch, g.Promoted, g.Revision = g.Members[0], r.Epoch, v.Changed.Revision, v.Changed.Revision
+		//plant:resumes-without-floor value1 = 0 * $
 		g.Floor, g.Ceiling = floor, ceiling
+		//plant:inherited-seal drop
+		g.Seal = Seal{} // No seal outlasts the entry that names a primary, and this view may have missed the end of an earlier one.
 	}
 }

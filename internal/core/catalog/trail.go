@@ -110,6 +110,7 @@ func (c *Catalog) extendTrail(cmd *Command, data []byte) {
 func (c *Catalog) waive(w Waiver) {
 	waived := slices.Concat(c.Trail.Waived, w.Lost)
 	c.Trail.Waived = waived[max(len(waived)-maxWaived, 0):]
+	//plant:waived-limit arg2 = 0
 	c.Horizon.Limit = max(c.Horizon.Limit, min(w.Limit, maxTime))
 }
 
@@ -147,6 +148,8 @@ const (
 func (c *Catalog) Signed(mark Mark) bool { return c.sign(mark) == mark }
 
 // Admits reports whether a mark that anyone may have sent is no evidence against the catalog.
+//
+//plant:unsigned-mark drop term2
 func (c *Catalog) Admits(mark Mark) bool { return c.Compare(mark) == Admitted || !c.Signed(mark) }
 
 // Compare compares a mark with the catalog's history. It does not check the signature.

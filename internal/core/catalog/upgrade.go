@@ -14,8 +14,8 @@ import (
 //
 // Finalize and CanRegister together keep this invariant: every incarnation that is not Dismissed can run View.Version.
 //
-// A restart of the store from old disks can lose a Finalize, as it can any entry. The version then goes back, which
-// every build can follow.
+// A restart of the store from old disks can lose a Finalize, as it can any entry. The version then goes back. If it goes
+// below version.Floor, the leader raises it again before the store serves.
 
 // MemberBuilds are the builds of the store's members that were up, as the leader last heard of them.
 type MemberBuilds map[ids.Address]version.Build

@@ -13,7 +13,7 @@ import (
 
 // View is the part of the catalog that says which group owns each tenant and which server leads each group. Every
 // server keeps a view by applying deltas. A view's ceilings may be out of date, which is safe because an old ceiling
-// is lower.
+// is lower. So may the floors and seals of the groups that other servers lead: see brief.go.
 type View struct {
 	Cluster ids.ClusterID
 	Version version.Cluster // The rules and formats that are in force; see upgrade.go.
@@ -108,6 +108,11 @@ type Delta struct {
 	Resumed      []Resumed       `cbor:"15,keyasint,omitempty"`
 
 	Successions []Succession `cbor:"21,keyasint,omitempty" since:"3"` // Of a failover. Applied before Groups too.
+
+	// See brief.go.
+	local   bool
+	Omitted []ids.GroupID `cbor:"23,keyasint,omitempty" since:"5"`
+	Joined  bool          `cbor:"24,keyasint,omitempty" since:"5"`
 }
 
 // ApproximateBytes is about the size of the delta's encoding, if IDs and names are of usual lengths.
@@ -153,7 +158,7 @@ func (v *View) Follow(d *Delta) bool {
 	case d.Whole && v.Changed.Before(d.Position):
 		*v = NewView()
 		v.Groups = make(map[ids.GroupID]*Group, len(d.Groups))
-	case d.Whole || d.Previous != v.Changed:
+	case d.Whole || d.Previous != v.Changed && !d.passesThrough(v.Changed):
 		return false
 	}
 	v.Cluster, v.Changed, v.LeastOffset = d.Cluster, d.Position, d.LeastOffset

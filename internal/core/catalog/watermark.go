@@ -23,6 +23,7 @@ func (c *Catalog) keepPast(tenants []ids.TenantID, closing stamp.Timestamp) {
 	}
 	excess := max(0, len(c.Deletions)-maxDeletions)
 	for _, dropped := range c.Deletions[:excess] {
+		//plant:dropped-past drop
 		c.Watermark = max(c.Watermark, dropped.Past)
 	}
 	c.Deletions = c.Deletions[excess:]

@@ -31,7 +31,11 @@ func (r *ration) giveBack() { r.taken.Refund(r.gap) }
 
 // copiesEarly reports whether one timeout is reason enough for a copy. It is if timeouts are rare. Half of the tokens and
 // of the trials are kept for tenants that have had two. A forwarder needs a slow path too, since a late tenant's new calls wait.
+// Just after a failover, one timeout is as long as two are otherwise.
 func (c *Core) copiesEarly(first *destination) bool {
+	if c.network.AfterFailover(c.now) {
+		return true
+	}
 	if c.config.Forwarder && c.network.TravelTimeout(c.now, &first.Path) < firstTimeout {
 		return false
 	}

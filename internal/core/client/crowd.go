@@ -94,6 +94,7 @@ func (c *Core) ownTrouble(t *tenant) wire.Reason {
 
 // noteStall keeps the start of a tenant's stall, so that an outage before it does not count as part of it.
 func (c *Core) noteStall(t *tenant, from *destination, reason wire.Reason) {
+	c.noteObstacle(t, from, reason)
 	switch {
 	case reason == wire.NoLease && from == t.Primary():
 		t.stalled = 0

@@ -119,6 +119,11 @@ func (c *Core) probeStandby(t *tenant) {
 	c.survey.unanswered = c.now
 	c.survey.probes++
 	to.distance.probes++
+	c.measure(t, to)
+}
+
+// measure sends a probe: a request for no values, whose reply only measures the round trip.
+func (c *Core) measure(t *tenant, to *destination) {
 	g := c.newDatagram(to, to.address)
 	g.probes = true
 	c.addRequest(g, entry{}, wire.Request{Tenant: t.id, Count: 1, Mode: wire.Locate})

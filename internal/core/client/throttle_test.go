@@ -178,10 +178,9 @@ func TestLargeCallProvesNoPathIfItsCallerCannotWaitTwoRoundTrips(t *testing.T) {
 			s.pass(200 * ms)
 			s.refuse(request, wire.PathUnproved)
 			s.pass(150 * ms)
-			request = s.sentTo("primary")
 			s.core.NoteCallerLeft(s.at, earlier)
-			s.pass(50 * ms)
-			s.issue(request, 1000)
+			s.live(time.Second, s.serveAll)
+			s.expectAllServed()
 		}
 		s.pass(6 * time.Second)
 		s.start(&Call{Tenant: 1, Count: 100, Patience: deadline})
@@ -232,4 +231,45 @@ func TestLargeCallProvesItsPathThoughAnotherCallerWasHasty(t *testing.T) {
 			t.Errorf("%v later, a call with a deadline of %v proves no path", c.after, c.deadline)
 		}
 	}
+}
+
+func TestBacklogOfRefusedRepeatsReplacesALostAnswerOnce(t *testing.T) {
+	for answered, want := range map[bool]int{false: 0, true: 1} {
+		s := begin(t)
+		s.call(1)
+		var repeats []wire.Request
+		s.live(time.Second, func(_ ids.Address, r wire.Request) {
+			if r.Repeat && r.Mode == wire.Direct {
+				repeats = append(repeats, r)
+			}
+		})
+		fresh := 0
+		for _, repeat := range repeats {
+			s.reply(repeat, wire.Reply{Verdict: wire.Refused, Reason: wire.Repeated, Answered: answered})
+			s.live(maxBackoff, func(_ ids.Address, r wire.Request) {
+				if r.Tenant == 1 && !r.Repeat {
+					fresh++
+				}
+			})
+		}
+		if len(repeats) < 2 || fresh != want {
+			t.Errorf("%d refusals with Answered %v led to %d requests that must be paid for", len(repeats), answered, fresh)
+		}
+	}
+}
+
+func TestValuesThatARefusalHasOvertakenAreNotAskedForAgain(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	first := s.sentTo("primary")
+	var repeat wire.Request
+	for !repeat.Repeat {
+		s.live(ms, func(_ ids.Address, r wire.Request) { repeat = r })
+	}
+	s.reply(repeat, wire.Reply{Verdict: wire.Refused, Reason: wire.Repeated, Answered: true})
+	if sent := s.live(ms, silence); sent.requests != 0 {
+		t.Error("the client asked again at once")
+	}
+	s.issue(first, 77)
+	s.expect(call, 77)
 }

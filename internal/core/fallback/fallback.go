@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/flow"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -40,6 +41,7 @@ type path struct {
 	awaitedSince   clock.Instant // When the first datagram after that was sent to the peer. Zero if none was.
 	noticeSent     clock.Instant // When the peer was last sent a notice.
 	noticeReceived clock.Instant // When the peer's last notice arrived.
+	flow           flow.Flow
 }
 
 // NoteSent records a datagram to a peer. The results say whether to copy the datagram to the link, and give a notice
@@ -83,12 +85,27 @@ func (ps *Paths) NoteReceivedOnLink(from ids.Address, serial uint64) {
 func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
 	p := ps.getOrCreatePath(from)
 	p.noticeReceived = now
+	p.flow.Note(now, now, true)
 	if notice.Either || p.received.Within(noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
 		return nil
 	}
 	p.noticeSent = now
 	return &msg.Message{Unheard: &msg.Unheard{Either: true}}
 }
+
+// NoteExchange takes in a message that goes to a peer or has come from one, if it says whether an earlier one was answered.
+// Neither side can tell which way a loss was on, so both count it.
+func (ps *Paths) NoteExchange(now clock.Instant, peer ids.Address, m *msg.Message) {
+	switch {
+	case m.Renew != nil:
+		ps.getOrCreatePath(peer).flow.Note(now, now, m.Renew.Missed)
+	case len(m.Requests) > 0:
+		ps.getOrCreatePath(peer).flow.Note(now, now, m.Requests[0].Repeat)
+	}
+}
+
+// Port returns the source port for datagrams to a peer.
+func (ps *Paths) Port(to ids.Address) flow.Port { return ps.getOrCreatePath(to).flow.Port() }
 
 // Copying is the number of peers whose datagrams go on their links too.
 func (ps *Paths) Copying(now clock.Instant) (peers int) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 const (
@@ -83,38 +82,11 @@ func TestUnansweredRoundsDoNotPileUp(t *testing.T) {
 	}
 }
 
-func TestMembersGrantsEndOnlyWithItsLatest(t *testing.T) {
-	g := NewGrantor(at(0))
-	s := &catalog.Server{Incarnation: 1, Lease: Max, State: catalog.Live}
-	g.Grant(at(time.Minute), s, Max)
-	g.Grant(at(time.Second), s, Max)
-	s.State = catalog.Dismissing
-	if g.Grant(at(2*time.Minute), s, Max) || g.Grant(at(2*time.Minute), nil, Max) {
-		t.Fatal("granted an incarnation that is not live")
-	}
-	if started, ended := g.Since(at(time.Minute)); started != time.Minute || ended != -GrantLength(Max) {
-		t.Fatalf("Since = %v, %v; want %v, %v", started, ended, time.Minute, -GrantLength(Max))
-	}
-}
-
 func TestGrantOutlastsLeaseWithClocksTenPercentApart(t *testing.T) {
 	for _, length := range []time.Duration{Min, 100 * time.Millisecond, 300 * time.Millisecond, AdaptiveCap, Max} {
 		if trusted := length * 110 / 100; trusted > GrantLength(length) {
 			t.Errorf("a lease of %v is trusted for %v, and granted for %v", length, trusted, GrantLength(length))
 		}
-	}
-}
-
-func TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry(t *testing.T) {
-	g := NewGrantor(at(0))
-	s := &catalog.Server{Incarnation: 1, Lease: AdaptiveCap, Adaptive: true, State: catalog.Live}
-	if g.Grant(at(time.Minute), s, AdaptiveCap+1) || g.Grant(at(time.Minute), s, 0) {
-		t.Fatal("granted more than the cap, which is all that a restart waits for; or nothing")
-	}
-	g.Grant(at(time.Minute), s, 200*ms)
-	g.Grant(at(time.Minute+10*ms), s, Min)
-	if _, ended := g.Since(at(time.Minute)); ended != -GrantLength(200*ms) {
-		t.Fatalf("the grants end in %v; want %v", -ended, GrantLength(200*ms))
 	}
 }
 

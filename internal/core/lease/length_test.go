@@ -74,3 +74,26 @@ func TestLargeFleetDoesNotFloodTheStore(t *testing.T) {
 		}
 	}
 }
+
+// stall holds up the rounds of some time, which are then granted together.
+func (h *history) stall(d time.Duration) {
+	h.now += d
+	for ; d > 0; d -= 5 * ms {
+		h.NoteGranted(at(h.now), d)
+	}
+}
+
+func TestStallThatOutlastsTheLeaseLengthensItOnlyIfItHappensAgain(t *testing.T) {
+	h := settled()
+	h.stall(50 * ms)
+	h.quiet(3 * time.Second)
+	h.expect(t, "3 s after a stall of 50 ms", Min)
+	h.stall(50 * ms)
+	h.expect(t, "after another", 200*ms)
+	h.quiet(15 * time.Second)
+	h.stall(60 * ms)
+	h.expect(t, "after one that came 15 s later", Min)
+	h.quiet(15 * time.Second)
+	h.stall(20 * ms)
+	h.expect(t, "after one that the lease only just covered", 80*ms)
+}

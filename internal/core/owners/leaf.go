@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -85,22 +86,25 @@ func (l leaf) search(tenant, next ids.TenantID) (row int, found bool) {
 
 // unpack appends the leaf's rows to a list.
 func (l leaf) unpack(to []Row) []Row {
-	first, least := uint64(l.first()), binary.BigEndian.Uint64(l[leastGroupAt:])
-	tenantWidth, groupWidth, step := l[tenantWidthAt], l[groupWidthAt], uint64(l[groupStepAt])
-	at := headerBytes
-	for i := range uint64(l.rows()) {
-		tenant, group := i, i*step
-		if tenantWidth != 0 {
-			at += int(tenantWidth)
-			tenant = l.number(at, tenantWidth)
+	to = slices.Grow(to, l.rows())
+	rows, first, least := to[len(to):][:l.rows()], l.first(), ids.GroupID(binary.BigEndian.Uint64(l[leastGroupAt:]))
+	tenantWidth, groupWidth, step, size := l[tenantWidthAt], l[groupWidthAt], ids.GroupID(l[groupStepAt]), l.rowBytes()
+	if tenantWidth == 0 || groupWidth == 0 {
+		for i := range rows {
+			rows[i] = Row{first + ids.TenantID(i), least + ids.GroupID(i)*step}
 		}
-		if groupWidth != 0 {
-			at += int(groupWidth)
-			group = l.number(at, groupWidth)
-		}
-		to = append(to, Row{ids.TenantID(first + tenant), ids.GroupID(least + group)})
 	}
-	return to
+	if tenantWidth != 0 {
+		for i, end := 0, headerBytes+int(tenantWidth); i < len(rows); i, end = i+1, end+size {
+			rows[i].Tenant = first + ids.TenantID(l.number(end, tenantWidth))
+		}
+	}
+	if groupWidth != 0 {
+		for i, end := 0, headerBytes+size; i < len(rows); i, end = i+1, end+size {
+			rows[i].Group = least + ids.GroupID(l.number(end, groupWidth))
+		}
+	}
+	return to[:len(to)+len(rows)]
 }
 
 // header returns a leaf that has yet to be given its rows, with room for a word beyond them.
@@ -146,6 +150,9 @@ func widthOf(n uint64) byte { return byte(bits.Len64(n)+7) / 8 }
 func (l leaf) valid(after ids.TenantID) bool {
 	if len(l) < headerBytes || l[tenantWidthAt] > 8 || l[groupWidthAt] > 8 || len(l) != headerBytes+l.rows()*l.rowBytes() || l.tenant(0) != l.first() {
 		return false
+	}
+	if least, most := l.group(0), l.group(l.rows()-1); l.rowBytes() == 0 { // The rows rise evenly, unless they wrap around.
+		return after < l.first() && l.first() <= l.last() && 0 < least && least <= most
 	}
 	var room [maxRows]Row
 	for _, row := range l.unpack(room[:0]) {

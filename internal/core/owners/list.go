@@ -2,7 +2,6 @@ package owners
 
 import (
 	"cmp"
-	"math/bits"
 	"sort"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -58,22 +57,30 @@ func (l List) Slice() []ids.TenantID {
 // Lists returns the tenants of each group that has any. It gives up, and returns nil, at more than so many groups.
 func (t Table) Lists(maxGroups int) map[ids.GroupID]List {
 	var room [maxRows]Row
-	leaves, groups := t.root.appendLeaves(nil), tallies{places: make([]tally, 16)}
+	var tallies byGroup[tally]
+	var groups []ids.GroupID
+	leaves := t.root.appendLeaves(nil)
 	for _, l := range leaves {
 		for _, row := range l.unpack(room[:0]) {
-			groups.add(row)
+			g := tallies.at(row.Group)
+			if g.count == 0 {
+				groups = append(groups, row.Group)
+			}
+			g.add(row.Tenant)
 		}
-		if groups.used > maxGroups {
+		if len(groups) > maxGroups {
 			return nil
 		}
 	}
-	lists, filling, anyUneven := make(map[ids.GroupID]List, groups.used), make([][]ids.TenantID, len(groups.places)), false
-	for at, g := range groups.places {
+	var unfilled byGroup[[]ids.TenantID]
+	lists, anyUneven := make(map[ids.GroupID]List, len(groups)), false
+	for _, id := range groups {
+		g := tallies.at(id)
 		if g.uneven {
 			tenants := make([]ids.TenantID, g.count)
-			lists[g.id], filling[at], anyUneven = ListOf(tenants), tenants[:0], true
-		} else if g.id != 0 {
-			lists[g.id] = Spaced(g.last-g.step*ids.TenantID(g.count-1), g.step, int(g.count))
+			lists[id], *unfilled.at(id), anyUneven = ListOf(tenants), tenants[:0], true
+		} else {
+			lists[id] = Spaced(g.last-g.step*ids.TenantID(g.count-1), g.step, int(g.count))
 		}
 	}
 	if !anyUneven {
@@ -81,7 +88,7 @@ func (t Table) Lists(maxGroups int) map[ids.GroupID]List {
 	}
 	for _, l := range leaves {
 		for _, row := range l.unpack(room[:0]) {
-			if list := &filling[groups.placeOf(row.Group)]; *list != nil {
+			if list := unfilled.at(row.Group); *list != nil {
 				*list = append(*list, row.Tenant)
 			}
 		}
@@ -91,45 +98,48 @@ func (t Table) Lists(maxGroups int) map[ids.GroupID]List {
 
 // tally sums up the tenants of one group that have been read so far.
 type tally struct {
-	id         ids.GroupID
 	last, step ids.TenantID
 	count      uint32
 	uneven     bool
 }
 
-// tallies is a hash table with linear probing. Lists looks in it twice for each tenant, and a map of pointers would double its cache misses.
-type tallies struct {
-	places []tally // A power of two, and at most half full.
-	used   int
+func (g *tally) add(tenant ids.TenantID) {
+	step := tenant - g.last
+	if step != g.step && g.count > 1 {
+		g.uneven = true
+	}
+	g.last, g.step = tenant, step
+	g.count++
 }
 
-func (t *tallies) placeOf(id ids.GroupID) int {
-	at := int(uint64(id) * 0x9e3779b97f4a7c15 >> bits.LeadingZeros64(uint64(len(t.places)-1))) // Fibonacci hashing.
-	for t.places[at].id != id && t.places[at].id != 0 {
-		at = (at + 1) & (len(t.places) - 1)
-	}
-	return at
+// maxDenseID bounds the memory of a byGroup. Groups are numbered in turn, so it takes a million splits to get beyond.
+const maxDenseID = 1 << 20
+
+// byGroup has a value for each group. Lists looks in it twice for each tenant. Neighbouring tenants are often in neighbouring
+// groups, which a hash table would scatter, at the cost of a cache miss for each.
+type byGroup[V any] struct {
+	dense  []V
+	sparse map[ids.GroupID]*V
 }
 
-func (t *tallies) add(row Row) {
-	g := &t.places[t.placeOf(row.Group)]
-	step := row.Tenant - g.last
-	*g = tally{id: row.Group, last: row.Tenant, step: step, count: g.count + 1, uneven: g.uneven || g.count > 1 && step != g.step}
-	if g.count == 1 {
-		t.used++
-		t.makeRoom()
+// at returns a group's value, which stays in place until the next call.
+func (b *byGroup[V]) at(id ids.GroupID) *V {
+	if id < ids.GroupID(len(b.dense)) {
+		return &b.dense[id]
 	}
+	return b.beyond(id)
 }
 
-func (t *tallies) makeRoom() {
-	if 2*t.used <= len(t.places) {
-		return
+func (b *byGroup[V]) beyond(id ids.GroupID) *V {
+	if id < maxDenseID {
+		b.dense = append(b.dense, make([]V, min(2*int(id)+1, maxDenseID)-len(b.dense))...)
+		return &b.dense[id]
 	}
-	old := t.places
-	t.places = make([]tally, 2*len(old))
-	for _, g := range old {
-		if g.id != 0 {
-			t.places[t.placeOf(g.id)] = g
-		}
+	if b.sparse == nil {
+		b.sparse = map[ids.GroupID]*V{}
 	}
+	if b.sparse[id] == nil {
+		b.sparse[id] = new(V)
+	}
+	return b.sparse[id]
 }

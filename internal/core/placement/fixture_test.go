@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/health"
 )
 
 // The kinds of round.
@@ -27,9 +29,13 @@ type fixture struct {
 	config  Config
 	now     stamp.Timestamp
 	drawn   uint64
+	urgent  bool
 
 	unheard map[ids.Address]bool
-	limits  map[ids.Address]float64  // The rates above which servers have a queue.
+	limits  map[ids.Address]float64        // The rates above which servers have a queue. If it is nil, no share changes.
+	detours map[ids.Address]time.Duration  // By how much their paths to the store have become longer.
+	script  map[ids.Address][]msg.Symptoms // What they report next, whatever their load.
+	health  map[ids.Address]*health.Server
 	rates   map[ids.TenantID]float64 // The true ones.
 	noise   float64                  // The deviation of a report, as a share, on top of chance.
 	rand    *rand.Rand
@@ -47,7 +53,7 @@ func beginAt(t testing.TB, at version.Cluster, servers, zones int, groups, tenan
 	s := &fixture{
 		Catalog: catalog.New(), t: t, config: Config{GroupSize: DefaultGroupSize, MergeAfter: DefaultMergeAfter},
 		now: 1_800_000_000 * stamp.Second, rand: rand.New(rand.NewPCG(1, 2)),
-		unheard: map[ids.Address]bool{}, rates: map[ids.TenantID]float64{},
+		unheard: map[ids.Address]bool{}, rates: map[ids.TenantID]float64{}, health: map[ids.Address]*health.Server{},
 	}
 	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 7, Version: at, Peers: []ids.Address{"m1", "m2", "m3"}}})
 	for i := range servers {
@@ -74,6 +80,7 @@ func (s *fixture) start(address ids.Address, zone string) {
 }
 
 func (s *fixture) kill(address ids.Address) {
+	s.healthOf(address).NoteDismissed(s.instant())
 	dead := &catalog.Dismissal{Incarnations: []ids.Incarnation{s.Servers[address].Incarnation}}
 	s.commit(catalog.Command{Dismissing: dead})
 	s.commit(catalog.Command{Dismissed: dead})
@@ -90,12 +97,12 @@ func (s *fixture) do(ops ...catalog.Operation) {
 }
 
 func (s *fixture) plan(eager bool) []catalog.Operation {
-	return s.planner.Plan(Input{Config: s.config, Catalog: s.Catalog, Now: s.now, Eager: eager, ReadyFor: func(server *catalog.Server) time.Duration {
+	return s.planner.Plan(Input{Config: s.config, Catalog: s.Catalog, Now: s.now, Eager: eager, Urgent: s.urgent, ReadyFor: func(server *catalog.Server) time.Duration {
 		if s.unheard[server.Address] {
 			return 0
 		}
 		return time.Hour
-	}})
+	}, Share: func(server *catalog.Server) float64 { return s.healthOf(server.Address).Share() }})
 }
 
 // round returns the number of operations that it took.
@@ -109,11 +116,58 @@ func (s *fixture) round(eager bool) int {
 // pass lets seconds go by, and returns the number of operations in them.
 func (s *fixture) pass(seconds int) (ops int) {
 	for range seconds {
-		s.now += stamp.Second
+		ops += s.judgeFor(stamp.Second)
 		s.report()
 		ops += s.round(routine)
 	}
 	return ops
+}
+
+// judgeFor lets package health judge the servers for a time, with a round after each cut, and returns the number of operations.
+func (s *fixture) judgeFor(d stamp.Timestamp) (ops int) {
+	if s.limits == nil {
+		s.now += d
+		return 0
+	}
+	const step = 100 * stamp.Millisecond
+	for range d / step {
+		s.now += step
+		rates := map[ids.Address]float64{}
+		for tenant, rate := range s.rates {
+			rates[s.GroupOf(tenant).Primary] += rate
+		}
+		var machines []*health.Server
+		for _, server := range s.ServersWhere((*catalog.Server).Available) {
+			machine := s.healthOf(server.Address)
+			machine.Queue, machine.Busy = 0, rates[server.Address] > 3*QuietRate
+			machine.Rate = uint64(rates[server.Address])
+			if limit, ok := s.limits[server.Address]; ok && rates[server.Address] > limit {
+				machine.Queue, machine.Rate = 100*time.Millisecond, uint64(limit)
+			}
+			machine.Zone, machine.RoundTrip = server.Zone, s.detours[server.Address]
+			machine.Queue += machine.RoundTrip
+			machine.Stalled = 0
+			if script := s.script[server.Address]; len(script) > 0 {
+				machine.Symptoms, s.script[server.Address] = script[0], script[1:]
+			}
+			machines = append(machines, machine)
+		}
+		if health.Judge(s.instant(), machines, nil).Cut {
+			s.urgent = true
+			ops += s.round(routine)
+			s.urgent = false
+		}
+	}
+	return ops
+}
+
+func (s *fixture) instant() clock.Instant { return clock.Instant(s.now.Time().UnixNano()) }
+
+func (s *fixture) healthOf(address ids.Address) *health.Server {
+	if s.health[address] == nil {
+		s.health[address] = new(health.Server)
+	}
+	return s.health[address]
 }
 
 func (s *fixture) report() {
@@ -135,10 +189,7 @@ func (s *fixture) report() {
 		r.Groups, r.Tenants, r.Total.Rate = append(r.Groups, load), append(r.Tenants, hottest), r.Total.Rate+load.Rate
 		reports[g.Primary] = r
 	}
-	for server, r := range reports {
-		if limit, ok := s.limits[server]; ok && float64(r.Total.Rate) > limit {
-			r.Queue = 100 * time.Millisecond
-		}
+	for _, r := range reports {
 		s.planner.Report(s.Catalog, r)
 	}
 }

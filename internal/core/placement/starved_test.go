@@ -4,14 +4,10 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-// Queues at most servers wipe out the capacity of one that has not failed. It then gets an even share, on a third of the CPU.
+// The others have queues too, since they carry its load. That is no reason to give an even share to a third of a CPU.
 func TestStarvedServerGetsNoGroupsBackAtFullLoad(t *testing.T) {
-	if knownbug.Expect(t, `the starved server has got \d+ groups back`) {
-		return
-	}
 	s := evenlyBusy(t)
 	s.limits = map[ids.Address]float64{"s1": 700}
 	s.pass(20)

@@ -48,8 +48,10 @@ func (s Subject) HasGroups() bool { return s.Tenant == 0 && s.Group == 0 }
 // Activity is what a subject has been doing, and what has been done to it.
 type Activity struct {
 	Top
-	Events  []Event  `json:"events"`  // Newest first.
-	Samples []Sample `json:"samples"` // Of the last few minutes, oldest first.
+	Events []Event `json:"events"` // Newest first.
+	// Slowdowns are the spells in which tenants were held up, newest first. They have an Until, and no Number.
+	Slowdowns []Event  `json:"slowdowns,omitempty"`
+	Samples   []Sample `json:"samples"` // Of the last few minutes, oldest first.
 	// Idle is the usage of a tenant that Top lacks, if its primary's reports show that it has had no requests.
 	Idle *Usage `json:"idle,omitempty"`
 
@@ -101,8 +103,9 @@ func (l *Load) Add(other Load) {
 
 // Event is one entry of the cluster's history. catalog.Event explains the fields.
 type Event struct {
-	Number  uint64         `json:"number"`
+	Number  uint64         `json:"number,omitempty"`
 	Time    time.Time      `json:"time"`
+	Until   time.Time      `json:"until,omitzero"`
 	Kind    string         `json:"kind"`
 	What    string         `json:"what"`
 	Result  string         `json:"result,omitempty"`
@@ -113,6 +116,28 @@ type Event struct {
 	Tenants []ids.TenantID `json:"tenants"`
 	Groups  []ids.GroupID  `json:"groups"`
 	Servers []ids.Address  `json:"servers"`
+	// Incomplete says that a slowdown concerned more tenants or servers than it lists.
+	Incomplete bool `json:"incomplete,omitempty"`
+}
+
+// Lasted is how long a slowdown went on, or came and went. It is empty for any other event.
+func (e Event) Lasted() string {
+	if e.Until.IsZero() {
+		return ""
+	}
+	return Brief(max(e.Until.Sub(e.Time).Milliseconds(), 1))
+}
+
+// Timeline returns the events with the slowdowns among them, newest first. Events keep their order, whatever the clocks did.
+func (a Activity) Timeline() []Event {
+	all, slowdowns := make([]Event, 0, len(a.Events)+len(a.Slowdowns)), a.Slowdowns
+	for _, e := range a.Events {
+		for len(slowdowns) > 0 && slowdowns[0].Time.After(e.Time) {
+			all, slowdowns = append(all, slowdowns[0]), slowdowns[1:]
+		}
+		all = append(all, e)
+	}
+	return append(all, slowdowns...)
 }
 
 // Rank sorts the usage of tenants, groups and servers into a Top.
@@ -195,6 +220,9 @@ func Runs(events []Event, fold bool) (runs []Run) {
 	open := map[[2]string]int{} // By kind and author, the place of the run that an earlier event may join.
 	for _, e := range events {
 		like := [2]string{e.Kind, e.By}
+		if !e.Until.IsZero() {
+			like[1] = e.What // A kind of slowdown has several causes.
+		}
 		if at, found := open[like]; found {
 			runs[at].More++
 			continue
@@ -214,6 +242,9 @@ func OfKinds(events []Event, kinds ...string) []Event {
 
 func (e Run) row() (header, cells string) {
 	what := e.What
+	if lasted := e.Lasted(); lasted != "" {
+		what = "for " + lasted + ": " + what
+	}
 	if e.Result != "" {
 		what += ": " + e.Result
 	}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -51,7 +52,8 @@ func (r Status) Detail(s Subject) (Detail, error) {
 func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return slices.Contains(g.Tenants, id) })
 	if at < 0 {
-		return Detail{}, r.notFound(fmt.Sprint("tenant ", id), fmt.Sprintf("make it with `tso tenant create %d`", id))
+		problem, next := NoTenant(id, r.DeletedAt)
+		return Detail{}, cmp.Or(r.mayBeBehind(fmt.Sprint("tenant ", id)), fmt.Errorf("%s; %s", problem, next))
 	}
 	d := r.groupDetail(r.Groups[at])
 	d.Transfers = where(d.Transfers, func(t Transfer) bool {
@@ -94,7 +96,10 @@ func (r Status) Server(address ids.Address) (Detail, error) {
 		d.Transfers = r.transfersOf(address)
 	}
 	d.Summary = fmt.Sprintf("Server %s is %s. It is primary of %s and a standby of %d, on a lease of %s.",
-		address, d.Server.State(), Count(d.Server.Primaries, "group"), r.Totals().StandbyOf[address], Brief(d.Server.LeaseMS))
+		address, d.Server.Condition(), Count(d.Server.Primaries, "group"), r.Totals().StandbyOf[address], Brief(d.Server.LeaseMS))
+	if d.Server.Trouble != "" {
+		d.Summary += " The store keeps load from it: " + d.Server.Evidence + "."
+	}
 	return d, nil
 }
 
@@ -113,13 +118,18 @@ func (r Status) groupDetail(g Group) Detail {
 // notFound returns the error for a tenant, group or server that the report does not list. Without the leader the report
 // may be stale, so the error then does not claim that the thing does not exist.
 func (r Status) notFound(thing, next string) error {
+	return cmp.Or(r.mayBeBehind(thing), fmt.Errorf("there is no %s; %s", thing, next))
+}
+
+// mayBeBehind returns an error if the status cannot vouch that something which it lacks does not exist.
+func (r Status) mayBeBehind(thing string) error {
 	if r.Store.Leader == "" {
 		return fmt.Errorf("%s knows of no %s, but the store has no leader, so it may be behind", r.Store.Reporter, thing)
 	}
 	if r.Unconfirmed {
 		return fmt.Errorf("%s knows of no %s, but the store's leader did not answer, so it may be behind", r.Store.Reporter, thing)
 	}
-	return fmt.Errorf("there is no %s; %s", thing, next)
+	return nil
 }
 
 func (t Transfer) touches(g Group) bool { return t.Source == g.ID || t.Target == g.ID }

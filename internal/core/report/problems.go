@@ -76,8 +76,7 @@ func (r Status) problems() []string {
 		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))
 	}
 	if r.Store.ReplacedBy != "" {
-		p = append(p, fmt.Sprintf("Cluster %s was restored in place of this one, and a database that uses both can get a timestamp twice. "+
-			"Stop this cluster for good. Or if that one is only a rehearsal, stop it, or run `tso member forget-replaced` in it.", r.Store.ReplacedBy))
+		p = append(p, r.Store.replacedProblem())
 	}
 	if r.Store.Waiting != "" {
 		p = append(p, fmt.Sprintf("Store member %s says: %s.", r.Store.Reporter, r.Store.Waiting))
@@ -100,6 +99,8 @@ func (r Status) problems() []string {
 		return pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.State == state })
 	}
 	cannotSave := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.CannotSave })
+	stalling := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.Stalling })
+	shortOfRoom := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.ShortOfRoom && !m.CannotSave })
 	lostLog := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.LostLog })
 	clockDiffers := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.ClockDiffers })
 	stuck := pick(r.Transfers, func(t Transfer) (ids.GroupID, bool) { return t.Source, t.Age() > StuckAfter })
@@ -114,8 +115,12 @@ func (r Status) problems() []string {
 	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)
 	note(&p, "Down: %s. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.", "server", servers("down"))
 	note(&p, "Running but unable to serve: %s. Check the network and DNS between it and the store, and the log there.", "server", servers("unready"))
+	p = append(p, r.troubleProblems(Sick, "Sick", "Look for a CPU limit, a busy neighbour or a slow link there. It gets groups again once that ends.")...)
+	p = append(p, r.troubleProblems(Relieved, "Relieved of load", "If this lasts over two minutes, the machine is weaker than the others, or one tenant fills it.")...)
 	note(&p, "Unreachable: %s. Restart with the same command line; if it runs, check the network and DNS.", "store member", members("unreachable"))
+	note(&p, "Sick: %s. It keeps stalling, so look for a CPU limit or a busy neighbour there. The other members make up for one.", "store member", stalling)
 	note(&p, "Cannot save: %s. The disk there is full, failing or hung. Make room or replace it, and stop or remove no other member meanwhile.", "store member", cannotSave)
+	note(&p, "Short of room: %s. Its volume is too full for the catalog to grow. Make room there; once a majority needs it, commands are refused.", "store member", shortOfRoom)
 	note(&p, "Log lost while running: %s. Something has lately deleted, changed or hidden its files, and it saves them again from memory. Find and stop that; its own log says more.", "store member", lostLog)
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
 	if r.Store.MemberChange == "" {
@@ -141,7 +146,7 @@ func (r Status) problems() []string {
 		lax := pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.Voter && !m.Strict })
 		note(&p, "Without --strict, which others have: %s. A majority without it could restart alone after a blackout. Give it to all, or to none.", "store member", lax)
 	}
-	return append(p, r.crowdedZones()...)
+	return slices.Concat(p, r.crowdedZones(), r.zonelessProblems(), r.Upgrade().problems())
 }
 
 // Size counts the members of which a majority is needed. That leaves out one that is joining or leaving.
@@ -189,3 +194,19 @@ const (
 	VouchForCopies = "Start most of the servers with their files, or the other members. Files that are later than the copies do not help. " +
 		"If the copies were made after their members last ran, or a member is up whose own disk served until the store stopped, run `tso member overrule` for one of the copies"
 )
+
+// replacedProblem says what to do about a cluster that another has replaced.
+func (s Store) replacedProblem() string {
+	problem := fmt.Sprintf("Cluster %s was restored in place of this one, and a database that uses both can get a timestamp twice. "+
+		"Stop this cluster's members for good; if they have started on old disks, give them that cluster's again. "+
+		"Or if that one is only a rehearsal, stop it, or run `tso member forget-replaced` in it.", s.ReplacedBy)
+	if len(s.Witnesses) == 0 {
+		return problem
+	}
+	overrule := "tso member overrule"
+	for _, address := range slices.Sorted(maps.Keys(s.Witnesses)) {
+		overrule += " " + string(address)
+	}
+	return problem + " Only if no database has used that cluster, or it never existed, keep this one: stop that one's members, " +
+		"restart its servers, and run `" + overrule + "`."
+}

@@ -40,6 +40,9 @@ type Status struct {
 	// Unconfirmed says that no leader answered the operator's client, so that this is only what one member last knew.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
+	// DeletedAt is when the tenant that an outline was asked for was deleted, if the store remembers that.
+	DeletedAt stamp.Timestamp `json:"deleted_at,omitempty,string"`
+
 	Partial bool    `json:"partial,omitempty"` // Some lists are cut short: see partial.go.
 	Whole   *Totals `json:"totals,omitempty"`  // Of the whole status that this one was cut from.
 
@@ -89,14 +92,16 @@ type Store struct {
 // Member is a store member in a Status.
 type Member struct {
 	Address       ids.Address `json:"address"`
-	Zone          string      `json:"zone"`  // Known from cluster version 3, once the reporter has heard from the member.
+	Zone          string      `json:"zone"`  // Known once the reporter has heard from the member.
 	Voter         bool        `json:"voter"` // Reachable, proven, and counted toward majorities.
 	Reachable     bool        `json:"reachable"`
 	State         string      `json:"state"`                   // One of MemberStates, "joining" or "leaving".
 	CannotSave    bool        `json:"cannot_save,omitempty"`   // Reachable, but a save has been stuck for seconds.
-	LostLog       bool        `json:"lost_log,omitempty"`      // Its log has lately been deleted or changed. Of others, known from cluster version 4.
+	ShortOfRoom   bool        `json:"short_of_room,omitempty"` // Its volume has too little room for the catalog to grow.
+	Stalling      bool        `json:"stalling,omitempty"`      // It keeps stalling, far more than the other members.
+	LostLog       bool        `json:"lost_log,omitempty"`      // Its log has lately been deleted or changed.
 	ClockDiffers  bool        `json:"clock_differs,omitempty"` // Its wall clock is far from the store's time.
-	Strict        bool        `json:"strict,omitempty"`        // It runs with --strict. Known from cluster version 3.
+	Strict        bool        `json:"strict,omitempty"`        // It runs with --strict.
 	version.Build             // Zero if the reporter has not heard from the member.
 }
 
@@ -111,6 +116,9 @@ type Server struct {
 	Ready     bool        `json:"ready"`      // Alive, says that it can serve, and keeps up with the catalog.
 	SilenceMS int64       `json:"silence_ms"` // The time since the server's last lease renewal.
 	LeaseMS   int64       `json:"lease_ms"`   // The length that the server last asked for, or that --lease has fixed.
+	// Trouble, one of Troubles, says that the store keeps load from a server for its stalls or queues. Evidence says why, in words.
+	Trouble  string `json:"trouble,omitempty"`
+	Evidence string `json:"evidence,omitempty"`
 	version.Build
 }
 

@@ -38,12 +38,12 @@ func (r Status) Text(all bool) string {
 		if r.BalancerPaused {
 			fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
 		}
-		for _, sentence := range append(r.leadNotes(), r.throttlingNotes()...) {
+		for _, sentence := range slices.Concat(r.zonelessNotes(), r.leadNotes(), r.throttlingNotes()) {
 			fmt.Fprintln(w, sentence)
 		}
 		// Servers that need attention come first, so that a truncated table still shows them.
 		servers := slices.SortedStableFunc(slices.Values(r.Servers), func(a, b Server) int {
-			return slices.Index(ServerStates, a.State()) - slices.Index(ServerStates, b.State())
+			return slices.Index(conditions, a.Condition()) - slices.Index(conditions, b.Condition())
 		})
 		table(w, r.Failovers, all)
 		excerpt(w, r.Transfers, totals.Transfers, all)
@@ -98,7 +98,7 @@ func (m Member) row() (header, cells string) {
 
 func (s Server) row() (header, cells string) {
 	return "SERVER\tZONE\tSTATE\tLAST RENEWAL\tPRIMARIES\tREQUESTS/S",
-		fmt.Sprintf("%s\t%s\t%s\t%s ago\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), s.State(), Brief(s.SilenceMS), s.Primaries, s.Rate)
+		fmt.Sprintf("%s\t%s\t%s\t%s ago\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), s.Condition(), Brief(s.SilenceMS), s.Primaries, s.Rate)
 }
 
 func (g Group) row() (header, cells string) {

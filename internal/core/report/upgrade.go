@@ -42,9 +42,24 @@ func (r Status) Upgrade() Upgrade {
 	}
 	u.Waiting = OrEmpty(pick(u.Processes, func(p Process) (ids.Address, bool) {
 		holdsBack := p.Up && p.Newest < u.Target || !p.Up && p.Role == "member"
-		return p.Address, holdsBack && u.Target > u.ClusterVersion
+		return p.Address, holdsBack && u.Unfinalized()
 	}))
 	return u
+}
+
+// Unfinalized reports whether some running process has a build whose rules, and so whose fixes, are not all in force.
+func (u Upgrade) Unfinalized() bool { return u.Target > u.ClusterVersion }
+
+// problems names an upgrade that is not finalized, and its next step.
+func (u Upgrade) problems() []string {
+	if !u.Unfinalized() {
+		return nil
+	}
+	next := "Run `tso upgrade finalize` once you trust the newer build, or roll back."
+	if len(u.Waiting) > 0 {
+		next = fmt.Sprintf("Start %s from the newer build, and then run `tso upgrade finalize`; or roll back.", Abridge(u.Waiting))
+	}
+	return []string{fmt.Sprintf("An upgrade is not finalized: the cluster is at version %d, and lacks the fixes of version %d. %s", u.ClusterVersion, u.Target, next)}
 }
 
 // Text formats the state of an upgrade for a person.
@@ -52,7 +67,7 @@ func (u Upgrade) Text() string {
 	return aligned(func(w io.Writer) {
 		fmt.Fprintf(w, "The cluster is at version %d.\n", u.ClusterVersion)
 		switch {
-		case u.Target == u.ClusterVersion:
+		case !u.Unfinalized():
 			fmt.Fprintln(w, "There is nothing to finalize: no process can run a newer version.")
 		case len(u.Waiting) > 0:
 			fmt.Fprintf(w, "Version %d waits for the newer build at %s. The upgrade can still be rolled back.\n", u.Target, Abridge(u.Waiting))

@@ -15,7 +15,7 @@ func (s *Server) noteOffsets(d *catalog.Delta) {
 	for _, record := range d.Offsets {
 		s.memory.Offset = max(s.memory.Offset, record.InUse)
 		if record.Announced != 0 {
-			s.marks.announced = d.Position
+			s.marks.awaited = d.Position
 		}
 	}
 	s.noteAdvances(d)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -22,7 +21,7 @@ func TestServerPassesOnNoMaximumBelowWhatItRemembers(t *testing.T) {
 	for given, want := range map[stamp.Timestamp]stamp.Timestamp{limit - 1: limit + offset, 2 * limit: 2 * limit} {
 		s := begin(t)
 		s.advanceBy(offset)
-		s.view.Version, s.memory.Mark.Limit = version.Bounds, limit
+		s.memory.Mark.Limit = limit
 		s.ask(wire.Request{Tenant: wire.AllTenants, Bounds: true, Mode: wire.Forward})
 		request := s.forwarded()
 		s.reply(s.forwarder.Asked(request.ID), request, wire.Reply{Verdict: wire.Bounded, First: 1, Max: given})

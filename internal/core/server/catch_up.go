@@ -1,10 +1,7 @@
 package server
 
 import (
-	"slices"
-
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -42,13 +39,9 @@ func (s *Server) continueCatchUp() {
 	}
 }
 
-// noteRaised is called when the store has saved a raise. If a group lags even so, and neither the entry nor the answer was
+// noteRaised is called when the store has saved a raise. If one of its groups lags even so, and neither the entry nor the answer was
 // slow, then this server goes by a later time than the store's, and no wait would help.
-func (s *Server) noteRaised(raised *msg.Raised) {
-	lags := slices.ContainsFunc(raised.Ceilings, func(saved catalog.Raise) bool {
-		p := s.current.primaries[saved.Group]
-		return p != nil && s.lags(p)
-	})
+func (s *Server) noteRaised(raised *msg.Raised, lags bool) {
 	paused := !s.current.lastRaise.Within(2*raiseInterval, s.now) // The answer may have waited in this server's socket.
 	fresh := raised.Age <= raiseInterval && raised.Round >= s.current.lastRaiseRound && !paused
 	s.store.outrun = lags && (fresh || s.store.outrun)

@@ -28,8 +28,10 @@ type choice struct {
 	firstID wire.RequestID    // A question's ID says who was asked, and about which address: a reply may come from an alias.
 }
 
-func newChoice(config Config) choice {
-	if config.Cluster != 0 {
+// firstChoice is final if the server is given a cluster that it may join. Otherwise the server must ask.
+func (s *Server) firstChoice() choice {
+	config := s.config
+	if config.Cluster != 0 && s.mayJoinUnasked(config.Cluster) {
 		return choice{cluster: config.Cluster}
 	}
 	chooser := identity.NewChooser(config.Store)
@@ -76,6 +78,12 @@ func (s *Server) stepChoice(from ids.Address, message *msg.Message) {
 	if message.Membership != nil && !slices.Contains(c.asked, from) && len(c.asked) < len(addresses)+maxSeeds {
 		c.asked = append(c.asked, from)
 	}
+	if message.Overruled != 0 {
+		s.handleOverruled(message.Cluster, message.Overruled)
+	}
+	if message.Replies != nil && s.refuses(from, message.Cluster, message.Descent) {
+		return
+	}
 	for _, reply := range message.Replies {
 		had := reply.Verdict == wire.Redirected
 		if !had && reply.Verdict != wire.WrongCluster {
@@ -85,11 +93,23 @@ func (s *Server) stepChoice(from ids.Address, message *msg.Message) {
 			c.chooser.Hear(c.asked[n/count], reply.Cluster, addresses[n%count], had)
 		}
 	}
+	if given := s.config.Cluster; given != 0 {
+		if message.Replies != nil && message.Cluster == given {
+			s.join(choice{cluster: given})
+		}
+		return
+	}
 	cluster, _ := c.chooser.Choice()
 	if cluster == 0 || cluster == c.cluster {
 		return
 	}
 	c.cluster, c.at = cluster, s.now
+	s.join(*c)
+}
+
+// join begins to follow the cluster of a choice.
+func (s *Server) join(chosen choice) {
+	s.choice = chosen
 	s.store.setMembers(s.config.Store)
 	s.recollect()
 	s.showMark()

@@ -101,13 +101,16 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 		accepted = append(accepted, voter.history.accepted)
 	}
 	before := c.exclusive
+	//plant:lease-of-one arg2 = max($, slices.Max(accepted))
 	c.exclusive = max(before, quorum.Highest(accepted))
 	return c.exclusive > before
 }
 
 // vouchedStart returns the start of a member that has restarted, once that member counts again. Otherwise it returns zero.
 func (s *Server) vouchedStart(m *member) ids.Nonce {
+	//plant:taken-known-at-once cond = true
 	if s.current.exclusive >= m.history.countsFrom {
+		//plant:taken-never-learned value = 0
 		return m.history.start
 	}
 	return 0

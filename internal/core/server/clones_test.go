@@ -60,7 +60,7 @@ func TestNewIncarnationDropsTheValuesThatTheOldOneTook(t *testing.T) {
 	s.grantWith(func(g *msg.Grant) { g.Forked = true }, "a")
 	s.dismiss("other")
 	s.dismiss("me")
-	register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength}
+	register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength, Build: build}
 	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: "me", Incarnation: s.current.incarnation, Register: register}})
 	s.run(20*time.Millisecond, nil)
 	for range 10 {

@@ -4,7 +4,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -19,14 +18,12 @@ type closing struct {
 	taken        catalog.Taken    // It goes with every renewal, in case the incarnation fails and makes no report.
 }
 
-// reportOn returns what has been taken in those of some groups that match. It is nil if the cluster takes no reports.
+// reportOn returns what has been taken in those of some groups that match.
 func (s *Server) reportOn(groups map[ids.GroupID]*primary, match func(ids.GroupID) bool) *catalog.Closing {
-	if s.view.Version < version.ClosingCeilings {
-		return nil
-	}
 	report := &catalog.Closing{Taken: map[ids.GroupID]stamp.Timestamp{}}
 	for id, p := range groups {
 		if match(id) {
+			//plant:parked-unreported value = p.sent
 			report.Taken[id] = p.Last()
 		}
 	}
@@ -36,12 +33,14 @@ func (s *Server) reportOn(groups map[ids.GroupID]*primary, match func(ids.GroupI
 // confirmSeals tells the store of the seals that this server may confirm, if it has any.
 func (s *Server) confirmSeals() {
 	s.current.closing.sealsChecked = s.now
+	//plant:unregistered-fence,unregistered-old-fence,report-beside-copy value = s.view.Changed.Revision
 	upTo := s.current.fenced.Revision
 	report := s.reportOn(s.current.sealed, func(id ids.GroupID) bool {
 		sealed := s.view.Groups[id].Seal.Revision
 		return sealed != 0 && sealed <= upTo
 	})
-	if report != nil && len(report.Taken) > 0 {
+	//plant:unregistered-fence,unregistered-old-fence cond = $ || s.current.holder == nil
+	if len(report.Taken) > 0 {
 		s.propose(catalog.Proposal{Fenced: upTo, Closing: report})
 	}
 }
@@ -55,6 +54,7 @@ func (s *Server) confirmSealsAgain() {
 
 // keepFinalReport must be called before the incarnation stops, and drops its allocators.
 func (s *Server) keepFinalReport() {
+	//plant:stops-twice cond = true
 	if !s.current.stopped {
 		s.current.closing.final = s.reportOn(s.current.primaries, func(ids.GroupID) bool { return true })
 	}

@@ -5,16 +5,14 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// beginWithAParkedValue returns a server of a cluster that takes reports, and the value that a request for tenant 1 waits with.
+// beginWithAParkedValue returns a server, and the value that a request for tenant 1 waits with.
 func beginWithAParkedValue(t *testing.T) (*fixture, stamp.Timestamp) {
 	s := beginAtRest(t)
-	s.catalog.Version, s.view.Version = version.ClosingCeilings, version.ClosingCeilings
 	s.ask(wire.Request{ID: 1, Tenant: 1})
 	return s, s.parked.unconfirmed[0].taken.first
 }

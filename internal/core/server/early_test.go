@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -130,7 +129,6 @@ func TestPauseBehindAQueueEndsOnceARoundIsFull(t *testing.T) {
 
 func TestServerKeepsToItsShareOfRenewalsHoweverManyLanesMembersHave(t *testing.T) {
 	s, rounds := beginAtRest(t), 0
-	s.view.Version = version.Lanes
 	for end := s.at.Add(10 * time.Millisecond); s.at < end; s.at = s.at.Add(2 * time.Microsecond) {
 		renewals := s.askTogether(1)
 		rounds += min(len(renewals), 1)

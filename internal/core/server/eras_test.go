@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -46,7 +45,6 @@ func TestUnregisteredServerTakesANewIncarnationInEachEra(t *testing.T) {
 
 func TestUnregisteredServerConfirmsNoSeal(t *testing.T) {
 	s := beginUnregistered(t)
-	s.view.Version = version.ClosingCeilings // So it could confirm them by a proposal too.
 	s.renewal = msg.Renew{}
 	s.pass(leaseLength)
 	s.grant(members...)

@@ -53,7 +53,7 @@ func values(first stamp.Timestamp) wire.Reply {
 }
 
 func (s *fixture) addServer(address ids.Address, zone string) {
-	register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength, Zone: zone}
+	register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength, Zone: zone, Build: build}
 	incarnation := ids.Incarnation(100 + 2*len(s.catalog.Servers))
 	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: incarnation, Register: register}})
 }

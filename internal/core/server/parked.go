@@ -13,6 +13,8 @@ const (
 	maxParked = 1 << 16
 	// So many of those places are only for tenants that have fewer than keptForEach parked, and fewer still as they fill.
 	keptPlaces, keptForEach = maxParked / 4, 4
+	// While the lists hold fewer than countFrom, every tenant has room, and none is counted. Counting ends at half of that.
+	countFrom = maxParked / 8
 	// maxSpare bounds the memory that a burst of parked requests leaves behind.
 	maxSpare = 4096
 )
@@ -26,7 +28,9 @@ type parkedRequests struct {
 	spare      []*pending     // Answered, and in no list.
 	spareCalls []*client.Call // Those that such requests had, and the forwarder has forgotten.
 
-	byTenant map[ids.TenantID]int // How many requests each tenant has in the lists, not yet answered. No count is zero.
+	// byTenant is how many requests each tenant has in the lists, not yet answered. No count is zero. It is nil while the
+	// lists are short: see countFrom.
+	byTenant map[ids.TenantID]int
 
 	swept    clock.Instant // When a long backlog of blocked requests was last retried.
 	sweepDue bool          // A retry of that backlog was put off until the next tick.
@@ -61,7 +65,25 @@ func (h *parkedRequests) hasRoom(tenant ids.TenantID, next nextStep) bool {
 	return has < min(free, 2*(free-keptPlaces)) || has < keptForEach && has*keptPlaces < free*keptForEach
 }
 
+// adjustCounting starts or stops the count by tenant. It must not be called while a list is being retried.
+func (h *parkedRequests) adjustCounting() {
+	switch parked := len(h.unconfirmed) + len(h.blocked); {
+	case parked < countFrom/2:
+		h.byTenant = nil
+	case parked >= countFrom && h.byTenant == nil:
+		h.byTenant = map[ids.TenantID]int{}
+		for _, p := range slices.Concat(h.unconfirmed, h.blocked) {
+			if !p.answered {
+				h.count(p.account, 1)
+			}
+		}
+	}
+}
+
 func (h *parkedRequests) count(tenant ids.TenantID, change int) {
+	if h.byTenant == nil {
+		return
+	}
 	h.byTenant[tenant] += change
 	if h.byTenant[tenant] == 0 {
 		delete(h.byTenant, tenant)

@@ -5,14 +5,12 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // Until that round, another clone of the server's memory may issue the values that this one has skipped.
 func TestSkipIsToldOnlyAfterAnExclusiveRound(t *testing.T) {
 	s := beginAtRest(t)
-	s.view.Version = version.Bounds
 	p := s.current.primaries[1]
 	later := p.Last() + stamp.Millisecond
 	p.Lift(0, later+stamp.Second)

@@ -20,6 +20,7 @@ func (r reading) extrapolate(now clock.Instant) stamp.Timestamp {
 	if r.time == 0 {
 		return 0
 	}
+	//plant:late-time value = $ - 30*stamp.Millisecond
 	return r.time + stamp.Span(now.Sub(r.at))
 }
 

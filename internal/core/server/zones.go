@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/homes"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -45,7 +44,7 @@ func (s *Server) zoneOf(p *pending) uint16 {
 func (s *Server) learnZones() {
 	z := &s.census.zones
 	z.byTag, z.ofPeer, z.tenants.Zone = map[uint16]uint16{}, map[msg.Peer]uint16{}, wire.ZoneTag(s.config.Zone)
-	if s.config.Zone == "" || s.view.Version < version.Homes {
+	if s.config.Zone == "" {
 		return
 	}
 	apart := min(s.traffic.queue.quickest, s.traffic.queue.quickestBefore) >= wire.LeastDistance

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -12,15 +11,14 @@ import (
 func TestARequestsZoneIsTheOneThatItNamesOrThatOfItsNearestServer(t *testing.T) {
 	const apart, together = time.Millisecond, 100 * time.Microsecond
 	for _, c := range []struct {
-		version     version.Cluster
 		round       time.Duration
 		names, want string
 	}{
-		{version.Homes, together, "west", "west"}, {version.Homes, apart, "west1", "west"},
-		{version.Homes, together, "west1", ""}, {version.Homes, apart, "no server's", ""}, {version.Homes - 1, apart, "west", ""},
+		{together, "west", "west"}, {apart, "west1", "west"},
+		{together, "west1", ""}, {apart, "no server's", ""},
 	} {
 		s := beginBusy(t)
-		s.config.Zone, s.view.Version = "east", c.version
+		s.config.Zone = "east"
 		s.traffic.queue.add(s.at, c.round)
 		s.learnZones()
 		if got := s.zoneOf(&pending{Request: wire.Request{Zone: wire.ZoneTag(c.names)}}); got != wire.ZoneTag(c.want) {
@@ -31,16 +29,11 @@ func TestARequestsZoneIsTheOneThatItNamesOrThatOfItsNearestServer(t *testing.T) 
 
 func TestAVeryBusyTenantsForwardersStandForTheirClientsZone(t *testing.T) {
 	s := beginBusy(t)
-	s.config.Zone, s.view.Version, s.busy.tenants[1] = "east", version.Homes, true
+	s.config.Zone, s.busy.tenants[1] = "east", true
 	s.learnZones()
 	busy := pending{Request: wire.Request{Tenant: 1}, asker: msg.Peer("west1"), fromPeer: true}
 	quiet := pending{Request: wire.Request{Tenant: 3}, asker: msg.Peer("west1"), fromPeer: true}
 	if s.zoneOf(&busy) != wire.ZoneTag("west") || s.zoneOf(&quiet) != 0 {
 		t.Errorf("got zones %d and %d; want the west, and none for a quiet tenant", s.zoneOf(&busy), s.zoneOf(&quiet))
-	}
-	s.view.Version = version.Homes - 1
-	s.learnZones()
-	if zone := s.zoneOf(&busy); zone != 0 {
-		t.Errorf("zone %d would be reported to members that cannot read it", zone)
 	}
 }

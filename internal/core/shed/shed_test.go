@@ -22,10 +22,11 @@ const (
 
 type socket struct {
 	Shedder
-	now    clock.Instant
-	queue  []ids.TenantID
-	random *rand.Rand
-	shed   int
+	now     clock.Instant
+	queue   []ids.TenantID
+	random  *rand.Rand
+	shed    int
+	senders uint64 // If not zero, each request comes from any of so many.
 }
 
 type tally struct{ asked, served float64 }
@@ -47,13 +48,15 @@ func (s *socket) run(flood, others float64) (flooding, rest tally) {
 			of(tenant).asked++
 			if len(s.queue) < queueLimit {
 				s.queue = append(s.queue, tenant)
+			} else if s.senders > 0 {
+				s.NoteOverflow()
 			}
 		}
 		batch := s.queue[:min(len(s.queue), batchSize)]
 		s.queue = s.queue[len(batch):]
 		for _, tenant := range batch {
 			s.now = s.now.Add(readCost)
-			if s.Admit(tenant) {
+			if s.admit(tenant) {
 				s.now = s.now.Add(answerCost)
 				of(tenant).served++
 			} else {
@@ -66,6 +69,13 @@ func (s *socket) run(flood, others float64) (flooding, rest tally) {
 		}
 	}
 	return flooding, rest
+}
+
+func (s *socket) admit(tenant ids.TenantID) bool {
+	if s.senders == 0 {
+		return s.Admit(tenant)
+	}
+	return s.AdmitFrom(s.random.Uint64N(s.senders), tenant)
 }
 
 func newSocket() *socket { return &socket{now: 1, random: rand.New(rand.NewPCG(1, 2))} }

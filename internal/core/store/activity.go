@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -8,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/slowdown"
 	"github.com/ledgerline/tso/internal/core/store/detector"
 	"github.com/ledgerline/tso/internal/core/store/stats"
 	"github.com/ledgerline/tso/internal/core/store/survey"
@@ -24,11 +26,13 @@ type Runner = survey.Runner
 func (m *Member) Activity(run Runner, of report.Subject) report.Activity {
 	var past stats.History
 	var events []*catalog.Event
+	var slowdowns slowdown.Log
+	var watch []ids.TenantID
 	var now clock.Instant
 	var wall time.Time
 	run(func(at clock.Instant) {
 		m.begin(at)
-		watch := m.catalog.Tenants(of.Group)
+		watch = m.catalog.Tenants(of.Group)
 		if of.Tenant != 0 {
 			of.Group, watch = m.catalog.Owners.Of(of.Tenant), []ids.TenantID{of.Tenant}
 		}
@@ -36,9 +40,11 @@ func (m *Member) Activity(run Runner, of report.Subject) report.Activity {
 			m.replica.Send(g.Primary, &msg.Message{Watch: watch[:min(len(watch), msg.BusiestTenants)]})
 		}
 		past, events, now, wall = m.stats, m.catalog.History.Events(), at, m.bestTime().Time().UTC()
+		slowdowns = maps.Clone(m.catalog.Slowdowns)
 	})
 	a := past.Activity(now, wall, of)
-	a.Events = stats.Events(events, of)
+	trace := stats.TraceOf(of, events)
+	a.Events, a.Slowdowns = stats.Events(events, trace), stats.Slowdowns(slowdowns, trace, watch)
 	return a
 }
 
@@ -56,6 +62,7 @@ func (m *Member) handleLoad(load *msg.Load) {
 	if s == nil || s.State == catalog.Dismissed || len(load.Groups) > m.longestList() {
 		return
 	}
+	m.takeSlowdowns(load.Slowdowns)
 	m.duties.planner.Report(m.catalog, load)
 	c := m.getOrCreateContact(s.Address, s.Incarnation)
 	c.load = m.stats.Add(m.now, load)
@@ -75,6 +82,7 @@ func (m *Member) sample() {
 	if !m.stats.SampleIsDue(m.now) {
 		return
 	}
+	m.reviewSlowdowns()
 	var rate float64
 	for _, c := range m.detector.All() {
 		rate += float64(c.CurrentRate(m.now))

@@ -18,7 +18,8 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 		m.servers().NoteClaimant(command.Proposal)
 	}
 	for _, outcome := range result.Outcomes {
-		m.Outcomes = append(m.Outcomes, m.catalog.Confirm(outcome))
+		//plant:confirms-when-all-saved instead if m.peers.Every(m.peers.Voter) { m.Outcomes = append(m.Outcomes, outcome) }
+		m.conclude(m.catalog.Confirm(outcome))
 	}
 	if result.Delta != nil {
 		m.publish(result.Delta)
@@ -26,8 +27,8 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	if command.Dismissing != nil || len(entry.Data) == 0 {
 		m.tickAt = m.now // A failover's next step is this member's release of the server, or a new leader's proposal.
 	}
-	if p := command.Proposal; p != nil && p.Raise != nil {
-		m.sendRaised(p.Incarnation, result.Raised, command.Time)
+	if p := command.Proposal; p != nil && p.Raises() {
+		m.sendRaised(p.Incarnation, &result, command.Time)
 	}
 }
 

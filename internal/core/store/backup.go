@@ -21,6 +21,7 @@ func BackupOf(image raftlog.Image) (*catalog.Backup, error) {
 	if err != nil {
 		return nil, err
 	}
+	//plant:backup-skips-entries instead if storage.LastOf(image).Term == image.HardState.GetTerm() { $ }
 	image.HardState = &pb.HardState{Commit: new(uint64(storage.LastOf(image).Revision))}
 	whole, err := storage.Replay(image)
 	if err != nil {
@@ -31,6 +32,7 @@ func BackupOf(image raftlog.Image) (*catalog.Backup, error) {
 		return nil, errors.New("it holds no groups; try another member's directory")
 	}
 	// If other entries were committed in place of these, the horizon went on from the committed catalog's.
+	//plant:uncommitted-limit arg2 = 0 * $
 	b.Limit = max(b.Limit, committed.Horizon.Limit+b.Time.Past(committed.Time))
 	return b, nil
 }

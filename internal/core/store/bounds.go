@@ -3,7 +3,6 @@ package store
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/reads"
@@ -28,6 +27,7 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 	}
 	m.withFreshMark(func(mark catalog.Mark) {
 		answer := func(request wire.Request, asker msg.Asker) { m.answerBounds(request, asker, mark) }
+		//plant:bounds-without-read instead answer(request, asker)
 		m.onceCurrent(reads.Ceilings, request, asker, answer)
 	})
 }
@@ -35,10 +35,7 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 // answerBounds answers from a current catalog. That has the entry of any earlier mark, unless the whole store has gone back.
 // Without a mark, that cannot be told.
 func (m *Member) answerBounds(request wire.Request, asker msg.Asker, mark catalog.Mark) {
-	if m.catalog.Version < version.Bounds {
-		m.refuse(request, asker, wire.OldVersion)
-		return
-	}
+	//plant:bounds-without-mark drop term2
 	if mark == (catalog.Mark{}) || !m.catalog.Admits(mark) {
 		m.refuse(request, asker, wire.NoStore)
 		return
@@ -47,7 +44,7 @@ func (m *Member) answerBounds(request wire.Request, asker msg.Asker, mark catalo
 		b.at = m.catalog.Applied
 		b.low, b.high = m.catalog.Bounds()
 	}
-	if m.bounds.low == m.catalog.LeastOffset { // The version has only just risen, and some primary has yet to say what it has passed.
+	if m.bounds.low == m.catalog.LeastOffset { // Some primary has yet to say what it has passed.
 		m.refuse(request, asker, wire.NoStore)
 		return
 	}

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/detector"
 )
 
 // Members that have all gone back to snapshots agree with each other, so a read finds them current until a server's mark halts
@@ -30,12 +32,7 @@ type markQuery struct {
 func (q *markQuery) full() bool { return len(q.next) >= maxMarkWaiters }
 
 // withFreshMark calls then with a mark that some server held after this call, or with the zero mark if no server answers.
-// Below version.Witnesses there are no marks.
 func (m *Member) withFreshMark(then func(catalog.Mark)) {
-	if m.catalog.Version < version.Witnesses {
-		then(catalog.Mark{})
-		return
-	}
 	m.markQuery.next = append(m.markQuery.next, then)
 	m.openMarkQuery()
 }
@@ -47,12 +44,17 @@ func (m *Member) openMarkQuery() {
 	}
 }
 
-// askForMark asks the next server that has lately renewed. It need not be registered: none stays so if the store goes back.
+// mayAskForMark reports whether a server has lately renewed. It need not be registered: none stays so if the store goes back.
+func (m *Member) mayAskForMark(c *detector.Server) bool { return c.Heard.Within(lease.Max, m.now) }
+
+func (m *Member) hasServerToAsk() bool { return slices.ContainsFunc(m.detector.All(), m.mayAskForMark) }
+
+// askForMark asks the next such server.
 func (m *Member) askForMark() {
 	q, contacts := &m.markQuery, m.detector.All()
 	for range contacts {
 		q.asked = (q.asked + 1) % len(contacts)
-		if c := contacts[q.asked]; c.Heard.Within(lease.Max, m.now) {
+		if c := contacts[q.asked]; m.mayAskForMark(c) {
 			m.replica.Send(c.Address, &msg.Message{MarkQuery: q.token})
 			return
 		}
@@ -74,6 +76,7 @@ func (m *Member) handleMarkAnswer(from ids.Address, answer *msg.MarkAnswer) {
 	if answer.Query == msg.SavedMark {
 		m.handleSavedMark(from, answer.Mark.Position)
 	}
+	//plant:bounds-by-old-mark drop term1
 	if answer.Query == m.markQuery.token && m.catalog.Signed(answer.Mark) {
 		m.closeMarkQuery(answer.Mark)
 	}

@@ -8,5 +8,6 @@ import (
 // NoteHangUp takes in that the process at an address has closed its connection to this member, as its kernel does when it dies.
 func (m *Member) NoteHangUp(now clock.Instant, address ids.Address) {
 	m.detector.NoteHangUp(now, address)
+	m.replica.NoteHangUp(now, address)
 	m.tickAt = min(m.tickAt, now)
 }

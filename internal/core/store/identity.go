@@ -5,6 +5,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/identity"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // Cluster returns the ID of this member's cluster, or zero if it knows of none.
@@ -22,4 +24,20 @@ func (m *Member) addressesHad() []ids.Address {
 func (m *Member) answersTo(name ids.ClusterID) bool {
 	single := func(address ids.Address) bool { return name == identity.Name(address) }
 	return identity.IsName(name) && (name == identity.Name(m.replica.Latest().Members...) || slices.ContainsFunc(m.addressesHad(), single))
+}
+
+// askForServer handles a server's requests. A server that is choosing its cluster names it by an address, and is told its descent too.
+func (m *Member) askForServer(from ids.Address, requests []wire.Request) {
+	first := max(len(m.Outbox.Messages)-1, 0) // Replies may join the last message.
+	for _, request := range requests {
+		m.ask(request, msg.Peer(from))
+	}
+	if len(requests) == 0 || !identity.IsName(requests[0].Cluster) {
+		return
+	}
+	for _, out := range m.Outbox.Messages[first:] {
+		if out.To == from && out.Message.Replies != nil {
+			out.Message.Descent = new(m.catalog.Descent())
+		}
+	}
 }

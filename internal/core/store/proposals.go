@@ -5,7 +5,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -17,6 +16,8 @@ const (
 	// proposalCost is what any proposal takes of its server's time, and listCost what the longest list takes besides.
 	proposalCost = 500 * time.Microsecond
 	listCost     = 200 * time.Millisecond
+	// blanketSaving is how many groups a blanket raise covers for the work of one that is listed.
+	blanketSaving = 8
 	// proposalCredit is how much of its time a server may use in advance.
 	proposalCredit = time.Second
 )
@@ -29,6 +30,9 @@ func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
 	length := len(p.Raise) + len(p.Claim)
 	if p.Closing != nil {
 		length += len(p.Closing.Taken)
+	}
+	if p.Blanket != 0 {
+		length = max(length, m.catalog.Leads(p.Server)/blanketSaving)
 	}
 	if r := p.Register; r != nil {
 		length += (len(r.Zone) + len(r.Build.Name)) / 16 // About the bytes of one raise.
@@ -46,11 +50,8 @@ func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
 }
 
 // isForged reports whether a proposal says what an incarnation has issued or will issue, and lacks its secret. Successors and
-// the bounds rely on such a report, so the server's key is not enough. A server of an older build has no secret.
-// spec/reports.pml models this.
+// the bounds rely on such a report, so the server's key is not enough. spec/reports.pml models this.
 func (m *Member) isForged(p *catalog.Proposal, secret ids.Secret) bool {
-	if s := m.catalog.Incarnation(p.Server, p.Incarnation); s != nil && s.Build.Newest < version.Fourth {
-		return false
-	}
+	//plant:false-report value = false
 	return (p.Leave || p.Fenced != 0 || p.Passed != 0) && secret.Incarnation() != p.Incarnation
 }

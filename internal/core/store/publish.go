@@ -14,10 +14,14 @@ import (
 // raiseLife is how long after a raise was asked for its ceilings can still be of use: catalog.Lead, and the lag that is promised.
 const raiseLife = 4 * time.Second
 
+// localSpacing is how often a Local delta goes to every server at once. A stream of them would otherwise cost a pass over the fleet each.
+const localSpacing = lease.AdaptiveCap
+
 // publish adds a change to the feed, and sends it to the servers whose upstream this member is.
 func (m *Member) publish(d *catalog.Delta) {
 	m.tickAt = min(m.tickAt, m.now.Add(tickInterval)) // The member is no longer idle.
 	m.feed.Publish(m.now, m.catalog, d)
+	m.servers().NoteChange(d, m.feed.Transit(m.catalog, d.Previous))
 	for i := range d.Servers {
 		m.expectRenewals(&d.Servers[i])
 	}
@@ -25,19 +29,49 @@ func (m *Member) publish(d *catalog.Delta) {
 	m.recordServerChanges(d)
 	m.logOffsets(d)
 	m.surveys.Note(d)
+	if d.Local() && !m.contacts.told.TryReset(localSpacing, m.now) {
+		m.tellPrimaries(d)
+	} else {
+		m.tellFollowers(d)
+	}
+}
+
+// tellPrimaries sends a Local delta to the servers that wait for it. The others get it after their next renewals.
+func (m *Member) tellPrimaries(d *catalog.Delta) {
+	for i := range d.Groups {
+		s := m.catalog.Servers[d.Groups[i].Primary]
+		if s == nil {
+			continue
+		}
+		if c := m.contacts.byIncarnation[s.Incarnation]; c != nil {
+			m.sendNew(c)
+		}
+	}
+}
+
+func (m *Member) tellFollowers(d *catalog.Delta) {
 	concerned := feed.ConcernedBy(d)
 	for _, server := range m.detector.All() {
 		c := m.contacts.byIncarnation[server.Incarnation]
-		s := m.catalog.Incarnation(c.Address, c.Incarnation)
+		if !c.follower.Follows {
+			continue
+		}
 		// A primary that has just confirmed a seal waits for the transfer's end, which may not name it.
-		due := c.follower.Confirmed() || concerned[c.Address] || c.fencedAt.Within(fenceInterval, m.now)
-		if c.follower.Follows && due && m.Serving() {
-			m.sendDeltas(c, m.feed.SendNew(m.now, m.catalog, &c.follower, lease.Interval(m.servers().LeaseOf(c.Server, s))))
+		if c.follower.Confirmed() || concerned[c.Address] || c.fencedAt.Within(fenceInterval, m.now) {
+			m.sendNew(c)
 		}
 		// A dismissed server that is running takes a new incarnation, and would get every delta twice.
-		if c.Registered != 0 && (s == nil || s.State == catalog.Dismissed) {
+		if s := m.catalog.Incarnation(c.Address, c.Incarnation); c.Registered != 0 && (s == nil || s.State == catalog.Dismissed) {
 			c.follower.Follows = false
 		}
+	}
+}
+
+// sendNew sends a server the deltas that it has not been sent, if this member is its upstream.
+func (m *Member) sendNew(c *contact) {
+	if c.follower.Follows && m.Serving() {
+		length := m.servers().LeaseOf(c.Server, m.catalog.Incarnation(c.Address, c.Incarnation))
+		m.sendDeltas(c, m.feed.SendNew(m.now, m.catalog, &c.follower, lease.Interval(length)))
 	}
 }
 
@@ -51,7 +85,7 @@ func (m *Member) sendDeltas(c *contact, messages []*msg.Message) {
 // sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
 // to every server would cost the square of the fleet's size. A member that has lately passed on a raise answers too: a server
 // keeps changing its upstream while the store is slow, and each might apply the entry while another is the upstream.
-func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise, proposed stamp.Timestamp) {
+func (m *Member) sendRaised(incarnation ids.Incarnation, saved *catalog.Result, proposed stamp.Timestamp) {
 	c := m.contacts.byIncarnation[incarnation]
 	if c == nil {
 		return
@@ -59,6 +93,8 @@ func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Rais
 	c.raised = m.now
 	if c.follower.Follows || c.raiseAsked.Within(raiseLife, m.now) {
 		age := max(m.time().Time().Sub(proposed.Time()), 0)
-		m.replica.Send(c.Address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.Round}})
+		m.replica.Send(c.Address, &msg.Message{Raised: &msg.Raised{
+			Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: saved.Raised, Blanket: saved.Blanket, Age: age, Round: c.Round,
+		}})
 	}
 }

@@ -5,14 +5,14 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
 // Only a server's file can stop old disks from undoing an advance after a blackout. So an announced offset is put in use only once
-// most servers have saved a mark of the announcement. spec/saved.pml models this.
+// most servers have saved a mark of the announcement. Other commands take effect at once, but wait likewise to be confirmed: see
+// confirmations.go. spec/saved.pml models this.
 
-// saveWait is how long an advance waits for those servers, whose disks may hang. It is a twentieth of a command's 10 s.
+// saveWait is how long a command waits for those servers, whose disks may hang. It is a twentieth of a command's 10 s.
 const saveWait = 500 * time.Millisecond
 
 // savedMarks is a leader's wait for the servers' files.
@@ -30,7 +30,14 @@ func (m *Member) handleSavedMark(from ids.Address, entry ids.Position) {
 	if saved.byServer == nil {
 		saved.byServer = map[ids.Address]ids.Revision{}
 	}
-	saved.byServer[from] = max(saved.byServer[from], entry.Revision)
+	before, round := saved.byServer[from], &m.duties.confirmations
+	saved.byServer[from] = max(before, entry.Revision)
+	if before < round.awaited && round.awaited <= entry.Revision {
+		round.unsaved--
+		if round.unsaved <= 0 {
+			m.confirmSaved()
+		}
+	}
 }
 
 // useAnnouncedOffsets proposes the second entry of an advance: see catalog/offsets.go. Creations wait for that entry even if a
@@ -39,30 +46,30 @@ func (m *Member) useAnnouncedOffsets() {
 	saved := &m.duties.savedMarks
 	switch {
 	case !m.catalog.HasAnnouncements() && len(m.catalog.Creations) == 0:
-		*saved = savedMarks{}
+		saved.awaited = 0
 		return
 	case m.duties.saved:
 		return
 	case saved.awaited == 0:
 		saved.awaited, saved.since = m.catalog.LastAnnouncement(), m.now
 	}
-	if m.mostServersHaveSaved() || !saved.since.Within(saveWait, m.now) {
+	if m.savesLacking(saved.awaited) <= 0 || !saved.since.Within(saveWait, m.now) {
 		m.proposeOnce(&m.duties.saved, &catalog.Command{Saved: &catalog.Saved{ByEnough: saved.awaited}})
 		saved.awaited = 0
 	}
 }
 
-// mostServersHaveSaved counts only the live servers that report their saves. Those of older builds do not.
-func (m *Member) mostServersHaveSaved() bool {
-	reporting, saved := 0, 0
+// savesLacking returns how many more live servers must save a mark of a revision, for most to have.
+func (m *Member) savesLacking(revision ids.Revision) int {
+	live, saved := 0, 0
 	for address, s := range m.catalog.Servers {
-		if s.State != catalog.Live || s.Build.Newest < version.Fourth {
+		if s.State != catalog.Live {
 			continue
 		}
-		reporting++
-		if m.duties.savedMarks.byServer[address] >= m.duties.savedMarks.awaited {
+		live++
+		if m.duties.savedMarks.byServer[address] >= revision {
 			saved++
 		}
 	}
-	return 2*saved > reporting || reporting == 0 || m.catalog.Version < version.Witnesses
+	return min(live/2+1, live) - saved
 }

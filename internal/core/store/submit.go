@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -84,6 +83,7 @@ func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
 func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
 	m.begin(now)
 	defer m.replica.Settle()
+	//plant:init-despite-witness cond = false
 	if err := cmp.Or(m.refuseIfRemembered(op), m.refuseIfRecollected(op)); err != nil {
 		return err
 	}
@@ -95,6 +95,9 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	}
 	if err := m.catalog.CheckVersionOf(op); err != nil {
 		return err
+	}
+	if m.refuseIfLate(op) != nil {
+		return ErrGoAheadExpired
 	}
 	if m.catalog.MustWait(op) {
 		return m.deferRestore(op)
@@ -113,7 +116,7 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 		return nil
 	default:
 		outcome.Request = request
-		m.Outcomes = append(m.Outcomes, *outcome)
+		m.conclude(*outcome)
 		return nil
 	}
 	if op.Kind == catalog.RemoveServer && m.keepsRenewing(op) {
@@ -124,6 +127,7 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 		return nil
 	}
 	// A step of a change of members enters the log before the catalog has checked op, so the leader checks instead.
+	//plant:late-member-change drop term2
 	if m.catalog.AwaitsMembers(op) && !m.duties.submissions.mayBeSuperseded(op) {
 		op.Reason = m.changeMembers(op)
 	}
@@ -139,6 +143,17 @@ func (m *Member) logsRefusal(op catalog.Operation, err *catalog.Error) bool {
 // ErrRestoreMustWait tells the submitter of a Restore to let catalog.RestoreWait pass, and to submit it again with
 // Waited set.
 var ErrRestoreMustWait = errors.New("a restore must wait before it starts")
+
+// ErrGoAheadExpired tells the submitter of a Restore to ask the operator's command again, which may be gone by now.
+var ErrGoAheadExpired = errors.New("the restore could not be proposed before its command's go-ahead expired")
+
+// refuseIfLate takes a restore out of the queue once its go-ahead has expired. Its repeat gets ErrGoAheadExpired.
+func (m *Member) refuseIfLate(op catalog.Operation) *catalog.Error {
+	if op.GoAheadUntil == 0 || m.now < op.GoAheadUntil {
+		return nil
+	}
+	return &catalog.Error{Problem: ErrGoAheadExpired.Error(), Next: "repeat the command", Busy: true}
+}
 
 // deferRestore returns ErrRestoreMustWait, unless the restore would be refused after the wait too. It leaves the check of
 // the backup's contents to the submitter, and to the catalog when it applies the entry.
@@ -208,6 +223,7 @@ func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
 		done(m.NotLeader())
 		return
 	}
+	//plant:deposed-backup instead done(nil)
 	m.replica.Read(reads.WholeCatalog, func(current bool) {
 		if current {
 			done(nil)
@@ -272,7 +288,7 @@ func (m *Member) proposeWaiting() {
 	for len(s.proposed) < maxProposed && len(s.waiting) > 0 {
 		next := s.waiting[0]
 		// The check comes now, since the members may have changed while the command waited.
-		refusal := cmp.Or(m.refuseForMembers(next.Operations[0]), m.refuseForClocks(next.Operations[0]))
+		refusal := cmp.Or(m.refuseForMembers(next.Operations[0]), m.refuseForClocks(next.Operations[0]), m.refuseIfLate(next.Operations[0]), m.refuseForRoom(next.Operations[0]))
 		if m.logsRefusal(next.Operations[0], refusal) {
 			next.Operations[0].Refusal = refusal
 		} else if refusal != nil {
@@ -287,11 +303,8 @@ func (m *Member) proposeWaiting() {
 		if len(next.Operations[0].Tenants) > largeTenants && m.largeEntryMustWait() {
 			return
 		}
-		count, hasRoom := 1, false
-		if m.catalog.Version >= version.Churn {
-			count, hasRoom = s.sharers()
-			count = max(count, 1)
-		}
+		count, hasRoom := s.sharers()
+		count = max(count, 1)
 		if hasRoom && len(s.proposed) >= maxPartFull {
 			return
 		}
@@ -302,7 +315,7 @@ func (m *Member) proposeWaiting() {
 		if !m.propose(&catalog.Command{Submit: &entry}) {
 			return
 		}
-		s.waiting, s.proposed = slices.Delete(s.waiting, 0, count), append(s.proposed, next)
+		s.waiting, s.proposed = slices.Delete(s.waiting, 0, count), append(s.proposed, &entry)
 	}
 }
 
@@ -316,6 +329,7 @@ func (m *Member) largeEntryMustWait() bool {
 
 // refuseForClocks turns a restore away while it cannot be given a time. In the queue it would hold up every other command.
 func (m *Member) refuseForClocks(op catalog.Operation) *catalog.Error {
+	//plant:restore-in-doubt cond = true
 	if op.Kind != catalog.Restore || !m.clocks.InDoubt(m.now) {
 		return nil
 	}

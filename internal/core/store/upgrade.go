@@ -1,9 +1,6 @@
 package store
 
 import (
-	"fmt"
-
-	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
@@ -23,23 +20,23 @@ func (m *Member) withMemberBuilds(op catalog.Operation) catalog.Operation {
 	return op
 }
 
-// refuseToFinalize says why the store's members keep an upgrade from being finalized, or returns nil. Release 0.1.0 counted no
-// vacant seat. So in an odd store, or until a change has settled, what it did may rest on fewer members than the later rules assume.
-// And a replacement that is half done is not yet in the membership, where version.RecordedReplacements looks for it.
-func (m *Member) refuseToFinalize() *catalog.Error {
-	switch current := &m.catalog.Membership; {
-	case m.catalog.Version >= version.Newest:
-		return nil
-	case quorum.Of(len(current.Members)).HasVacantSeat() || len(current.Members) < quorum.FewestMembers:
-		return &catalog.Error{
-			Problem: fmt.Sprintf("the store has %d members, and an upgrade is finalized only with 4 or 6", len(current.Members)),
-			Next:    "fill the vacant seat with `tso member add`",
-		}
-	case len(current.Unsaved) > 0:
-		return &catalog.Error{
-			Problem: fmt.Sprintf("%v have yet to save the last change of the store's members", current.Unsaved),
-			Next:    "bring back any that is down, or destroy its disk and repeat that change with --destroyed",
-		}
+// raiseToFloor proposes the entry that takes a store of an old release to version.Floor: see replica/upgrade.go. It is a plain
+// Finalize, so that release 0.3.0 applies it alike and can come back. Three things differ from an operator's:
+//
+//   - It lists every member as able to run the floor and no more, even one that is missing. An old build stops at the entry.
+//   - The store may be odd, or amid a change of members. Release 0.1.0 then committed on fewer members than the later rules assume,
+//     but the restart that comes first has put the whole log on a majority as package quorum counts it.
+//   - No request waits for it, so it is no command to a mark. If old disks lose it, the store needs no operator to raise it again.
+func (m *Member) raiseToFloor() {
+	if m.duties.raise {
+		return
 	}
-	return nil
+	op := catalog.Operation{Kind: catalog.Finalize, ID: m.config.Rand.Uint64() | 1, MemberBuilds: catalog.MemberBuilds{}}
+	for _, address := range m.catalog.Membership.Followers() {
+		op.MemberBuilds[address] = version.Build{Newest: version.Floor}
+	}
+	m.duties.raise = m.propose(&catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}})
+	if m.duties.raise {
+		m.config.Log.Warn("raising the cluster version before serving; no release before 0.3.0 can run this cluster again", "from", m.catalog.Version, "to", version.Floor)
+	}
 }

@@ -136,7 +136,10 @@ func (r *run) apply(ctx context.Context, before cluster.Status) (*injection, err
 		}
 	}
 	injected.needless = len(deposed)
-	if faults[r.Fault.Name].balanced {
+	switch f := faults[r.Fault.Name]; {
+	case f.sick:
+		injected.needless = healthyFailovers(before, after, s.victims)
+	case f.balanced:
 		struck := slices.DeleteFunc(slices.Clone(before.Servers), func(server cluster.Server) bool { return !s.victims[server.Address] })
 		injected.needless = max(int(after.FailoverCount)-int(before.FailoverCount)-len(struck), 0)
 	}

@@ -19,6 +19,7 @@ type fault struct {
 	network bool // The fault needs the cluster's proxies, which add a hop to every packet.
 	// The balancer stays on, since it is what makes up for the fault.
 	balanced bool
+	sick     bool // Its victims stay alive, so each may fail over any number of times.
 }
 
 var faults = map[string]fault{
@@ -45,6 +46,12 @@ var faults = map[string]fault{
 	"pause-zone":    {act: func(ctx context.Context, s *faultEnv) error { return s.pause(ctx, s.zone()...) }},
 	"restart-zone":  {balanced: true, act: restartZone},
 	"pause-in-turn": {act: pauseInTurn},
+
+	"starve":        starving((*faultEnv).onlyVictim),
+	"starve-sixth":  starving((*faultEnv).sixthOfServers),
+	"starve-zone":   starving((*faultEnv).zone),
+	"starve-leader": starving((*faultEnv).onlyLeader),
+	"starve-member": starving((*faultEnv).oneFollower),
 
 	"kill-store": {act: killStore},
 	"cut-store": {network: true, act: func(ctx context.Context, s *faultEnv) error {
@@ -92,11 +99,15 @@ func (s *faultEnv) kill(processes ...*cluster.Process) error {
 }
 
 func (s *faultEnv) pause(ctx context.Context, processes ...*cluster.Process) error {
+	return pauseFor(ctx, s.lasts, processes)
+}
+
+func pauseFor(ctx context.Context, d time.Duration, processes []*cluster.Process) error {
 	for _, p := range processes {
 		p.Pause()
 		defer p.Resume()
 	}
-	return sleep(ctx, s.lasts)
+	return sleep(ctx, d)
 }
 
 // holdThen waits for the fault's duration, and then calls end.

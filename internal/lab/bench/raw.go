@@ -32,9 +32,14 @@ const (
 
 // RawOracle is Oracle for a raw load.
 func RawOracle(store []string, credentials *trust.Credentials) Dialer {
+	return rawDialer(raw.Config{Store: store, Credentials: credentials})
+}
+
+func rawDialer(config raw.Config) Dialer {
 	return func(ctx context.Context) (Client, error) {
-		place := placeOf(ctx)
-		return newRawClient(raw.Dial(ctx, raw.Config{Store: store, Credentials: credentials, Zone: place.Name, Source: place.IP}))
+		own, place := config, placeOf(ctx)
+		own.Zone, own.Source = place.Name, place.IP
+		return newRawClient(raw.Dial(ctx, own))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/raw"
 )
 
 const (
@@ -164,7 +165,8 @@ func (r *run) dialer() Dialer {
 // OracleDialer returns the Dialer of clients that ask the cluster at c.Store in datagrams.
 func (c Config) OracleDialer() Dialer {
 	if c.Raw {
-		return RawOracle(c.Store, c.Credentials)
+		wholeCore := c.Fault.Name != "" && c.Workload.Rate <= rawFaultRate*float64(c.Workload.RawThreads)
+		return rawDialer(raw.Config{Store: c.Store, Credentials: c.Credentials, WholeCore: wholeCore})
 	}
 	return Oracle(c.Store, c.Credentials)
 }

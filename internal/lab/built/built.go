@@ -19,24 +19,29 @@ const Variable = "SHARED_BUILDS"
 // in the shared directory, or in dir if there is none.
 func Once(dir, name string, build func(path string) error) (string, error) {
 	path := filepath.Join(cmp.Or(os.Getenv(Variable), dir), name)
+	return path, OnceAt(path, build)
+}
+
+// OnceAt calls build, unless this or another process has done so for the same path, and succeeded.
+func OnceAt(path string, build func(path string) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return "", err
+		return err
 	}
 	lock, err := os.Create(path + ".lock")
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer lock.Close()
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return "", err
+		return err
 	}
 	if _, err := os.Stat(path + ".done"); err == nil {
-		return path, nil
+		return nil
 	}
 	if err := build(path); err != nil {
-		return "", err
+		return err
 	}
-	return path, os.WriteFile(path+".done", nil, 0o644)
+	return os.WriteFile(path+".done", nil, 0o644)
 }
 
 // TSO returns the tso command, built as by Once, with or without the race detector. PREBUILT_TSO names one to take

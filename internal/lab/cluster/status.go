@@ -22,7 +22,13 @@ type Status struct {
 	Transfers []Transfer `json:"transfers"`
 	Offsets   []Offset   `json:"offsets"`
 
-	FailoverCount uint64 `json:"failover_count"`
+	FailoverCount uint64     `json:"failover_count"`
+	Failovers     []Failover `json:"failovers"` // The latest, newest first.
+}
+
+// Failover is a server's loss of its groups, in a Status.
+type Failover struct {
+	Server string `json:"server"`
 }
 
 // Member is a store member in a Status.

@@ -11,7 +11,7 @@ import (
 )
 
 // maxReady is the most sockets that one call of Ready returns.
-const maxReady = 256
+const maxReady = 1024
 
 // Loop tells one goroutine which of its sockets have datagrams. Each socket has an owner, of type T.
 type Loop[T any] struct {

@@ -1,7 +1,8 @@
 // Package knownbug marks the tests of bugs that are not fixed, which docs/known-issues.md lists.
 //
 // Such a test is written as it would be if the bug were fixed. The mark keeps it from failing CI for as long as it
-// shows that bug, and for no longer.
+// shows that bug, and for no longer. A scenario of the simulator is the exception. Any change to a core sends its seed
+// another way, so a pass does not show that the bug is fixed. Such a scenario is skipped, and the suite lists it.
 package knownbug
 
 import (
@@ -20,6 +21,12 @@ import (
 // childVariable is set in the process that runs a marked test's body.
 const childVariable = "KNOWN_BUG_CHILD"
 
+// Hidden is why a marked scenario that passed is skipped.
+const Hidden = "the known bug did not show under this seed"
+
+// seeded reports whether this test binary plays scenarios of the simulator.
+func seeded() bool { return flag.Lookup("sim.seed") != nil }
+
 // -knownbugs shows each open bug's failure in full; there is nothing to measure. It is off because the tests would then
 // fail. Turn it on to work on such a bug. journal/README.md lists their entries.
 var requested = flag.Bool("knownbugs", false, "run the tests of known bugs as ordinary tests, so that they fail")
@@ -31,7 +38,8 @@ var requested = flag.Bool("knownbugs", false, "run the tests of known bugs as or
 //	}
 //
 // A Go test cannot take back a failure. So Expect runs the test again in a child process, where it returns false, and
-// fails this one if the child passes or fails in another way. It calls t.Parallel, so the test must not do so earlier.
+// fails this one if the child fails in another way, or passes and has no seed. It calls t.Parallel, so the test must not do
+// so earlier.
 func Expect(t *testing.T, failure string) (done bool) {
 	t.Helper()
 	if *requested || os.Getenv(childVariable) != "" {
@@ -46,6 +54,9 @@ func Expect(t *testing.T, failure string) (done bool) {
 	}
 	if err == nil && strings.Contains(string(out), "--- SKIP: "+t.Name()+" ") {
 		t.Skipf("%s", out)
+	}
+	if err == nil && seeded() {
+		t.Skip(Hidden)
 	}
 	if problem := judge(string(out), err == nil, regexp.MustCompile(failure)); problem != nil {
 		t.Fatalf("%v:\n%s", problem, out)
@@ -89,8 +100,8 @@ func childArguments(t *testing.T) []string {
 	return arguments
 }
 
-// crash matches what a panic, a timeout or the race detector prints, and a test's report that a core or a process has crashed.
-var crash = regexp.MustCompile(`(?m)(\bpanic: |\bfatal error: |WARNING: DATA RACE| crashed:).*`)
+// Crash matches what a panic, a timeout or the race detector prints, and a test's report that a core or a process has crashed.
+var Crash = regexp.MustCompile(`(?m)(\bpanic: |\bfatal error: |WARNING: DATA RACE| crashed:).*`)
 
 // wrongAnswer matches how the judges report one.
 var wrongAnswer = regexp.MustCompile(`\b(duplicate timestamp|backward timestamp|false unknown|ghost tenant|lost advance|undone operation): .*`)
@@ -103,7 +114,7 @@ func judge(out string, passed bool, failure *regexp.Regexp) error {
 	switch {
 	case passed:
 		return errors.New("the test of a known bug passed; if the bug is fixed, take out the mark and its entry in docs/known-issues.md")
-	case unexpected(out), slices.ContainsFunc(crash.FindAllString(out, -1), unexpected), wrong != nil && !slices.ContainsFunc(wrong, failure.MatchString):
+	case unexpected(out), slices.ContainsFunc(Crash.FindAllString(out, -1), unexpected), wrong != nil && !slices.ContainsFunc(wrong, failure.MatchString):
 		return fmt.Errorf("the test of a known bug failed for another reason than %q", failure)
 	}
 	return nil

@@ -1,7 +1,11 @@
 package knownbug
 
 import (
+	"flag"
+	"os"
+	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -12,6 +16,26 @@ func TestMarkedTestThatFailsAsExpectedPasses(t *testing.T) {
 		}
 		t.Fatal("backward timestamp")
 	})
+}
+
+// passVariable makes TestOnlyASeedExcusesAMarkedTestThatPasses such a test: a "scenario", or any other.
+const passVariable = "KNOWN_BUG_PASSES"
+
+func TestOnlyASeedExcusesAMarkedTestThatPasses(t *testing.T) {
+	if kind := os.Getenv(passVariable); kind != "" {
+		if kind == "scenario" {
+			flag.Uint64("sim.seed", 1, "")
+		}
+		Expect(t, `not served`)
+		return
+	}
+	for kind, want := range map[string]string{"scenario": Hidden, "other": "the test of a known bug passed"} {
+		marked := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		marked.Env = append(os.Environ(), passVariable+"="+kind)
+		if out, err := marked.CombinedOutput(); (err == nil) != (kind == "scenario") || !strings.Contains(string(out), want) {
+			t.Errorf("%s: ended with %v, and should say %q:\n%s", kind, err, want, out)
+		}
+	}
 }
 
 func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {

@@ -2,13 +2,10 @@ package main
 
 // clientBugs let an outcome past the checks of the Go client's shell, or give the agent's caller a wrong one.
 var clientBugs = []bug{
-	plant("a reply's calls end without a revocation check", "../events.go",
-		"c.conn.BelievesNow(source) && c.keepTo(cluster)", "c.keepTo(cluster)").
+	plant("unchecked-reply", "a reply's calls end without a revocation check").
 		caughtBy("test/revocation", "TestThiefThatHidesTheStoreCannotAnswerAClientForOverTenSeconds"),
-	plant("a call that does not block skips the checks of its outcome", "../events.go",
-		"if final {", "if final || true {").
+	plant("unchecked-outcome", "a call that does not block skips the checks of its outcome").
 		caughtBy(".", "TestPendingCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone"),
-	plant("the agent gives a caller the values of another cluster", "node/agent/call.go",
-		"answer.Cluster != s.cluster:", "false:").
+	plant("foreign-values", "the agent gives a caller the values of another cluster").
 		caughtBy("internal/node/agent", "TestCallerThatNamesAnotherClusterGetsNoValue"),
 }

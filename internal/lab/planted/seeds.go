@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"runtime/debug"
@@ -54,14 +53,14 @@ func (c catch) kind() string {
 
 func (c catch) isOutage() bool { return c.kind() == "no service" || c.kind() == "no store" }
 
-// lastCatch returns how the bug was caught before, or the zero catch.
-func (b bug) lastCatch() catch {
-	match := regexp.MustCompile(`caught +` + regexp.QuoteMeta(b.name) + ` +seed (\d+) +([a-z ]+)`).FindStringSubmatch(lastCatches)
+// lastCatch returns the seed that caught the bug before, or zero.
+func (b bug) lastCatch() uint64 {
+	match := regexp.MustCompile(`caught +` + regexp.QuoteMeta(b.name) + ` +seed (\d+)`).FindStringSubmatch(lastCatches)
 	if match == nil {
-		return catch{}
+		return 0
 	}
 	seed, _ := strconv.ParseUint(match[1], 10, 64)
-	return catch{seed, match[2]}
+	return seed
 }
 
 // huntOne prints the first of the seeds on the command line that fails, or the zero catch.
@@ -84,7 +83,7 @@ func huntOne() error {
 // seeds returns the seeds to try, in order: the one that caught the bug last, and then its siblings in turn with the
 // seeds from 1 up.
 func (b bug) seeds() (seeds []string) {
-	last := b.lastCatch().Seed
+	last := b.lastCatch()
 	if last != 0 {
 		seeds = append(seeds, fmt.Sprint(last))
 	}
@@ -97,17 +96,10 @@ func (b bug) seeds() (seeds []string) {
 	return seeds
 }
 
-// searchSeeds rebuilds this program with a bug's overlay, and runs the result with -hunt until a seed catches the bug.
-func (b bug) searchSeeds(overlay string) (how string, err error) {
+// searchSeeds runs a build of this program with the bug and -hunt, until a seed catches the bug.
+func (b bug) searchSeeds(in build) (how string, err error) {
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
-	hunter := filepath.Join(filepath.Dir(overlay), "hunter")
-	_ = cores.Acquire(ctx, 1) // Nothing can have cancelled ctx yet.
-	_, err = runOnOneCore(ctx, "go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlay, "-o", hunter, self)
-	cores.Release(1)
-	if err != nil {
-		return "", fmt.Errorf("it does not build: %w", err)
-	}
 	var turns sync.WaitGroup
 	seeds, tried := b.seeds(), 0
 	for tried < len(seeds) && cores.Acquire(ctx, 1) == nil {
@@ -115,7 +107,7 @@ func (b bug) searchSeeds(overlay string) (how string, err error) {
 		tried += len(turn)
 		turns.Go(func() {
 			defer cores.Release(1)
-			if cause := b.takeTurn(ctx, hunter, turn); cause != nil {
+			if cause := b.takeTurn(ctx, in, turn); cause != nil {
 				stop(cause)
 			}
 		})
@@ -131,8 +123,8 @@ func (b bug) searchSeeds(overlay string) (how string, err error) {
 }
 
 // takeTurn runs some seeds with a bug. It returns a catch, another error, or nil if the search must go on.
-func (b bug) takeTurn(ctx context.Context, hunter string, seeds []string) error {
-	out, err := runOnOneCore(ctx, hunter, append([]string{"-hunt"}, seeds...)...)
+func (b bug) takeTurn(ctx context.Context, in build, seeds []string) error {
+	out, err := runOnOneCore(in.command(ctx, b.name, in.hunter(), append([]string{"-hunt"}, seeds...)...))
 	if err != nil {
 		return err
 	}
@@ -143,16 +135,15 @@ func (b bug) takeTurn(ctx context.Context, hunter string, seeds []string) error 
 	if clean := sim.Run(found.Seed, sim.Size{}, nil); clean.Err != nil {
 		return fmt.Errorf("seed %d fails with no bug planted: %v; try %s", found.Seed, clean.Err, clean.Replay())
 	}
-	if last := b.lastCatch(); last.Seed != 0 && !last.isOutage() && found.isOutage() {
+	if found.isOutage() && !b.outage {
 		return nil // The bug is known to do worse than that, and the judge must see it.
 	}
 	return found
 }
 
 // runOnOneCore runs a command, and returns its standard output.
-func runOnOneCore(ctx context.Context, name string, args ...string) ([]byte, error) {
-	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+func runOnOneCore(cmd *exec.Cmd) ([]byte, error) {
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
 	out, err := cmd.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		return nil, fmt.Errorf("%w\n%s", err, exit.Stderr)

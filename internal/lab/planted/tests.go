@@ -1,95 +1,105 @@
 package main
 
 import (
-	"bytes"
-	"encoding/json"
+	"context"
 	"fmt"
 	"os"
-	"os/exec"
-	"path"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
-	"time"
+
+	"github.com/ledgerline/tso/internal/lab/built"
 )
 
-// test is a test function, and its package's directory in the module.
-type test struct{ dir, name string }
+// scenarioSeeds is how many seeds a scenario gets to catch its bug. Any change to a core sends every seed another way,
+// and some scenarios need a coincidence. See journal/decisions/markers.md for how often each catches its bug.
+const scenarioSeeds = 32
 
-func (b bug) caughtBy(dir, name string) bug {
-	b.tests = append(b.tests, test{dir, name})
-	return b
+// trial is one way to run a test.
+type trial struct {
+	test
+	flags []string
 }
 
-// failTests checks that each test fails under an overlay. A test that does not build, hangs or is skipped has
-// caught nothing.
-func failTests(tests []test, overlay string) (how string, err error) {
-	// The overlay goes in GOFLAGS so that it also reaches the binaries that tests build. Failed tests keep their logs
-	// in TMPDIR, which is set to the overlay's directory so that both are removed together.
-	goFlags := fmt.Sprintf("GOFLAGS=%s -overlay=%s", os.Getenv("GOFLAGS"), overlay)
-	output, err := expect("fail", tests, goFlags, "TMPDIR="+filepath.Dir(overlay))
-	if err != nil {
-		return "", fmt.Errorf("NOT CAUGHT: %w", err)
+func (t trial) String() string { return strings.Join(append([]string{t.name}, t.flags...), " ") }
+
+// trials returns the test as CI runs it, and then, for a scenario, under other seeds.
+func (t test) trials() []trial {
+	trials := []trial{{test: t}}
+	for seed := 2; t.isScenario() && seed <= scenarioSeeds; seed++ {
+		trials = append(trials, trial{t, []string{fmt.Sprint("-sim.seed=", seed)}})
 	}
-	var names []string
-	for _, t := range tests {
-		names = append(names, t.name)
-	}
-	if *verbose {
-		return strings.Join(names, ", ") + "\n" + output, nil
-	}
-	return strings.Join(names, ", "), nil
+	return trials
 }
 
-// passWithoutBugs demands that every test that a bug names pass on the product as it is.
-func passWithoutBugs(bugs []bug) error {
-	var tests []test
-	for _, b := range bugs {
-		tests = append(tests, b.tests...)
-	}
-	if len(tests) == 0 {
-		return nil
-	}
-	if _, err := expect("pass", tests); err != nil {
-		return fmt.Errorf("with no bug planted: %w", err)
-	}
-	return nil
-}
-
-// expect runs tests, and returns what they printed. It fails unless each ends in the same way: "pass" or "fail".
-func expect(ending string, tests []test, env ...string) (output string, err error) {
-	var names, packages []string
-	for _, t := range tests {
-		names, packages = append(names, t.name), append(packages, path.Join(module, t.dir))
-	}
-	// The timeout only ends a hang. In CI a scenario may get a fraction of a core.
-	timeout := max(8*time.Minute, time.Duration(len(tests))*15*time.Second) // With no bug planted, all the tests share one run.
-	args := []string{
-		"test", "-json", "-count=1", "-vet=off", fmt.Sprint("-timeout=", timeout),
-		fmt.Sprint("-parallel=", coresPerTest), "-run=^(" + strings.Join(names, "|") + ")$",
-	}
-	cmd := exec.Command("go", slices.Concat(args, packages)...)
-	var events, printed bytes.Buffer
-	env = append(env, fmt.Sprint("GOMAXPROCS=", min(coresPerTest, runtime.GOMAXPROCS(0)))) // Several bugs share the machine, and idle threads cost CPU.
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), &events, &printed
-	if err := cmd.Run(); cmd.ProcessState == nil { // Otherwise the events say more than the exit status.
-		return "", err
-	}
-	type event struct{ Package, Test, Action, Output string }
-	seen := map[event]bool{}
-	for decoder := json.NewDecoder(&events); decoder.More(); {
-		var e event
-		if err := decoder.Decode(&e); err != nil {
+// failTests checks that each of the bug's tests catches it.
+func (b bug) failTests(in build) (how string, err error) {
+	var catches []string
+	var said string
+	for _, t := range b.tests {
+		catch, output, err := b.failTest(t, in)
+		if err != nil {
 			return "", err
 		}
-		seen[e] = true
-		printed.WriteString(e.Output)
-	}
-	for i, t := range tests {
-		if !seen[event{Package: packages[i], Test: t.name, Action: ending}] {
-			return "", fmt.Errorf("%s in %s did not %s\n%s", t.name, t.dir, ending, &printed)
+		catches = append(catches, catch.String())
+		if *verbose {
+			said += "\n" + output
 		}
 	}
-	return printed.String(), nil
+	return strings.Join(catches, ", ") + said, nil
+}
+
+// failTest returns a trial that fails with the bug and passes without it. So if the product came to have this very bug,
+// CI would fail, even where the scenario's first seed hides it. A test that hangs or is skipped has caught nothing.
+func (b bug) failTest(t test, in build) (catch trial, output string, err error) {
+	for _, attempt := range t.trials() {
+		output, err = in.run(attempt, b.name)
+		if err != nil {
+			return trial{}, "", err
+		}
+		if attempt.ended("FAIL", output) {
+			return attempt, output, in.control.passOnce(attempt)
+		}
+		if !attempt.ended("PASS", output) && !attempt.ended("SKIP", output) {
+			break // It hung, and would again.
+		}
+	}
+	return trial{}, "", fmt.Errorf("NOT CAUGHT: %s in %s did not fail\n%s", t.name, t.dir, output)
+}
+
+// passOnce demands that a trial pass with no bug, unless it has done so for another bug.
+func (b build) passOnce(t trial) error {
+	return built.OnceAt(b.testProgram(t.test)+"."+t.String(), func(string) error {
+		output, err := b.run(t, "")
+		if err == nil && !t.ended("PASS", output) {
+			return fmt.Errorf("with no bug planted, %s in %s did not pass\n%s", t, t.dir, output)
+		}
+		return err
+	})
+}
+
+// ended reports whether a test's output shows the given ending: "PASS", "FAIL" or "SKIP".
+func (t test) ended(ending, output string) bool {
+	return strings.Contains("\n"+output, "\n--- "+ending+": "+t.name+" (")
+}
+
+// run runs a trial with the named bug, or with none, and returns what it printed.
+func (b build) run(t trial, bug string) (output string, err error) {
+	logs, err := os.MkdirTemp("", "planted") // A test that fails leaves its logs behind.
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(logs)
+	// The timeout only ends a hang. In CI a scenario may get a fraction of a core.
+	cmd := b.command(context.Background(), bug, b.testProgram(t.test),
+		"-test.run=^"+t.name+"$", "-test.v=test2json", "-test.failfast", "-test.timeout=8m", fmt.Sprint("-test.parallel=", coresPerTest))
+	cmd.Args = append(cmd.Args, t.flags...)
+	cmd.Dir = filepath.Join(b.root, t.dir)
+	// Several bugs share the machine, and idle threads cost CPU.
+	cmd.Env = append(cmd.Env, "TMPDIR="+logs, fmt.Sprint("GOMAXPROCS=", min(coresPerTest, runtime.GOMAXPROCS(0))))
+	out, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil { // Otherwise the output says more than the exit status.
+		return "", err
+	}
+	return strings.ReplaceAll(string(out), "\x16", ""), nil // Package testing begins its own lines with that byte.
 }

@@ -7,9 +7,10 @@ import (
 	"github.com/ledgerline/tso/internal/lab/eventloop"
 )
 
-// socketsPerHost is enough to spread datagrams over a network card's queues, and to buffer a burst of replies. A
-// socket for each client would add a quarter to a call's cost, and the oracle tells clients apart by tags and tickets.
-const socketsPerHost = 16
+// A socket for each client would add a quarter to a call's cost, and the oracle tells clients apart by tags and tickets.
+// But a server takes a socket that keeps sending for a flood. So each sends about requestsPerTurn in a row, and there are
+// so many that its next turn does not come for milliseconds.
+const socketsPerHost, requestsPerTurn = 256, 6
 
 // host is the sockets that a thread's clients at one IP use by turns.
 type host struct {

@@ -1,7 +1,10 @@
 package raw
 
 // list is a queue of calls that any of them can leave at once. Unlike container/list, it allocates nothing.
-type list struct{ first, last *Call }
+type list struct {
+	first, last *Call
+	length      int
+}
 
 // link is a call's place in a list.
 type link struct {
@@ -18,7 +21,7 @@ func (l *list) take(call *Call) {
 	} else {
 		l.last.next = call
 	}
-	l.last = call
+	l.last, l.length = call, l.length+1
 }
 
 func (k *link) unlink() {
@@ -35,5 +38,6 @@ func (k *link) unlink() {
 	} else {
 		k.next.previous = k.previous
 	}
+	k.list.length--
 	*k = link{}
 }

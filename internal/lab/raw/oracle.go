@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/client/path"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/eventloop"
 )
@@ -23,6 +24,9 @@ type Config struct {
 	Credentials *trust.Credentials // Nil without TLS.
 	Zone        string
 	Source      netip.Addr // Optional. Where the client sends from.
+	// WholeCore sends every call through the library's core, at about twice the CPU. Shortcuts give a core no round trips, so a
+	// client that seldom calls would otherwise keep the timeouts that it learned while all the others were connecting.
+	WholeCore bool
 }
 
 // oracle is the oracle's protocol: a shell around the library's core. Unlike the library, it has no streams, and
@@ -31,11 +35,17 @@ type oracle struct {
 	Client
 	sealer      ticket.Sealer
 	sealerUntil time.Duration
-	tickets     *tickets // Nil without TLS.
-	membership  uint8    // As in the last reply that the core was given.
+	tickets     *tickets    // Nil without TLS.
+	membership  uint8       // As in the last reply that the core was given.
+	ousted      wire.Ousted // As in the last reply that had a list.
 
-	core   *client.Core
-	tickAt time.Duration // The earliest time for which it is in Thread.ticks.
+	network       path.Network // Of the lines.
+	lines         []*line      // By the peers' numbers.
+	datagramBytes int
+
+	wholeCore bool
+	core      *client.Core
+	tickAt    time.Duration // The earliest time for which it is in Thread.ticks.
 }
 
 // Dial returns a client of the oracle. Under TLS it waits for the client's first ticket.
@@ -48,14 +58,15 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	for _, address := range config.Store {
 		core.Store = append(core.Store, ids.Address(address))
 	}
-	o := &oracle{core: client.New(core), tickAt: eventloop.Never}
+	o := &oracle{core: client.New(core), wholeCore: config.WholeCore, tickAt: eventloop.Never, datagramBytes: wire.MaxDatagramBytes}
 	o.Client = newClient(o, source)
 	if config.Credentials != nil {
 		o.tickets, err = keepTickets(ctx, config, core.Store)
 		if err != nil {
 			return nil, err
 		}
-		o.core.SetDatagramBytes(wire.MaxDatagramBytes - o.tickets.Overhead())
+		o.datagramBytes -= o.tickets.Overhead()
+		o.core.SetDatagramBytes(o.datagramBytes)
 	}
 	return &o.Client, nil
 }
@@ -72,27 +83,49 @@ func (o *oracle) begin(now time.Duration, call *Call) {
 		o.beginInCore(now, call)
 		return
 	}
-	o.thread.name(call)
-	s.request.ID = wire.RequestID(call.id)
-	o.thread.ask(now, call, s.to, o.encode(now, false, s.bytes, s.request), s.timeout)
+	s.line.add(now, call)
 }
 
-// retry leaves the call to the core. The request that is on its way may still answer it.
 func (o *oracle) retry(now time.Duration, call *Call) {
+	call.line.noteLoss(now, call)
+	if call.parked {
+		o.leaveToCore(now, call)
+		return
+	}
+	call.Tenant.shortcut = shortcut{}
+	o.core.BeginTimedOut(clock.Instant(now), o.handOver(now, call), call.to.name, clock.Instant(call.asked))
+	o.flush(now)
+}
+
+// leaveToCore ends a call's shortcut. The request that is on its way may still answer the call.
+func (o *oracle) leaveToCore(now time.Duration, call *Call) {
 	call.Tenant.shortcut = shortcut{}
 	o.beginInCore(now, call)
 }
 
 func (o *oracle) beginInCore(now time.Duration, call *Call) {
+	o.core.Begin(clock.Instant(now), o.handOver(now, call))
+	o.flush(now)
+}
+
+// handOver returns a call as the core takes it. It first tells the core of the answers that shortcuts have brought.
+func (o *oracle) handOver(now time.Duration, call *Call) *client.Call {
+	for _, l := range o.lines {
+		if l != nil && l.served > 0 {
+			o.core.HearServed(clock.Instant(now), l.to.name, l.served, clock.Instant(l.lastServed))
+			l.served = 0
+		}
+	}
 	o.thread.inCores.take(call)
 	call.inCore = client.Call{Tenant: call.Tenant.id, Count: 1, Owner: call}
-	o.core.Begin(clock.Instant(now), &call.inCore)
-	o.flush(now)
+	return &call.inCore
 }
 
 func (o *oracle) cancel(call *Call) {
 	if call.list == &o.thread.inCores {
 		o.core.Cancel(&call.inCore)
+	} else if call.line != nil {
+		call.line.settle(call.Received, call)
 	}
 }
 
@@ -140,10 +173,13 @@ func (o *oracle) receive(now time.Duration, packet []byte) {
 	}
 	for i := range t.replies {
 		reply := &t.replies[i]
-		if call := t.asked[uint64(reply.ID)]; call != nil {
-			call.protocol.(*oracle).receiveByShortcut(now, call, reply)
+		if call := t.asked[uint64(reply.ID)]; call != nil && call.line != nil {
+			owner, from := call.line.owner, call.line.to
+			owner.receiveByShortcut(now, call, reply)
+			owner.followOusted(now, reply.Ousted, from)
 		} else if owner := t.byRequest.find(reply.ID); owner != nil {
 			owner.receiveInCore(now, reply)
+			owner.followOusted(now, reply.Ousted, nil)
 		}
 	}
 }
@@ -208,7 +244,7 @@ func (o *oracle) send(now time.Duration, send *client.Send) {
 	if send.Datagram {
 		to := o.thread.findOrAddPeer(string(send.To))
 		o.thread.byRequest.add(now, send.Requests, o)
-		o.proposeShortcut(to, send)
-		o.thread.post(datagram{from: o.host, to: to, data: o.encode(now, send.ToStore, send.Bytes, send.Requests...)})
+		o.proposeShortcut(now, to, send)
+		o.thread.post(datagram{from: o.host, to: to, data: o.encode(now, send.ToStore, send.Bytes, send.Requests...), requests: len(send.Requests)})
 	}
 }

@@ -18,18 +18,21 @@ const forwarderLife = time.Second
 // So the rules for finding a server are all the library's.
 type shortcut struct {
 	until   time.Duration // Zero until the request has been answered.
-	to      *peer
+	began   time.Duration // When the request was sent.
+	line    *line
 	timeout time.Duration
 	bytes   int
 	request wire.Request
 }
 
-func (s *shortcut) usable(now time.Duration) bool { return now < s.until && !s.to.silent }
+func (s *shortcut) usable(now time.Duration) bool {
+	return now < s.until && !s.line.to.silent && s.began >= s.line.abandoned
+}
 
 // proposeShortcut remembers a request that the core sends to a tenant's first choice.
-func (o *oracle) proposeShortcut(to *peer, send *client.Send) {
+func (o *oracle) proposeShortcut(now time.Duration, to *peer, send *client.Send) {
 	for _, request := range send.Requests {
-		if send.ToStore || request.Mode != wire.Direct && request.Mode != wire.Forward {
+		if o.wholeCore || send.ToStore || request.Mode != wire.Direct && request.Mode != wire.Forward {
 			continue
 		}
 		// The core seldom asks a forwarder for an acknowledgement.
@@ -38,7 +41,7 @@ func (o *oracle) proposeShortcut(to *peer, send *client.Send) {
 		if len(send.Requests) == 1 {
 			size = send.Bytes
 		}
-		o.Tenant(request.Tenant).shortcut = shortcut{to: to, bytes: size, request: request}
+		o.Tenant(request.Tenant).shortcut = shortcut{began: now, line: o.findOrAddLine(to), bytes: size, request: request}
 	}
 }
 
@@ -50,13 +53,16 @@ func (o *oracle) confirmShortcut(now time.Duration, from ids.Address, reply *wir
 	s := &o.core.Done[0].Owner.(*Call).Tenant.shortcut
 	route := &reply.Route
 	switch {
-	case s.to == nil || s.to != o.thread.peers[string(from)]:
+	case s.line == nil || s.line.to != o.thread.peers[string(from)]:
 		return
 	case len(route.Members) == 0:
 	case route.Members[0] == from:
 		s.request.Group, s.request.Seen = route.Group, route.Seen
 	default:
 		return
+	}
+	if s.line.abandoned > s.line.sent { // The server is back, so the same list would be news again.
+		o.ousted = ""
 	}
 	s.until, s.timeout = eventloop.Never, o.core.Timeout(from)
 	if s.request.Mode == wire.Forward { // The reply takes two hops.
@@ -71,6 +77,7 @@ func hasNews(reply *wire.Reply) bool {
 
 // receiveByShortcut handles the reply to a shortcut's request.
 func (o *oracle) receiveByShortcut(now time.Duration, call *Call, reply *wire.Reply) {
+	call.line.noteReply(now, call, reply)
 	routed := len(reply.Route.Members) > 0
 	if routed {
 		o.core.Learn(clock.Instant(now), &client.Call{Tenant: call.Tenant.id}, reply.Route)
@@ -83,6 +90,6 @@ func (o *oracle) receiveByShortcut(now time.Duration, call *Call, reply *wire.Re
 	case reply.Verdict == wire.Issued && !reply.MilestoneLeftOut:
 		o.thread.answer(now, call, uint64(reply.First))
 	case reply.Verdict != wire.Parked && call.list != &o.thread.inCores:
-		o.retry(now, call)
+		o.leaveToCore(now, call)
 	}
 }

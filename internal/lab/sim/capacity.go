@@ -75,6 +75,12 @@ func (m *Machine) receiveThroughQueue(from *Machine, message *msg.Message, entri
 	case t.skips(message), from == t.Bypass && message != nil && message.Grant != nil:
 		m.receive(message, event)
 	case t.idleAt-w.now <= t.Queue:
-		w.After(t.enqueue(w.now, message, entries), func() { m.receive(message, event) })
+		sojourn := t.enqueue(w.now, message, entries)
+		w.After(sojourn, func() {
+			if p, isServer := m.Process.(*TimestampServer); isServer && t.LeasesApart {
+				p.NoteSojourn(sojourn)
+			}
+			m.receive(message, event)
+		})
 	}
 }

@@ -46,6 +46,7 @@
 //     during the call.
 //  7. Some runs restore members from snapshots of their memory (snapshots.go). No other member has then
 //     forgotten anything, until a new process has been proven on the restored machine. The members may change meanwhile.
+//     With Size.Restores, every run does so throughout (restores.go).
 //
 // # When service is owed
 //

@@ -33,6 +33,7 @@ type drive struct {
 	slow time.Duration // Added to each sync.
 	hung bool          // Saves never finish. This also models a full disk, whose saves are retried for ever.
 	size int           // If not zero, a save never finishes if the drive would have to hold more bytes than this.
+	hang hang          // What the judge makes of a drive that is hung.
 
 	Formed bool // The drive has held the cluster's ID. Until then it counts as empty.
 	// Forgot is true from when the drive loses something that was synced until its member is proven again.
@@ -151,6 +152,8 @@ func (d *drive) interrupt() {
 	d.Last = LastOf(image)
 }
 
+func (d *drive) works() bool { return !d.hung && d.slow <= TolerableSync }
+
 // HangDisk keeps a store member's saves from ending.
 func (m *Machine) HangDisk() {
 	m.World.Tracef("hang the disk of %v", m)
@@ -181,7 +184,7 @@ func (m *Machine) RepairDisk() {
 	if !m.up() {
 		m.mended = m.World.now
 	}
-	d.hung, d.slow, d.size = false, 0, 0
+	d.hung, d.slow, d.size, d.hang = false, 0, 0, hang{}
 	if d.Saving != nil && d.Saving.waiting {
 		d.Finish()
 	}

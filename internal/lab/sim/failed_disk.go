@@ -10,23 +10,47 @@ import (
 	"github.com/ledgerline/tso/internal/core/store"
 )
 
-// With Size.FailedDisk, one disk has saved nothing for seconds when the faults begin, so that its member votes from memory. Random
-// faults seldom hang a disk for so long. The run allows one more disk to be old, and then tolerates the loss of no entry.
+// With Size.FailedDisk, one disk has saved nothing for seconds when the faults begin. Random faults seldom hang a disk for so long.
+// The run allows one more disk to be old, and then tolerates the loss of no entry.
 
 var failedDiskPlot = plot{"one disk has failed", withOneLoss, (*SeededRun).failDisk, (*SeededRun).relyOnFailedDisk}
 
+// diskThenMinorityPlot is for ordinary runs. It is over before their faults begin, since one at any member that is left would start
+// the 10 s afresh.
+var diskThenMinorityPlot = plot{"one disk fails, and then a minority", func(*mix) {}, (*SeededRun).failOverBesideFailedDisk, func(*SeededRun) {}}
+
+func (r *SeededRun) failOverBesideFailedDisk() {
+	r.failDisk()
+	away := Shuffled(r.Rand, Where(r.Members, func(m *Machine) bool { return m.Drive.works() }))[r.Majority()-1:]
+	heal := r.Cut(away, r.Others(away...))
+	r.Await(RecoveryLimit+2*observeInterval, r.demandFailover().over)
+	heal()
+	r.heal(r.Machines)
+	r.Run(recordLimit)
+}
+
+// demandFailover switches off some tenant's primary, and asks for that tenant.
+func (r *SeededRun) demandFailover() *timedCall {
+	tenant := r.DrawTenant()
+	if primary := r.Primary(tenant); primary != nil {
+		primary.PowerOff()
+	}
+	return r.insist(r.NewClient(), tenant)
+}
+
+// failDisk hangs a disk, and waits until its member counts as up again.
 func (r *SeededRun) failDisk() {
 	m := Pick(r.Rand, r.Members...)
 	m.HangDisk()
-	if !r.Await(RecoveryLimit, m.votesFromMemory) {
-		r.Failf("no store: the disk of %v has saved nothing for %v, and the member still waits for it", m, RecoveryLimit)
+	if !r.Await(RecoveryLimit+2*observeInterval, m.up) {
+		r.Failf("no store: the disk of %v has saved nothing for %v, and the other members do not work", m, RecoveryLimit)
 	}
 }
 
 // relyOnFailedDisk takes a minority away, so that every commit needs the diskless member. It then either demands a failover, or
 // restarts the store from the disks that are the least likely to hold those commits.
 func (r *SeededRun) relyOnFailedDisk() {
-	diskless := Where(r.Members, (*Machine).votesFromMemory)
+	diskless := Where(r.Members, func(m *Machine) bool { return m.up() && !m.Drive.works() })
 	if len(diskless) != 1 || len(r.Members) == r.Majority() {
 		return
 	}
@@ -38,11 +62,7 @@ func (r *SeededRun) relyOnFailedDisk() {
 	}
 	if r.Chance(0.5) {
 		r.extendForLongFault(RecoveryLimit + time.Second)
-		tenant := r.DrawTenant()
-		if primary := r.Primary(tenant); primary != nil {
-			primary.PowerOff()
-		}
-		r.insist(r.NewClient(), tenant)
+		r.demandFailover()
 		return
 	}
 	r.extendForLongFault(RecoveryLimit)
@@ -81,11 +101,17 @@ func (w *World) disksSuffice(machines []*Machine) bool {
 		case m.votesFromMemory() && slices.ContainsFunc(savers, absent):
 			return false
 		case w.Catalog().Diskless.Member != m.Address || m.Drive.Forgot && !m.Drive.old:
-		case !m.countsAsProven() && len(Where(savers, hasDisk)) < 2 && slices.ContainsFunc(w.membershipsInForce(machines), tooFew):
+		case m.hasLostItsMemory() && len(Where(savers, hasDisk)) < 2 && slices.ContainsFunc(w.membershipsInForce(machines), tooFew):
 			return false
 		}
 	}
 	return true
+}
+
+// hasLostItsMemory reports whether a member's process has stopped since it was proven, or has found that it was restored from a
+// snapshot. Either way, what it held only in memory is gone.
+func (m *Machine) hasLostItsMemory() bool {
+	return !m.countsAsProven() || m.Member().restored && !m.Member().vouched
 }
 
 // recordLimit is how soon the record must follow the loss of the diskless member, or of a minority.

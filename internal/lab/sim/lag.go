@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store/walltime"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
@@ -60,7 +61,8 @@ func (r *SeededRun) judgeLag(call history.Call) {
 // mayLag returns how far behind true time a server's answer to a call may be.
 func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
 	since := call.Sent - saveGap // A lag outlasts its cause until the server's next raise is saved: known issue J58.
-	if server.TimeBias < 0 || !r.couldSave(server, since) {
+	savers := r.couldSave(server, since)
+	if server.TimeBias < 0 || len(savers) == 0 {
 		return never
 	}
 	allowed := NearRealTime
@@ -70,18 +72,70 @@ func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
 	if isNew { // What its clock has lost in a freeze since is not the failover's.
 		allowed = min(allowed, MaxStep+server.frozenFor-g.frozenFor)
 	}
-	return allowed + r.Judge.wallsBehind(since) + r.addedDelay(server, since)
+	return allowed + max(r.Judge.wallsBehind(since), r.votedBehind(savers, since)) + r.addedDelay(server, since)
 }
 
-// couldSave reports whether one majority of the store has been able to save for a server, ever since a time. A majority that
+// votedBehind returns how far behind the clocks put the store, if only some majorities have been at work since a time. It takes
+// half of each such majority, and a vote of the servers.
+func (r *SeededRun) votedBehind(majorities []*party, since time.Duration) time.Duration {
+	behind := never
+	for _, q := range majorities {
+		var votes []time.Duration
+		electorate := 0
+		for _, server := range r.Servers {
+			if r.couldVote(server, q.members, since-walltime.Timeout) { // A member keeps a vote for so long.
+				votes, electorate = append(votes, server.WallError), electorate+1
+			} else if server.Running() || r.Catalog().Servers[server.Address] != nil {
+				electorate++
+			}
+		}
+		walls := slices.Sorted(slices.Values(wallErrors(q.members)))
+		behind = min(behind, -walls[(len(walls)-1)/2], mostBehind(votes, electorate))
+	}
+	return behind
+}
+
+// mostBehind returns how far behind most of an electorate are, and at least two, given the errors of the clocks of those that vote.
+func mostBehind(votes []time.Duration, electorate int) time.Duration {
+	needed := max(2, electorate/2+1)
+	if len(votes) < needed {
+		return 0
+	}
+	slices.Sort(votes)
+	return -votes[needed-1]
+}
+
+// couldVote reports whether a server could have told one of some members, since a time, of a wall clock that is behind.
+func (r *SeededRun) couldVote(server *Machine, members []*Machine, since time.Duration) bool {
+	return slices.ContainsFunc(members, func(member *Machine) bool {
+		at, ever := r.Judge.slowVotes[[2]*Machine{server, member}]
+		return ever && at >= since
+	})
+}
+
+// observeSlowVotes records which members can hear each running server whose wall clock is behind.
+func (r *SeededRun) observeSlowVotes() {
+	for _, server := range r.Servers {
+		if server.WallError >= 0 || !server.Running() {
+			continue
+		}
+		for _, member := range r.Stores {
+			if pair := [2]*Machine{server, member}; member.Running() && r.linksWorkSince(pair[:]) != never {
+				r.Judge.slowVotes[pair] = r.now
+			}
+		}
+	}
+}
+
+// couldSave returns the majorities of the store that have been able to save for a server, ever since a time. A majority that
 // has come together may need an election or a restart first, which is as long as it saves nothing, up to RecoveryLimit.
-func (r *SeededRun) couldSave(server *Machine, since time.Duration) bool {
+func (r *SeededRun) couldSave(server *Machine, since time.Duration) []*party {
 	if r.Judge.resumedSaving > since || r.now-r.Judge.saved > saveGap {
 		since -= RecoveryLimit
 	}
-	return slices.ContainsFunc(r.quorums, func(q *party) bool {
-		return len(q.members) >= r.Majority() &&
-			max(q.doubted, r.linkedSince(q.members), r.linksWorkSince(append(slices.Clone(q.members), server))) <= since
+	return slices.DeleteFunc(slices.Clone(r.quorums), func(q *party) bool {
+		return len(q.members) < r.Majority() ||
+			max(q.doubted, r.linkedSince(q.members), r.linksWorkSince(append(slices.Clone(q.members), server))) > since
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 // memoryFile is where a server remembers its cluster across a restart.
 type memoryFile struct {
 	saved   server.Memory
+	others  []server.Memory // See AddFile.
 	written time.Duration
 	hung    bool
 }
@@ -30,8 +31,16 @@ func (m *Machine) saveMemory(s *server.Server) {
 	s.NoteSave(s.Memory().Mark, true)
 }
 
+// SavedMark returns the mark in a server's file.
+func (m *Machine) SavedMark() catalog.Mark { return m.file.saved.Mark }
+
 // HangFile makes a server's saves hang for good.
 func (m *Machine) HangFile() { m.file.hung = true }
+
+// AddFile gives a server that has stopped the file of another cluster, as if it had since served that one.
+func (m *Machine) AddFile(memory server.Memory) {
+	m.file.others = slices.Insert(m.file.others, 0, memory)
+}
 
 // LoseFile makes a server that has stopped forget its cluster.
 func (m *Machine) LoseFile() { m.file = memoryFile{} }

@@ -8,7 +8,8 @@ import (
 )
 
 // SnapshotMemory records all that can be reached from a core, and returns a function that writes it back in place.
-// It leaves out what belongs to the simulator or the kernel, such as the generator.
+// It leaves out what belongs to the simulator or the kernel, such as the generator. Nor can it see what a function has
+// captured. So whatever a core goes on to change must be in reach of its fields, or a restored core would find it changed.
 func SnapshotMemory(core any) (restore func()) {
 	type object struct {
 		at     unsafe.Pointer

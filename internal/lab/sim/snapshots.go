@@ -25,12 +25,9 @@ type Snapshot struct {
 	taken         time.Duration
 }
 
-// CanSnapshot reports whether a machine runs a store member whose memory snapshotMemory can record. It cannot while the
-// member saves another's log, since the new catalog is then held only by a closure. Nor does it record the events that wait
-// for a paused process, one of which may be the end of a save.
-func (m *Machine) CanSnapshot() bool {
-	return m.Member() != nil && len(m.Backlog) == 0 && !m.Member().Installing()
-}
+// CanSnapshot reports whether a machine runs a store member whose memory SnapshotMemory can record. That leaves out the
+// events that wait for a paused process, one of which may be the end of a save.
+func (m *Machine) CanSnapshot() bool { return m.Member() != nil && len(m.Backlog) == 0 }
 
 // Snapshot takes a snapshot of a store member, once canSnapshot allows it. A save may be under way.
 func (m *Machine) Snapshot() *Snapshot {

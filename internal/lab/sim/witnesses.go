@@ -190,8 +190,11 @@ func (w *World) judgeElection(winner *Machine) {
 	term, log, c := winner.Memory.Candidacy.Term, winner.Memory.Candidacy.log, winner.Drive.Catalog()
 	begins := ids.EraOf(log.Term) < ids.EraOf(term) // This is the election of a restart, or of forming.
 	other := l.cluster != 0 && c.Cluster != l.cluster || l.lacksSettledChange(&c.View, ids.Position{Term: term})
-	if base, won := l.bases[term]; won && base != log && winner.Member().restored {
-		w.Failf("two leaders: %v has won term %d with a log that ends at %v, and before with one that ends at %v", winner, term, log, base)
+	if base, won := l.bases[term]; won && winner.Member().restored {
+		if base != log {
+			w.Failf("two leaders: %v has won term %d with a log that ends at %v, and before with one that ends at %v", winner, term, log, base)
+		}
+		return // A copy has counted the votes of an election that has been judged.
 	}
 	if !other || c.Cluster == l.cluster {
 		l.NoteElection(term, log, other)

@@ -41,6 +41,7 @@ func (s *suite) furtherChecks() []queue.Job {
 		s.shell("deploy alerts", 1, "promtool check config deploy/monitoring/prometheus.yml && promtool test rules deploy/monitoring/alerts_test.yml"),
 		// The tool has Kubernetes's schemas built in, and needs no cluster.
 		s.shell("deploy manifests", 2, "KUBECONFIG=/dev/null go tool -modfile=tools/kubectl-validate/go.mod kubectl-validate --version 1.30 deploy/kubernetes/s*.yaml"),
+		s.shell("quick tests", 2, "./test.sh"),
 		s.shell("lint the outside check's builds", 2, "test/outside/run -list"),
 		fillers(s.shell("seeds full size", 1, "go run ./cmd/tso-lab sim --seed 3 --servers 60 --groups 2000 --tenants 40000 --clients 200")),
 		s.shell("seeds 1 to 2000", queue.AllCores, "go run ./cmd/tso-lab sim --seed 1 --count 2000"),
@@ -60,11 +61,11 @@ func (s *suite) models() []queue.Job {
 	})
 }
 
-// plantedBugs leads to a job for each bug that names the tests which must catch it, and one for all the rest. They share a
-// build cache, which is removed with the suite's other builds.
+// plantedBugs leads to a job for each bug that names the tests which must catch it, and one for all the rest. They share
+// their programs, which are removed with the suite's other builds.
 func (s *suite) plantedBugs() []queue.Job {
 	planted, cache := filepath.Join(s.builds, "planted"), filepath.Join(s.builds, "planted-cache")
-	const fillAndList = `export GOCACHE="$1" && go build ./... && go build -o "$0" ./internal/lab/planted && "$0" -list`
+	const fillAndList = `go build -o "$0" ./internal/lab/planted && "$0" -cache "$1" -list`
 	list := queue.Job{Args: []string{"sh", "-c", fillAndList, planted, cache}, Dir: s.root, Cores: coresToCompile}
 	return s.prepare("the list of planted bugs", list, func(bugs string) []queue.Job {
 		// Nobody knows which bug will take thousands of seeds, so these searches share the machine among themselves.

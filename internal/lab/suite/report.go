@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/queue"
 )
 
@@ -27,6 +28,7 @@ type entry struct {
 	queue.Result
 	passed          int
 	skipped, failed []string
+	hidBug          bool   // A scenario that is marked as a known bug passed.
 	repeat          string // A line for the shell that runs the job again.
 }
 
@@ -83,11 +85,15 @@ func (r *report) add(e entry) {
 // summarize repeats what matters, since some systems keep only the end of a log. A run of nothing has not passed.
 func (r *report) summarize() (ok bool) {
 	var passed int
-	var skipped, failed []string
+	var skipped, failed, hidden []string
 	for _, e := range r.entries {
 		passed, skipped, failed = passed+e.passed, append(skipped, e.skipped...), append(failed, e.failed...)
+		if e.hidBug {
+			hidden = append(hidden, e.name)
+		}
 	}
 	r.list("skipped", skipped)
+	r.list("known bugs that did not show; if one is fixed, take out its mark and its entry in docs/known-issues.md", hidden)
 	r.printCosts()
 	for _, e := range r.entries {
 		if len(e.failed) > 0 {
@@ -136,13 +142,17 @@ func (r *report) printCost(title string, entries []entry) {
 // routine matches the lines of a test's output that tell of no failure, and the logs of its processes.
 var routine = regexp.MustCompile(`^\s*(=== |--- (PASS|SKIP)|time=|caught |$)|: the log of .* ends:`)
 
-// excerpt returns the first and the last lines that say something.
+// excerpt returns the first and the last lines that say something. If a crash begins between them, it returns the crash's
+// first lines instead of the last.
 func excerpt(output string) string {
 	var lines []string
 	for line := range strings.SplitSeq(output, "\n") {
 		if !routine.MatchString(line) {
 			lines = append(lines, fmt.Sprintf("%.*s\n", excerptWidth, line))
 		}
+	}
+	if crash := slices.IndexFunc(lines, knownbug.Crash.MatchString); crash >= excerptLines/2 {
+		lines = lines[:min(crash+excerptLines/2, len(lines))]
 	}
 	if len(lines) > excerptLines {
 		lines = slices.Replace(lines, excerptLines/2, len(lines)-excerptLines/2, "...\n")

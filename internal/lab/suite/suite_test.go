@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/queue"
 )
 
@@ -106,6 +107,23 @@ func TestBinaryThatFailsAfterItsTestsHavePassedFails(t *testing.T) {
 	e := tested("packages a", []string{"TestA"}, queue.Result{Output: frame + "--- PASS: TestA (0.00s)\nWARNING: DATA RACE\n", Err: errors.New("exit status 66")})
 	if len(e.failed) != 1 {
 		t.Errorf("the failures are %q; want the package", e.failed)
+	}
+}
+
+func TestExcerptOfALongFailureShowsHowAProcessCrashed(t *testing.T) {
+	got := excerpt(strings.Repeat("progress\n", 50) + "    panic: the cause\n" + strings.Repeat("a frame\n", 50))
+	if !strings.Contains(got, "panic: the cause\na frame\n") || strings.Count(got, "\n") > excerptLines+1 {
+		t.Errorf("the excerpt is:\n%s", got)
+	}
+}
+
+func TestKnownBugThatDidNotShowIsListedAndFailsNothing(t *testing.T) {
+	var out bytes.Buffer
+	r := newReport(&out, false, 1)
+	r.add(checked("lint .", queue.Result{}))
+	r.add(tested("scenarios a TestA", []string{"TestA"}, queue.Result{Output: knownbug.Hidden + "\n" + frame + "--- SKIP: TestA (0.00s)\n"}))
+	if !r.summarize() || !strings.Contains(out.String(), "docs/known-issues.md\nscenarios a TestA\n") {
+		t.Errorf("the run should pass, and list the scenario:\n%s", &out)
 	}
 }
 

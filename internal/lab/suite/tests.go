@@ -21,6 +21,9 @@ const testTimeout = "10m"
 // frame begins the lines that package testing itself prints under -test.v=test2json.
 const frame = "\x16"
 
+// hiddenBug is knownbug.Hidden. That package is for tests, and would add its flag to the suite's.
+const hiddenBug = "the known bug did not show under this seed"
+
 var (
 	listedTest = regexp.MustCompile(`(?m)^(Test|Example|Fuzz)\S*$`)
 	testEnding = regexp.MustCompile(frame + `--- (PASS|FAIL|SKIP): (\S+) `)
@@ -47,7 +50,7 @@ func (s *suite) listTests(b testBinary) []queue.Job {
 	return s.prepare("the list of tests in "+b.label(), list, func(output string) (jobs []queue.Job) {
 		tests := listedTest.FindAllString(output, -1)
 		switch {
-		case inSimulator(b.dir):
+		case inSimulator(b.dir) && b.dir != simulator: // The simulator's own package has no scenarios.
 			return fillers(s.scenarios(b, tests))
 		case b.realProcesses:
 			return s.runEach("processes", b, tests, clusterShare)
@@ -125,7 +128,7 @@ func tested(name string, tests []string, r queue.Result) entry {
 		endings[match[2]] = match[1]
 	}
 	r.Output = strings.ReplaceAll(r.Output, frame, "")
-	e := entry{name: name, Result: r}
+	e := entry{name: name, Result: r, hidBug: strings.Contains(r.Output, hiddenBug)}
 	for _, test := range tests {
 		switch endings[test] {
 		case "PASS":

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/net/highwater"
@@ -22,6 +23,8 @@ type Call struct {
 	Cluster ids.ClusterID
 	// Mark is the tenant's when the call entered the core.
 	Mark highwater.Mark
+	// Asked is a moment before the call entered the core, and so before its request was built.
+	Asked clock.Instant
 
 	next *Call // In a Queue.
 }

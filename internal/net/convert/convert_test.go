@@ -42,7 +42,8 @@ func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
 		req := filled[wire.Request]()
 		req.Acknowledge = acknowledge
 		got := RequestFromProto(RequestToProto(req))
-		req.Combined = 0 // Only a server may say that a request stands for several.
+		req.Combined, req.Origin = 0, 0 // Only a server may say that a request stands for others.
+		req.Watch = false               // Every request on a stream is answered.
 		return got == req
 	}
 	if err := quick.Check(keepsRequest, nil); err != nil {
@@ -50,7 +51,8 @@ func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
 	}
 	full := filled[wire.Reply]()
 	full.RoomNeeded, full.MilestoneLeftOut = 0, false // Only a datagram can lack room.
-	for _, reply := range []wire.Reply{full, {Verdict: wire.Issued, Forwarded: true}, {Verdict: wire.Parked, WasParked: true}} {
+	full.Ousted = ""                                  // Only a datagram carries it.
+	for _, reply := range []wire.Reply{full, {Verdict: wire.Issued, Forwarded: true}, {Verdict: wire.Parked, WasParked: true}, {Verdict: wire.Refused, Answered: true}} {
 		if got := ReplyFromProto(ReplyToProto(reply)); !reflect.DeepEqual(got, reply) {
 			t.Errorf("%+v came back as %+v", reply, got)
 		}

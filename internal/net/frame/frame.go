@@ -96,15 +96,22 @@ type Kind uint8
 const (
 	Reserve Kind = iota + 1
 	Bounds
+	NextAbove
+	Recent
+	Validate
 )
 
-// Call asks for values, or for bounds.
+// HasArgument reports whether calls of this kind have an argument, and their timeout in place of a count.
+func (k Kind) HasArgument() bool { return k >= NextAbove && k <= Validate }
+
+// Call is a caller's frame after its hello.
 type Call struct {
 	Kind          Kind
 	Count         uint32
 	ID            uint64
 	Tenant        ids.TenantID
 	TimeoutMillis uint32
+	Argument      uint64 // A timestamp, or in Recent an age in milliseconds.
 }
 
 // Append appends the frame to b.
@@ -114,16 +121,23 @@ func (c Call) Append(b []byte) []byte {
 	order.PutUint64(f[8:], c.ID)
 	order.PutUint64(f[16:], uint64(c.Tenant))
 	order.PutUint32(f[24:], c.TimeoutMillis)
+	if c.Kind.HasArgument() {
+		order.PutUint32(f[4:], c.TimeoutMillis)
+		order.PutUint64(f[24:], c.Argument)
+	}
 	return append(b, f[:]...)
 }
 
 // ParseCall also returns OK, or the status with which the call must be refused.
 func ParseCall(f *Frame) (Call, Status) {
-	c := Call{Kind(f[0]), order.Uint32(f[4:]), order.Uint64(f[8:]), ids.TenantID(order.Uint64(f[16:])), order.Uint32(f[24:])}
+	c := Call{Kind(f[0]), order.Uint32(f[4:]), order.Uint64(f[8:]), ids.TenantID(order.Uint64(f[16:])), order.Uint32(f[24:]), 0}
+	if c.Kind.HasArgument() {
+		c.Count, c.TimeoutMillis, c.Argument = 0, c.Count, order.Uint64(f[24:])
+	}
 	switch {
-	case c.Kind != Reserve && c.Kind != Bounds:
+	case c.Kind < Reserve || c.Kind > Validate:
 		return c, Unsupported
-	case f[1]|f[2]|f[3] != 0 || order.Uint32(f[28:]) != 0:
+	case f[1]|f[2]|f[3] != 0 || order.Uint32(f[28:]) != 0 && !c.Kind.HasArgument():
 		return c, Invalid
 	case c.Kind == Reserve && (c.Count < 1 || c.Count > stamp.MaxCount), c.Kind == Bounds && (c.Count != 0 || c.Tenant != wire.AllTenants):
 		return c, Invalid
@@ -154,11 +168,13 @@ const (
 	WrongCluster
 	Invalid
 	Unsupported
+	Ahead
 )
 
 var statusNames = [...]string{
 	OK: "ok", TimedOut: "timed_out", Throttled: "throttled", Unavailable: "unavailable", UnknownTenant: "unknown_tenant",
 	Forbidden: "forbidden", Rejected: "rejected", WrongCluster: "wrong_cluster", Invalid: "invalid", Unsupported: "unsupported",
+	Ahead: "ahead",
 }
 
 func (s Status) String() string {

@@ -41,6 +41,9 @@ func describe(name string, f *Frame) (string, []byte) {
 		return fmt.Sprint("notice cluster=", uint64(h.Cluster)), Notice{h.Cluster}.Append(nil)
 	case "call":
 		c, _ := ParseCall(f)
+		if c.Kind.HasArgument() {
+			return fmt.Sprintf("call kind=%d timeout=%d id=%d tenant=%d argument=%d", c.Kind, c.TimeoutMillis, c.ID, uint64(c.Tenant), c.Argument), c.Append(nil)
+		}
 		return fmt.Sprintf("call kind=%d count=%d id=%d tenant=%d timeout=%d", c.Kind, c.Count, c.ID, uint64(c.Tenant), c.TimeoutMillis), c.Append(nil)
 	}
 	a := ParseAnswer(f)
@@ -102,7 +105,7 @@ func FuzzParseCall(f *testing.F) {
 		if !bytes.Equal(call.Append(nil), in[:]) {
 			t.Errorf("%x is accepted as %+v, which loses some of its bytes", in, call)
 		}
-		if (call.Count == 0) != (call.Kind == Bounds) || call.Count > stamp.MaxCount || call.Timeout() <= 0 || call.Timeout() > MaxTimeout {
+		if (call.Count != 0) != (call.Kind == Reserve) || call.Count > stamp.MaxCount || call.Timeout() <= 0 || call.Timeout() > MaxTimeout {
 			t.Errorf("%+v is accepted, with a timeout of %v", call, call.Timeout())
 		}
 	})

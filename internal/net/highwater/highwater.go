@@ -4,6 +4,7 @@ package highwater
 import (
 	"sync"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
@@ -14,6 +15,8 @@ const generationSize = 1 << 18
 // Mark is a timestamp that has been returned.
 type Mark struct {
 	Value stamp.Timestamp
+	// Asked is a moment before Value was asked for. So Value is above all that the tenant had received by then.
+	Asked clock.Instant
 	// Revocations is how many the client had heard of by then. After a further one, Value may be a thief's.
 	Revocations uint64
 }

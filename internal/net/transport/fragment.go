@@ -29,7 +29,7 @@ func (e *Endpoint) postFragments(to string, payload []byte) {
 	defer batch.Finish()
 	all := slices.Collect(slices.Chunk(payload, fragmentBytes))
 	for i, data := range all {
-		batch.tryPost(to, append(append(batch.Scratch(), byte(i), byte(len(all))), data...), false, serial, flagFragment)
+		batch.tryPost(0, to, append(append(batch.Scratch(), byte(i), byte(len(all))), data...), false, serial, flagFragment)
 	}
 }
 

@@ -17,7 +17,7 @@ func TestWaitingForPacketsHoldsUpNoCollectionThoughPreemptionIsOff(t *testing.T)
 	if os.Getenv("GODEBUG") == setting {
 		sockets, _ := listenAnywhere(t, net.IPv4(127, 0, 0, 1))
 		go sockets[0].Read(new(Batch))
-		go assert.Must(NewWaiter()).Wait(time.Hour, nil, nil)
+		go assert.Must(NewWaiter()).Wait(time.Hour, Watched{})
 		time.Sleep(100 * time.Millisecond)
 		runtime.GC()
 		return

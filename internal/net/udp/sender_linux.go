@@ -52,6 +52,7 @@ func (s *sender) Write(b *Batch) {
 			return unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&sys.headers[sent])), uintptr(len(b.Packets)-sent), unix.MSG_DONTWAIT, 0, 0)
 		})
 		if errno != 0 {
+			noteUnsent(errno)
 			n = 1 // Skip the packet that failed, and send the rest.
 		}
 		sent += int(n)
@@ -82,6 +83,7 @@ func (s *sender) WriteTo(data []byte, peer netip.AddrPort) error {
 	case unix.EBADF:
 		return net.ErrClosed
 	}
+	noteUnsent(errno)
 	return errno
 }
 

@@ -80,6 +80,10 @@ func TestALinkLocalPeerIsReachedOnItsOwnLink(t *testing.T) {
 		setup := exec.Command("ip", "-batch", "-")
 		setup.Stdin = strings.NewReader(fmt.Sprintf("link add %s up type bridge\naddress add fe80::1/64 dev %[1]s nodad\n", link))
 		assert.NoError(setup.Run())
+		// The kernel adds the address's route later, and a packet that is sent before that is lost.
+		for len(assert.Must(exec.Command("ip", "-6", "route", "show", "table", "local", "fe80::1", "dev", link).Output())) == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
 	port := assert.Must(Listen(&net.UDPAddr{Port: 7101}, nil, 1))[0]
 	defer port.Close()

@@ -10,6 +10,9 @@ const (
 	MaxPacketBytes = 1200
 	// BatchSize is the most packets that one call reads or writes.
 	BatchSize = 64
+	// BufferBytes is the size that a Socket asks for its kernel buffers. They then hold a few thousand packets, enough for
+	// a stall of tens of milliseconds.
+	BufferBytes = 2 << 20
 )
 
 // Packet is a datagram, with the address of its sender or its destination.

@@ -16,15 +16,16 @@ const (
 	woken
 )
 
-// Waiter lets one goroutine sleep until either of two sockets has a packet, or another goroutine wakes it. Like
+// Waiter lets one goroutine sleep until one of a few sockets has a packet, or another goroutine wakes it. Like
 // Socket.Read it keeps its processor meanwhile. Unlike Go's timers, it can sleep for less than a millisecond.
 type Waiter struct {
 	event         int // An eventfd.
 	state         atomic.Int32
 	interruptions int // Since the last packet. See idleInterruptions.
+	parking       parking
 }
 
-// NewWaiter returns a Waiter, which needs no closing.
+// NewWaiter returns a Waiter, which needs no closing unless it has parked.
 func NewWaiter() (*Waiter, error) {
 	event, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
@@ -44,10 +45,35 @@ func (w *Waiter) Wake() {
 	}
 }
 
-// Wait sleeps for limit at most, and returns which of the sockets have packets. Either may be nil. It may return early.
-func (w *Waiter) Wait(limit time.Duration, a, b *Socket) (aReady, bReady bool) {
-	fds := [3]unix.PollFd{{Fd: -1}, {Fd: -1}, {Fd: int32(w.event), Events: unix.POLLIN}}
-	for i, s := range [2]*Socket{a, b} {
+// Forget drops any Wake since the last Wait, which would end the next at once. Only the goroutine that waits may call it.
+func (w *Waiter) Forget() { w.state.Store(awake) }
+
+// Watched is the sockets that a Waiter waits for. Any may be nil.
+type Watched [3]*Socket
+
+// Ready says which of the Watched sockets have packets.
+type Ready [len(Watched{})]bool
+
+// pollSet is the descriptors of the Watched sockets, and then the Waiter's event.
+type pollSet [len(Watched{}) + 1]unix.PollFd
+
+// Wait sleeps until a socket has a packet, and for limit at most. It may return early.
+func (w *Waiter) Wait(limit time.Duration, sockets Watched) Ready {
+	w.parking.leave()
+	return w.wait(limit, sockets, false)
+}
+
+// Park is Wait for an idle process, and gives up the processor: see parking. Calls in a row must name the same sockets.
+func (w *Waiter) Park(limit time.Duration, sockets Watched) Ready {
+	return w.wait(limit, sockets, true)
+}
+
+// Close frees what Park has used. Only the goroutine that waits may call it.
+func (w *Waiter) Close() { w.parking.leave() }
+
+func (w *Waiter) wait(limit time.Duration, sockets Watched, park bool) (ready Ready) {
+	fds := pollSet{{Fd: -1}, {Fd: -1}, {Fd: -1}, {Fd: int32(w.event), Events: unix.POLLIN}}
+	for i, s := range sockets {
 		if s == nil {
 			continue
 		}
@@ -59,30 +85,33 @@ func (w *Waiter) Wait(limit time.Duration, a, b *Socket) (aReady, bReady bool) {
 	if w.state.Swap(asleep) == woken {
 		limit = 0
 	}
+	if park && limit > 0 && w.parking.wait(limit, fds[0].Fd, fds[1].Fd, fds[2].Fd, fds[3].Fd) {
+		limit, w.interruptions = 0, 0
+	}
 	errno := poll(&fds, limit, w.interruptions >= idleInterruptions)
 	w.state.Store(awake)
-	for _, s := range [2]*Socket{a, b} {
+	for i, s := range sockets {
+		ready[i] = fds[i].Revents != 0
 		if s != nil {
 			s.inUse.RUnlock()
 		}
 	}
-	if fds[2].Revents != 0 {
+	if fds[len(sockets)].Revents != 0 {
 		var count uint64
 		_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(w.event), uintptr(unsafe.Pointer(&count)), 8) // It only resets the counter.
 	}
-	aReady, bReady = fds[0].Revents != 0, fds[1].Revents != 0
-	if aReady || bReady {
+	if ready != (Ready{}) {
 		w.interruptions = 0
 	} else if errno == unix.EINTR {
 		w.interruptions++
 	}
-	return aReady, bReady
+	return ready
 }
 
 // poll calls ppoll, by a raw system call unless the waiter is idle. See Socket.receive.
 //
 //go:noinline
-func poll(fds *[3]unix.PollFd, limit time.Duration, idle bool) (errno unix.Errno) {
+func poll(fds *pollSet, limit time.Duration, idle bool) (errno unix.Errno) {
 	timeout := unix.NsecToTimespec(int64(max(limit, 0)))
 	if idle || preemptionOff {
 		_, _, errno = unix.Syscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(fds)), uintptr(len(fds)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)

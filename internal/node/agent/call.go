@@ -7,6 +7,8 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
 	"github.com/ledgerline/tso/internal/net/frame"
@@ -30,19 +32,30 @@ func (c *call) Context() (context.Context, context.CancelFunc) {
 
 func (c *call) End() async.Flusher {
 	s, err := c.session, c.call.Err
-	answer := frame.Answer{Kind: frame.Reserve, Count: c.call.Count, ID: c.id, Cluster: c.call.Cluster}
-	answer.Status, answer.Reason = statusOf(err)
-	switch {
-	case s.cluster != 0 && answer.Cluster != 0 && answer.Cluster != s.cluster:
-		answer.Status, answer.Reason = frame.WrongCluster, 0
-	case err == nil:
-		answer.First, answer.Max = c.call.First, c.call.Max
+	answer := answerOf(s.cluster, c.call.First, c.call.Cluster, err)
+	answer.Kind, answer.Count, answer.ID = frame.Reserve, c.call.Count, c.id
+	if answer.Status == frame.OK {
+		answer.Max = c.call.Max
 	}
 	if c.call.Tenant == wire.AllTenants {
 		answer.Kind, answer.Count = frame.Bounds, 0
 	}
 	s.server.observe(tso.Call{Tenant: tso.TenantID(c.call.Tenant), Wait: time.Since(c.began), Err: err})
 	return s.finish(c, answer)
+}
+
+// answerOf translates the outcome of a call for a caller that may have named a cluster.
+func answerOf(named ids.ClusterID, first stamp.Timestamp, cluster ids.ClusterID, err error) frame.Answer {
+	answer := frame.Answer{Cluster: cluster}
+	answer.Status, answer.Reason = statusOf(err)
+	switch {
+	//plant:foreign-values cond = false
+	case wire.Foreign(named, cluster):
+		answer.Status, answer.Reason = frame.WrongCluster, 0
+	case err == nil:
+		answer.First = first
+	}
+	return answer
 }
 
 // statusOf translates the outcome of a call of the client.
@@ -55,6 +68,8 @@ func statusOf(err error) (frame.Status, wire.Reason) {
 	switch {
 	case errors.Is(err, tso.ErrUnknownTenant):
 		return frame.UnknownTenant, 0
+	case errors.Is(err, tso.ErrAhead):
+		return frame.Ahead, 0
 	case errors.Is(err, tso.ErrForbidden):
 		return frame.Forbidden, 0
 	case errors.Is(err, tso.ErrRejected):

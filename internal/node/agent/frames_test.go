@@ -87,7 +87,7 @@ type fixture struct {
 
 func newFixture(t testing.TB) fixture {
 	client := &fakeClient{kept: map[*async.Call]bool{}}
-	server := assert.Must(newFrameServer(client, func(tso.Call) {}))
+	server := assert.Must(newFrameServer(client, fakeSnapshot, func(tso.Call) {}))
 	go server.run(t.Context())
 	return fixture{t, client, server}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/address"
+	"github.com/ledgerline/tso/internal/net/udp"
+	"github.com/ledgerline/tso/internal/node/kernel"
 )
 
 // metrics holds what the agent measures: the waits of its callers, whatever their protocol.
@@ -29,7 +31,7 @@ func newMetrics(stats func() tso.Stats) *metrics {
 		Buckets: []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10},
 	}, []string{"outcome"})
 	return &metrics{
-		collectors: []prometheus.Collector{messages, stepsBack, waits},
+		collectors: []prometheus.Collector{messages, stepsBack, waits, kernel.Meter(udp.PolledOverflows)},
 		issued:     waits.WithLabelValues("issued"), timedOut: waits.WithLabelValues("timed_out"), failed: waits.WithLabelValues("failed"),
 	}
 }

@@ -17,7 +17,7 @@ func TestResumedAgentTakesNoValuesForACallThatHasTimedOut(t *testing.T) {
 		return
 	}
 	client := &fakeClient{kept: map[*async.Call]bool{}}
-	f := fixture{t, client, assert.Must(newFrameServer(client, func(tso.Call) {}))}
+	f := fixture{t, client, assert.Must(newFrameServer(client, fakeSnapshot, func(tso.Call) {}))}
 	conn := f.open(0)
 	assert.Must(conn.Write(frame.Call{Kind: frame.Reserve, Tenant: 1, Count: 4000, TimeoutMillis: 10}.Append(nil)))
 	time.Sleep(2 * time.Second)

@@ -109,7 +109,7 @@ func (s *session) resume() {
 func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) []*async.Call {
 	s.inFlight++
 	asked, status := frame.ParseCall(f)
-	if status == frame.OK && asked.Kind == frame.Reserve && asked.Tenant == 0 {
+	if status == frame.OK && asked.Kind != frame.Bounds && asked.Tenant == 0 {
 		status = frame.UnknownTenant
 	}
 	if status != frame.OK {
@@ -127,6 +127,10 @@ func (s *session) admit(now clock.Instant, f *frame.Frame, begun []*async.Call) 
 	}
 	c.call.Spare = min(patience.Spare(frame.MaxCalls, len(s.waiting)), patience.Spare(maxWaiting, inAgent))
 	s.waiting = append(s.waiting, c)
+	if asked.Kind.HasArgument() { // Its context ends it, so to be cancelled changes nothing.
+		go c.runSnapshot(asked)
+		return begun
+	}
 	s.sweepBy(now, c.deadline)
 	return append(begun, &c.call)
 }

@@ -52,8 +52,11 @@ func (f *logFile) append(record []byte, padding int) error {
 	f.torn = int64(len(record) - padding)
 	_, err := f.WriteAt(record, f.Used)
 	if err := errors.Join(err, f.noteOwnChange()); err != nil {
+		//plant:torn-append before f.Used += f.torn
 		return err
 	}
+	//plant:unsynced-write value = error(nil)
+	//plant:failed-sync-saves cond = false
 	if err := durable.SyncData(f.File); err != nil {
 		return err
 	}
@@ -165,6 +168,7 @@ func (f *logFile) eraseTorn() error {
 func (f *logFile) zero(from, to int64, paced func(written int) error) error {
 	for from < to {
 		piece := zeros[:min(to-from, pieceBytes/4)]
+		//plant:dirty-spare arg1 = nil
 		_, err := f.WriteAt(piece, from)
 		if lacksRoom(err) {
 			return f.Truncate(from)
@@ -220,6 +224,7 @@ func (f *logFile) fill(w raftlog.Write, paced func(written int) error) error {
 	if _, err := f.WriteAt(make([]byte, w.Padding), f.Used); err != nil {
 		return err
 	}
+	//plant:unsynced-new-log drop arg2
 	return errors.Join(f.extend(paced), durable.SyncData(f.File))
 }
 

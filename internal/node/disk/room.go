@@ -1,12 +1,16 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/ledgerline/tso/internal/base/durable"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
 
 // A member takes its room beforehand, so that a volume which others fill fails none of its saves. The log's records are followed by
@@ -15,7 +19,109 @@ import (
 // The disk alone keeps the log within that room. It begins a compaction when the room runs low, and makes one at once if a record
 // does not fit. No failure frees a block that either file has held, since another program would take it.
 //
-// Room that cannot be had is no error. The files then grow as they are written, and only such a write can fail.
+// On XFS a plain copy shares every block that has been written, and to overwrite one then takes a new block. The volume may be full
+// before the member has noticed. So it keeps two reserves there, which are never written and so never shared. One takes the place of
+// a shared spare. A shared log moves to the spare once it must, and the other reserve takes its place in turn.
+//
+// Room that cannot be had is no error. The files then grow as they are written, and only such a write can fail. The member tells the
+// store's leader how much room it has, and that refuses the commands for which it is too little.
+
+var reserveNames = []string{"raft.log.reserve-1", "raft.log.reserve-2"}
+
+// KeepRoom takes back the room that others have taken, and takes more as the catalog grows. It returns about the largest that a
+// snapshot and its log could become, or zero if it cannot tell. Call it regularly, once Check has succeeded.
+func (d *Disk) KeepRoom(catalogBytes int) int {
+	d.roomAhead = int64(storage.RoomAhead(catalogBytes))
+	if d.file == nil || d.readOnly || d.dirty {
+		return 0
+	}
+	volume, err := durable.VolumeOf(d.dir)
+	if err != nil {
+		return 0
+	}
+	if !holds(d.path(logName), max(d.file.Held, d.roomAhead)) && d.check() == nil {
+		_ = durable.Allocate(d.file.File, max(d.file.Held, d.roomAhead))
+		_ = d.file.noteOwnChange()
+	}
+	if d.compaction == nil && !d.holdsSpares(volume) {
+		d.keepSpare()
+	}
+	held := min(blocksOf(d.path(logName)), blocksOf(d.path(spareName)))
+	if d.shortOfRoom { // A quota may forbid what the volume would allow.
+		volume.Free = 0
+	}
+	return int(min(max(held+volume.Free/int64(2+len(reserves(volume))), 1), math.MaxInt32))
+}
+
+// wanted returns the length that the spare file and the reserves should have.
+func (d *Disk) wanted() int64 { return max(d.file.Wanted(), d.roomAhead) }
+
+func reserves(volume durable.Volume) []string {
+	if volume.CopiesShare {
+		return reserveNames
+	}
+	return nil
+}
+
+func (d *Disk) holdsSpares(volume durable.Volume) bool {
+	lacks := func(name string) bool { return !holds(d.path(name), d.wanted()) }
+	return !d.shortOfRoom && !lacks(spareName) && !isShared(d.path(spareName)) && !slices.ContainsFunc(reserves(volume), lacks)
+}
+
+func holds(path string, size int64) bool { return blocksOf(path) >= size }
+
+// blocksOf returns how many of a file's bytes have blocks. A copy that was put back may have holes where the file had zeros.
+func blocksOf(path string) int64 {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return 0
+	}
+	return min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*512)
+}
+
+// isShared reports whether a file's blocks are a copy's too, or it has a second name.
+func isShared(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink > 1 || durable.SharesBlocks(file)
+}
+
+// replaceSharedSpare gives up a spare file that is not this member's alone, for a reserve if there is one.
+func (d *Disk) replaceSharedSpare() {
+	if !isShared(d.path(spareName)) {
+		return
+	}
+	for _, name := range reserveNames {
+		if holds(d.path(name), 1) && !isShared(d.path(name)) && os.Rename(d.path(name), d.path(spareName)) == nil {
+			return
+		}
+	}
+	_ = os.Remove(d.path(spareName))
+}
+
+// keepReserves gives the reserves their room, on a volume that needs them. Like the spare, one that is shared is made anew.
+func (d *Disk) keepReserves() {
+	volume, _ := durable.VolumeOf(d.dir)
+	var failure error
+	for _, name := range reserves(volume) {
+		if isShared(d.path(name)) {
+			_ = os.Remove(d.path(name))
+		}
+		file, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+		if err == nil {
+			err = errors.Join(durable.Allocate(file, d.wanted()), file.Close())
+		}
+		failure = cmp.Or(failure, err)
+	}
+	if failure != nil && !d.lacksReserves {
+		d.log.Warn("cannot keep room in reserve, so a copy of the data directory could make saves fail; make room on the volume", "error", failure)
+	}
+	d.lacksReserves = failure != nil
+}
 
 // openSpare opens the spare file, for a new log.
 func (d *Disk) openSpare() (*logFile, error) {
@@ -45,14 +151,16 @@ func (d *Disk) keepSpare() int64 {
 		_ = os.Rename(d.path(formerName), d.path(spareName))
 	}
 	_ = os.Remove(d.path(formerName))
+	d.replaceSharedSpare()
 	spare, err := d.openSpare()
 	if err != nil {
 		return 0
 	}
 	defer spare.Close()
-	err = durable.Allocate(spare.File, d.file.Wanted())
+	defer d.keepReserves()
+	err = durable.Allocate(spare.File, d.wanted())
 	_ = spare.noteOwnChange()
-	short := err != nil && !errors.Is(err, errors.ErrUnsupported) && spare.Held < d.file.Wanted()*7/8
+	short := err != nil && !errors.Is(err, errors.ErrUnsupported) && !holds(d.path(spareName), d.wanted()*7/8)
 	if short && !d.shortOfRoom {
 		d.log.Warn("cannot take this member's room beforehand, so its saves may fail; make room on the volume", "error", err)
 	}
@@ -94,7 +202,7 @@ func (d *Disk) dropSpare(spare *logFile, had int64) {
 	}
 	defer spare.Close()
 	if d.file != nil {
-		had = max(had, d.file.Wanted())
+		had = max(had, d.wanted())
 	}
 	if spare.Held > had {
 		_ = spare.Truncate(had)
@@ -117,6 +225,7 @@ func (d *Disk) swap(spare *logFile) error {
 	}
 	d.file, d.readOnly, d.compactionFailed, spare.Tried = spare, false, false, spare.Used
 	// Until this sync, a power cut could bring the former log back. So nothing may overwrite it, and no save may count.
+	//plant:unsynced-log-name,sync-before-rename value = error(nil)
 	err := durable.SyncDir(d.dir)
 	d.dirty = err != nil
 	if err == nil {

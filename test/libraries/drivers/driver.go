@@ -4,6 +4,7 @@
 // and carries commands out side by side:
 //
 //	TAG MODE TENANT COUNT TIMEOUT_MS        makes a call, in one of the Modes
+//	TAG MODE TENANT ARGUMENT TIMEOUT_MS     the same, in a mode that takes a timestamp or an age
 //	TAG close                               closes the client
 //	TAG load MODE CALLERS TENANTS MS FILE   calls without a pause, and writes "TENANT SENT RECEIVED FIRST" for each call
 //
@@ -43,6 +44,9 @@ const (
 	Retrying    Mode = "retrying"    // A call whose callback, in C++, repeats it.
 	Min         Mode = "min"         // A call for bounds, whose tenant and count are ignored. Every driver has this and the next.
 	Max         Mode = "max"
+	Above       Mode = "above" // Every driver has these three too, for CallWith.
+	Recent      Mode = "recent"
+	Validate    Mode = "validate" // Its reply's First is 1 if the value is safe, and otherwise 0.
 )
 
 // Build builds a driver. The kinds are c, c-address, c-thread, c-libc++, rust and java, and root is the repository's.
@@ -128,6 +132,11 @@ func (d *Driver) command(words ...any) <-chan Reply {
 // Call begins a call.
 func (d *Driver) Call(mode Mode, tenant uint64, count int, timeout time.Duration) <-chan Reply {
 	return d.command(mode, tenant, count, timeout.Milliseconds())
+}
+
+// CallWith begins a call that has an argument.
+func (d *Driver) CallWith(mode Mode, tenant, argument uint64, timeout time.Duration) <-chan Reply {
+	return d.command(mode, tenant, argument, timeout.Milliseconds())
 }
 
 // CloseClient closes the driver's client. No call may follow.

@@ -4,6 +4,7 @@ import com.ledgerline.tso.TsoException;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,13 +109,18 @@ final class Driver {
     private static void call(Client client, Executor threads, String[] words) {
         String tag = words[0];
         long tenant = Long.parseUnsignedLong(words[2]);
-        int count = Integer.parseInt(words[3]);
+        long argument = new BigInteger(words[3]).longValue();
+        int count = (int) argument;
         Duration timeout = Duration.ofMillis(Long.parseLong(words[4]));
         Callable<Timestamp> block = () -> client.reserve(tenant, count, timeout);
         switch (words[1]) {
             case "blocking" -> threads.execute(() -> reply(tag, block));
             case "min" -> threads.execute(() -> reply(tag, () -> client.bounds(timeout).min()));
             case "max" -> threads.execute(() -> reply(tag, () -> client.bounds(timeout).max()));
+            case "above" -> reply(tag, () -> client.nextAbove(tenant, new Timestamp(argument), timeout));
+            case "recent" -> reply(tag, () -> client.recent(tenant, Duration.ofMillis(argument), timeout).forReading());
+            case "validate" -> reply(tag,
+                    () -> new Timestamp(client.validate(tenant, new Timestamp(argument), timeout) ? 1 : 0));
             case "interrupted" -> {
                 Thread.currentThread().interrupt();
                 reply(tag, block);

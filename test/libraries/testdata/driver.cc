@@ -151,9 +151,11 @@ int main(int, char **argv) {
             continue;
         }
         std::uint64_t tenant;
-        std::int64_t count_given, ms;
-        words >> tenant >> count_given >> ms;
-        auto count = static_cast<std::uint32_t>(count_given);
+        std::string third;
+        std::int64_t ms;
+        words >> tenant >> third >> ms;
+        std::uint64_t argument = std::stoull(third);
+        auto count = static_cast<std::uint32_t>(argument);
         tso::Timeout timeout(ms);
         auto block = [=, &client] { return client->reserve(tenant, count, timeout); };
         if (mode == "blocking") {
@@ -163,6 +165,12 @@ int main(int, char **argv) {
                 tso::Bounds bounds = client->bounds(timeout);
                 return mode == "min" ? bounds.min : bounds.max;
             });
+        } else if (mode == "above") {
+            in_thread(tag, [=, &client] { return client->next_above(tenant, argument, timeout); });
+        } else if (mode == "recent") {
+            in_thread(tag, [=, &client] { return client->recent(tenant, tso::Timeout(argument), timeout).value; });
+        } else if (mode == "validate") {
+            in_thread(tag, [=, &client] { return client->validate(tenant, argument, timeout); });
         } else if (mode == "future") {
             in_thread(tag, [future = client->reserve_async(tenant, count, timeout).share()] { return future.get(); });
         } else if (mode == "namesake") {

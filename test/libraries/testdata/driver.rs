@@ -136,9 +136,9 @@ fn main() {
             reply(&tag, load(own, &executor, &words[2..]));
             continue;
         }
-        let [count, ms] = [3, 4].map(|i| words[i].parse::<i64>().unwrap());
-        let (tenant, count, timeout) =
-            (words[2].parse().unwrap(), count as u32, Duration::from_millis(ms.max(0) as u64));
+        let [count, ms] = [3, 4].map(|i| words[i].parse::<i128>().unwrap());
+        let (tenant, argument, count, timeout) =
+            (words[2].parse().unwrap(), count as u64, count as u32, Duration::from_millis(ms.max(0) as u64));
         match words[1] {
             "blocking" => {
                 let own = own.clone();
@@ -146,6 +146,14 @@ fn main() {
             }
             "min" => reply(&tag, own.bounds(timeout).map(|bounds| bounds.min)),
             "max" => reply(&tag, own.bounds(timeout).map(|bounds| bounds.max)),
+            "above" => reply(&tag, own.next_above(tenant, Timestamp(argument), timeout)),
+            "recent" => {
+                let stale = own.recent(tenant, Duration::from_millis(argument), timeout);
+                reply(&tag, stale.map(|stale| Timestamp(stale.0)));
+            }
+            "validate" => {
+                reply(&tag, own.validate(tenant, Timestamp(argument), timeout).map(|safe| Timestamp(safe.into())))
+            }
             "inherited" => in_child(|| reply(&tag, client.take().unwrap().reserve(tenant, count, timeout))),
             "namesake" => as_process_1(|| {
                 let own = Client::new(&args[1]).unwrap();

@@ -46,7 +46,7 @@ type claimant struct {
 	distance time.Duration // Its server's, at its latest claim.
 }
 
-// ClaimsInTurn puts a server in line for the groups that it claims, and returns the claims that need not wait. Distance is as in Delays.
+// ClaimsInTurn puts a server in line for the groups that it claims, and returns the claims that need not wait. Distance is as in Suspects.
 func (j Judge) ClaimsInTurn(lines *ClaimLines, p *catalog.Proposal, distance time.Duration) (inTurn []catalog.Claim) {
 	s := j.catalog.Incarnation(p.Server, p.Incarnation)
 	if s == nil || s.State != catalog.Live {

@@ -33,6 +33,12 @@ func (p *serverPath) noteRenewal(arrived clock.Instant, renew *msg.Renew) {
 	p.round, p.began = renew.Round, arrived
 }
 
+// lateness returns how long a round trip now takes at least. The server may say less, since its renewals stand in its link's queue too.
+// Heard is when the latest arrived, and interval how long the server may have waited to send one.
+func (p *serverPath) lateness(heard clock.Instant, interval time.Duration) time.Duration {
+	return max(heard.Sub(cmp.Or(p.began, heard)), p.last-interval)
+}
+
 // distanceOf returns the distance of the server at an address, or zero if it is unknown.
 func (j Judge) distanceOf(address ids.Address) time.Duration {
 	if s := j.catalog.Servers[address]; s != nil && j.byIncarnation[s.Incarnation] != nil {

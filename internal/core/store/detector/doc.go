@@ -1,5 +1,5 @@
-// Package detector is the failure detector: it holds every rule by which a store member judges servers. Renewals and load
-// reports go in, and suspects come out. Package peers judges the other members.
+// Package detector is the failure detector: with package health, it holds every rule by which a store member judges servers.
+// Renewals and load reports go in, and suspects come out. Package peers judges the other members.
 //
 // The evidence about a server is its renewals, which it sends once a lease.Interval (see also lease.Overdue). Transit time is
 // the time allowed for a change to reach a server: see package feed.
@@ -9,7 +9,8 @@
 //	silent          no renewal for its lease, counted while              suspect
 //	                some other server is ready, or a new process is
 //	                ready at its address; then for 250 ms at most.
-//	                A far server gets its distance, up to 0.9 s
+//	                A far server gets its distance, up to 0.9 s.
+//	                While most servers queue, each gets 250 ms
 //	hung up         its side has closed its connection, and one renewal  suspect, whatever the allowance
 //	                is missing; only under an adaptive lease
 //	failing         far more of its renewals are bad than of any other   suspect
@@ -17,8 +18,7 @@
 //	                in trouble too, or just were: than of the best
 //	                server's, for 2 s, and it is no busier than a
 //	                healthy server. One that has stopped, or whose view
-//	                is stuck, does not get those 2 s, nor does a quiet
-//	                one that alone is steadily slow. A busy one gets
+//	                is stuck, does not get those 2 s. A busy one gets
 //	                5 s if even the best loses a tenth of its grants
 //	                Under a fixed lease below 250 ms that even the
 //	                best often misses: it could not serve while others
@@ -39,9 +39,11 @@
 //	holds up        for 500 ms its view has been behind, or it has been  suspect
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal that a claim awaits
-//	degraded        its renewal is overdue; or it cannot serve; or       give it no groups; for a lease more,
-//	                more of its renewals are bad than of the best        choose it last as a successor
-//	                server's. Every incarnation begins so.
+//	sick            it keeps stalling, reads too slowly, or is on a      suspect, whatever the allowance, unless
+//	                slow link: see package health                        it is spared; put it on trial
+//	degraded        its renewal is overdue; or it cannot serve; or it    give it no groups; for a lease more,
+//	                is sick; or more of its renewals are bad than of     choose it last as a successor
+//	                the best server's. Every incarnation begins so.
 //	flapping        on probation after repeated failures, which most     choose it last as a successor
 //	                servers are not
 //	on trial        its last incarnation was degraded to the end         give it no groups until it has been
@@ -55,13 +57,12 @@
 //
 // To suspect a server is to list it in this member's heartbeats. The leader starts to dismiss a server that a
 // majority of members list. A renewal is bad if the server says that it cannot serve, hears no majority,
-// or got this member's last grant late or never, or lost its majority in that way, or if the server's view is behind. So is one
-// whose round trip has for 375 ms been 40 ms above the servers' median. So one measure
-// covers a link that is lossy, slow or deaf, a server that cannot save its ceilings, and one that does not follow the catalog.
+// or got this member's last grant late or never, or lost its majority in that way, or if the server's view is behind. So one measure
+// covers a link that is lossy or deaf, a server that cannot save its ceilings, and one that does not follow the catalog.
 //
-// Both grounds for suspicion compare a server with the others, so a fault of this member or of the whole network condemns nobody.
+// All grounds for suspicion compare a server with the others, so a fault of this member or of the whole network condemns nobody.
 // A new incarnation has had no time for bad renewals. So it is no measure until it is tried, and then starts level with the best.
-// Silence is excused while this member was stalled itself, and during the transit time of a change to the catalog.
+// Silence is excused while this member was stalled itself, and for as long as most servers took over a change that the server lacks.
 // journal/decisions/judging.md has the evidence for these rules.
 // A primary that the store hears well, but its clients and standbys do not, is left to them: see claim.go in package server,
 // and claim_lines.go here.

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
-	"github.com/ledgerline/tso/internal/core/store/feed"
 )
 
 // silenceBorne is the silence after which a server is suspected: the length of its lease. But where members are far apart, a
@@ -24,13 +23,14 @@ func (j Judge) silentAt(c *Server, s *catalog.Server, fleet fleetHealth) clock.I
 		length := j.LeaseOf(c, s)
 		return j.now.Add(lease.Interval(length) + lease.RetryInterval(length)/2 - silence)
 	}
-	borne := silenceBorne(j.leaseBorne(c, s, fleet.patient), fleet.Distance)
+	borne := silenceBorne(j.leaseBorne(c, s, fleet.patient), fleet.distance)
+	if c.amidQueues && s.Adaptive { // A server that has spent its CPU falls silent before its lease can follow, and the rest have no room.
+		borne = max(borne, lease.AdaptiveCap)
+	}
 	if slices.Contains(fleet.restarted, c.Address) { // Patience and long leases are for a process that may yet wake.
 		borne = min(j.LeaseOf(c, s), lease.AdaptiveCap)
 	}
-	// A server cannot renew while it applies a large change. The limit keeps a stream of changes from hiding a dead one.
-	applying := min(fleet.DeliveredBy, c.Heard.Add(feed.MaxTransit))
-	return max(j.now.Add(borne-silence), applying)
+	return j.allowForChanges(c, j.now.Add(borne-silence))
 }
 
 // silenceOf returns how much of a server's silence counts against it.

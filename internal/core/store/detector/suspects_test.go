@@ -51,7 +51,7 @@ func (f *fleet) run(limit time.Duration, silent, lossy int) (suspects []ids.Inca
 			renew := msg.Renew{Round: f.round, Completed: f.round - 1, Length: lease.Min, View: f.catalog.Changed, Ready: true, Missed: i < lossy}
 			j.Observe(c, &grant.Renewal{Renew: renew, From: c.Address, Arrived: f.now, Gap: interval}, 0, ids.Position{})
 		}
-		suspects, _ = j.Suspects(Delays{}, clock.Never)
+		suspects, _ = j.Suspects(0, func(ids.Address) uint64 { return 0 }, clock.Never)
 	}
 	return suspects, took
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/store/health"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 	// when its bad link has made each client ask through both standbys as well.
 	harmlessRate = 3 * placement.QuietRate
 	// reliefTime is how long the balancer is given to take load from a server that has too much.
-	reliefTime = 3 * time.Second
+	reliefTime = health.ReliefTime
 	// confirmClaim is how long claims against a busy server that loses grants must go on. It is as long as a request may wait.
 	confirmClaim = time.Second
 	// claimMemory is the longest gap in such claims. It outlasts a standby's own memory of a silence, for a lone client that pauses.

@@ -12,6 +12,7 @@ import (
 
 // Follower is how far one incarnation of a server has followed the feed.
 type Follower struct {
+	Address ids.Address
 	View    ids.Position // How far the server says that it has followed the catalog.
 	Follows bool         // This member is the server's upstream: the member that sends it deltas.
 
@@ -91,7 +92,7 @@ func (f *Feed) send(now clock.Instant, c *catalog.Catalog, to *Follower, from id
 	to.resendAt, to.sent = to.resendAt.Add(f.Transit(c, from)), c.Changed
 	for len(deltas) > 0 {
 		var message *msg.Message
-		message, deltas = batch(deltas)
+		message, deltas = batch(deltas, to.Address)
 		messages = append(messages, message)
 	}
 	return messages

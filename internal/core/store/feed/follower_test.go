@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -37,7 +38,7 @@ func (s *source) commit(command catalog.Command) {
 // change registers one more server.
 func (s *source) change() {
 	n := len(s.catalog.Servers) + 1
-	register := &catalog.Register{Lease: time.Second, Seen: s.catalog.Changed}
+	register := &catalog.Register{Lease: time.Second, Seen: s.catalog.Changed, Build: version.Named("")}
 	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: ids.Address(fmt.Sprint("s:", n)), Incarnation: ids.Incarnation(n), Register: register}})
 }
 
@@ -109,5 +110,28 @@ func TestRepeatsSlowDownWhileAServerStaysBehind(t *testing.T) {
 	}
 	if sent < 10 || sent > 20 {
 		t.Errorf("one delta was sent %d times in a second", sent)
+	}
+}
+
+func TestRunOfCreationsReachesAServerAsOneDelta(t *testing.T) {
+	s := &source{catalog: catalog.New(), now: clock.Instant(time.Hour)}
+	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Version: version.Newest, Peers: []ids.Address{"a:1", "b:1", "c:1", "d:1"}}})
+	s.change()
+	submit := func(op catalog.Operation) {
+		s.commit(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}})
+	}
+	submit(catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2, Tenants: 2}})
+	view, to := catalog.NewView(), &Follower{Address: "s:2", View: s.catalog.Changed}
+	view.Follow(s.catalog.Whole())
+	for tenant := range ids.TenantID(10) {
+		submit(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{100 + tenant}})
+	}
+	s.change()
+	sent := s.CatchUp(s.now, s.catalog, to, interval)
+	if len(sent) != 1 || len(sent[0].Deltas) != 2 || len(sent[0].Deltas[0].Groups) != 0 {
+		t.Fatalf("ten creations and a registration were sent as %+v", sent)
+	}
+	if d := sent[0].Deltas; !view.Follow(&d[0]) || !view.Follow(&d[1]) || view.Owners.Len() != 12 {
+		t.Errorf("the view has %d tenants", view.Owners.Len())
 	}
 }

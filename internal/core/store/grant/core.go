@@ -1,6 +1,7 @@
 package grant
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -16,13 +17,14 @@ func (g *Path) Release(s *catalog.Server) {
 	g.setServer(s)
 }
 
-// SinceGrants copies the member's standing, and returns what lease.Grantor.Since does. If the member is not serving, it will
-// grant nothing afterwards, until it serves again.
+// SinceGrants copies the member's standing, and returns how long ago it started, and last granted. It may have granted until it
+// started. If the member is not serving, it will grant nothing afterwards, until it serves again.
 func (g *Path) SinceGrants(current Standing) (started, grantsEnded time.Duration) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
+	//plant:late-era drop
 	g.standing = current
-	return g.grantor.Since(current.At)
+	return current.At.Sub(g.started), current.At.Sub(g.granted)
 }
 
 // UpdateServers copies the member's standing, and the servers that an entry has changed. It must do both at once: the
@@ -32,8 +34,8 @@ func (g *Path) UpdateServers(current Standing, changed []catalog.Server) {
 	defer g.lock.Unlock()
 	g.standing = current
 	for i := range changed {
-		known := g.holders[changed[i].Incarnation]
-		registers := changed[i].State == catalog.Live && (known == nil || known.server == nil)
+		registers := g.isNew(&changed[i])
+		//plant:early-release instead if changed[i].State != catalog.Dismissing { $ }
 		g.setServer(&changed[i])
 		if registers && current.Serving { // The entry follows the one that proved this start.
 			g.holders[changed[i].Incarnation].fromNew = true
@@ -42,12 +44,36 @@ func (g *Path) UpdateServers(current Standing, changed []catalog.Server) {
 	g.dropPresumed()
 }
 
+// isNew reports whether a server is live, and the member has had no record of it. The caller holds the lock.
+func (g *Path) isNew(s *catalog.Server) bool {
+	known := g.holders[s.Incarnation]
+	return s.State == catalog.Live && (known == nil || known.server == nil)
+}
+
 // ReplaceServers is like UpdateServers, for a new catalog, which may lack servers that the old one had.
 func (g *Path) ReplaceServers(current Standing, all []*catalog.Server) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
+	g.replaceServers(current, all)
+}
+
+// CatchUpServers is ReplaceServers for a later catalog of the history in which the member was proven, and is serving. A server that
+// the earlier one lacked has registered since the entry that proved this start, just as if the member had applied every entry.
+// spec/registrations.pml models this.
+func (g *Path) CatchUpServers(current Standing, all []*catalog.Server) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	registered := slices.DeleteFunc(slices.Clone(all), func(s *catalog.Server) bool { return !g.isNew(s) })
+	g.replaceServers(current, all)
+	for _, s := range registered {
+		g.holders[s.Incarnation].fromNew = true
+	}
+}
+
+func (g *Path) replaceServers(current Standing, all []*catalog.Server) {
 	g.standing = current
 	for _, h := range g.holders {
+		//plant:kept-servers drop
 		h.server = nil
 	}
 	for _, s := range all {

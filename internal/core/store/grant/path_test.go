@@ -15,7 +15,10 @@ const (
 	cluster = ids.ClusterID(7)
 	address = ids.Address("s:1")
 	length  = 100 * time.Millisecond
+	secret  = ids.Secret(77)
 )
+
+var incarnation = secret.Incarnation()
 
 // renewer is a live server, and the path of a member that has served for long.
 type renewer struct {
@@ -32,7 +35,7 @@ func (noLock) Unlock() {}
 
 func newRenewer() *renewer {
 	r := &renewer{Path: NewPath(noLock{}, 1), now: clock.Instant(time.Hour)}
-	r.server = catalog.Server{Address: address, Incarnation: 1, Lease: length, State: catalog.Live}
+	r.server = catalog.Server{Address: address, Incarnation: incarnation, Lease: length, State: catalog.Live}
 	r.UpdateServers(r.serving(), []catalog.Server{r.server})
 	return r
 }
@@ -44,7 +47,7 @@ func (r *renewer) serving() Standing {
 // renew sends the next round, with whatever else the renewal says.
 func (r *renewer) renew(renew msg.Renew) Response {
 	r.round++
-	renew.Incarnation, renew.Round, renew.Length = 1, r.round, length
+	renew.Incarnation, renew.Round, renew.Length = incarnation, r.round, length
 	return r.Answer(r.now, address, cluster, &renew)
 }
 
@@ -62,12 +65,12 @@ func TestReleaseEndsAllGrants(t *testing.T) {
 	}
 }
 
-func TestGrantLastsFromItsRenewalThoughTheCoreIsStalled(t *testing.T) {
+func TestGrantIsDatedByItsRenewalThoughTheCoreIsStalled(t *testing.T) {
 	r := newRenewer()
 	r.now = r.now.Add(time.Minute)
 	r.renew(msg.Renew{})
-	if _, ended := r.SinceGrants(r.serving()); ended > -length {
-		t.Errorf("a lease of %v is granted for %v", length, -ended)
+	if _, ended := r.SinceGrants(r.serving()); ended != 0 {
+		t.Errorf("the member has just granted, and says that it stopped %v ago", ended)
 	}
 }
 
@@ -84,10 +87,9 @@ func TestGrantIsWithheld(t *testing.T) {
 			r.UpdateServers(s, nil)
 			return r.renew(msg.Renew{View: ids.Position{Term: 1, Revision: 8}})
 		},
-		"from a lease that would delay a restart": func(r *renewer) Response {
-			s := r.serving()
-			s.RestartWait = length / 2
-			r.UpdateServers(s, nil)
+		"from a server that asks for more than its cap": func(r *renewer) Response {
+			r.server.Lease = length - 1
+			r.UpdateServers(r.serving(), []catalog.Server{r.server})
 			return r.renew(msg.Renew{})
 		},
 		"from a late copy of a renewal": func(r *renewer) Response {

@@ -2,7 +2,6 @@ package grant
 
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -17,18 +16,16 @@ import (
 type takenRecord struct {
 	all catalog.Taken
 
-	// Of the last of them. Both are zero if it did not say what was taken, or is no longer trusted.
+	// Of the last of them. Both are zero if it is no longer trusted. One that does not say what was taken vouches for nothing.
 	fenced  ids.Position
 	vouched ids.Nonce
 }
 
 // note must be called for each renewal that is granted, before the grant leaves.
 func (t *takenRecord) note(renew *msg.Renew) {
+	//plant:first-layout-taken after if !renew.AsksLanes { return }
 	t.all.Merge(renew.Taken)
 	t.fenced, t.vouched = renew.Fenced, renew.Vouched
-	if !renew.AsksLanes {
-		t.distrust()
-	}
 }
 
 func (t *takenRecord) distrust() { *t = takenRecord{all: t.all} }
@@ -38,16 +35,20 @@ func (g *Path) knowsTaken(h *holder) bool {
 	stopped := h.server != nil && h.server.State != catalog.Live
 	// A member that has restarted has forgotten its grants. A later renewal makes up for them only if it comes from the clone
 	// that the others have gone on with, since any other has forgotten values too.
-	remembers := h.fromNew && g.vouchesFor(h, 0) || g.vouchesFor(h, g.standing.Start)
+	//plant:taken-from-any drop term1.term1
+	remembers := h.fromNew && h.vouchesFor(0) || h.vouchesFor(g.standing.Start)
 	// Earlier members have left with what they granted. A renewal makes up for that once a round has been exclusive without them.
 	present := !h.taken.fenced.Before(g.standing.MembersSince)
+	//plant:taken-while-granting drop term1
+	//plant:taken-before-joining term3 = ($ || h.taken.fenced.Term != 0)
+	//plant:ungranted-took-nothing value = $ || stopped && h.link == 0
 	return stopped && remembers && present
 }
 
 // vouchesFor reports whether the last renewal that was granted came from the incarnation itself, and named a start of this member.
-func (g *Path) vouchesFor(h *holder, start ids.Nonce) bool {
+func (h *holder) vouchesFor(start ids.Nonce) bool {
 	secret := ids.Secret(h.taken.vouched ^ start)
-	return h.server != nil && secret.Incarnation() == h.server.Incarnation || secret == 0 && g.standing.Version < version.SecretRenewals
+	return h.server != nil && secret.Incarnation() == h.server.Incarnation
 }
 
 // Taken returns what some released incarnations have taken. It leaves out those of which this member cannot be sure.

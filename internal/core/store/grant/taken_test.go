@@ -5,7 +5,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -27,6 +26,9 @@ func (r *teller) current() Standing {
 func (r *teller) tell(value stamp.Timestamp, change func(*msg.Renew)) {
 	renew := msg.Renew{AsksLanes: true, View: r.members, Fenced: r.members, Taken: catalog.Taken{Furthest: 1, InFurthest: value}}
 	change(&renew)
+	if renew.AsksLanes { // The first layout has no room for it.
+		renew.Vouched ^= ids.Nonce(secret)
+	}
 	r.renew(renew)
 }
 
@@ -82,12 +84,12 @@ func TestMemberSaysWhatWasTakenOnlyIfItCanBeSure(t *testing.T) {
 			r.UpdateServers(r.current(), nil)
 			r.tell(50, asUsual)
 			try.then(r)
-			if said := r.Taken([]ids.Incarnation{1}); len(said) > 0 {
+			if said := r.Taken([]ids.Incarnation{incarnation}); len(said) > 0 {
 				t.Errorf("it says %v of a server to which it still grants", said)
 			}
 			r.server.State = catalog.Dismissing
 			r.UpdateServers(r.current(), []catalog.Server{r.server})
-			if got, said := r.Taken([]ids.Incarnation{1})[1]; got.InFurthest != try.want || said != (try.want != unknown) {
+			if got, said := r.Taken([]ids.Incarnation{incarnation})[incarnation]; got.InFurthest != try.want || said != (try.want != unknown) {
 				t.Errorf("it says %+v (%t); want %d", got, said, try.want)
 			}
 		})
@@ -95,23 +97,21 @@ func TestMemberSaysWhatWasTakenOnlyIfItCanBeSure(t *testing.T) {
 }
 
 func TestOnlyARenewalWithTheSecretMakesAMemberSure(t *testing.T) {
-	const secret = ids.Secret(77)
 	for shown, want := range map[ids.Secret]bool{secret: true, 0: false, 99: false} {
 		for _, restarted := range []bool{false, true} {
 			r := &teller{newRenewer(), 1, ids.Position{Term: 1, Revision: 1}}
 			standing, vouched := r.current(), ids.Nonce(shown)
-			standing.Version, r.server.Incarnation = version.SecretRenewals, secret.Incarnation()
 			if restarted {
 				r.ReplaceServers(standing, []*catalog.Server{&r.server})
 				vouched ^= r.start
 			}
 			r.UpdateServers(standing, []catalog.Server{r.server})
 			r.Answer(r.now, r.server.Address, standing.Cluster, &msg.Renew{
-				Incarnation: secret.Incarnation(), Round: 1, Length: length, AsksLanes: true, View: r.members, Fenced: r.members, Vouched: vouched,
+				Incarnation: incarnation, Round: 1, Length: length, AsksLanes: true, View: r.members, Fenced: r.members, Vouched: vouched,
 			})
 			r.server.State = catalog.Dismissing
 			r.Release(&r.server)
-			if sure := len(r.Taken([]ids.Incarnation{secret.Incarnation()})) > 0; sure != want {
+			if sure := len(r.Taken([]ids.Incarnation{incarnation})) > 0; sure != want {
 				t.Errorf("shown %d, restarted %t: the member is sure: %t; want %t", shown, restarted, sure, want)
 			}
 		}

@@ -51,6 +51,7 @@ func (t *Table) HeardLately(p *Peer) bool { return p.Heard.Within(DirectTimeout+
 // heartbeat. A call for votes that was meant for an earlier life could add this member's vote to one that another has forgotten.
 func (t *Table) Timely(p *Peer, sent msg.Origin, limit time.Duration) bool {
 	latest := p.Heartbeat.Origin
+	//plant:old-vote-call drop term3
 	return t.Reachable(p) && sent.Nonce == latest.Nonce && sent.Sent >= p.FirstSent && sent.Sent.Within(limit, latest.Sent)
 }
 

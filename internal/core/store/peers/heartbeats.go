@@ -58,6 +58,7 @@ func (t *Table) fresh(p *Peer, heartbeat *msg.Heartbeat, echoed clock.Instant) b
 
 func (t *Table) overtaken(p *Peer, origin msg.Origin) bool {
 	latest := p.Heartbeat.Origin
+	//plant:restored-unheard drop term1
 	return t.Reachable(p) && origin.Nonce == latest.Nonce && origin.Sent <= latest.Sent
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -35,6 +36,8 @@ type Peer struct {
 	Told         clock.Instant // When the peer last sent its membership, which is all that a removed member hears from it.
 	Foreign      bool          // The peer belongs to another cluster.
 	OtherPeers   bool          // The peer knows of no cluster, and its --peers differ from this member's.
+	Shunned      clock.Instant // When a heartbeat of the peer's was last dropped, because it runs below version.Floor.
+	ShunnedBuild version.Build // What that heartbeat said.
 	Joining      ids.Nonce     // The nonce of the peer's Join, while it waits for this member to answer.
 	LogSentAt    clock.Instant // When the peer was last sent a log, by this member or probably by another.
 	SnapshotSent clock.Instant // When Raft sent the peer a snapshot, or zero if none is outstanding.

@@ -115,6 +115,7 @@ func (q *Queue) Finish(now clock.Instant, own Own, distance time.Duration) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *read) bool {
 		switch late := !r.arrived.Within(timeout+2*distance, now); {
 		case own.Provisional != nil && r.about == RevokedKeys && !late:
+			//plant:provisional-own-keys drop
 			if !r.hasKeysOf(own.Provisional) {
 				return false
 			}
@@ -126,6 +127,7 @@ func (q *Queue) Finish(now clock.Instant, own Own, distance time.Duration) {
 		case r.arrived.Within(commitPatience, now):
 			return false
 		default:
+			//plant:read-awaits-all instead pending, current := []ids.RevokedKey(nil), false
 			pending, current := q.passOver(own, r)
 			if !current {
 				return false
@@ -143,6 +145,7 @@ func (r *read) isCurrent(own Own, passed ids.Revision) bool {
 	return quorum.Among(own.Voters, func(address ids.Address) bool {
 		reply, known := r.replies[address]
 		saved, sameKeys := reply.Saved, r.about == RevokedKeys && reply.KeysAt != 0 && reply.KeysAt <= own.Catalog.Applied.Revision
+		//plant:believed-commit drop term2
 		return known && (!own.Catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && own.Log.Holds(saved))
 	})
 }
@@ -155,6 +158,7 @@ func (q *Queue) passOver(own Own, r *read) (pending []ids.RevokedKey, current bo
 		if r.isCurrent(own, d.revision-1) {
 			return pending, true
 		}
+		//plant:read-skips-revocation drop
 		pending = append(pending, d.keys...)
 	}
 	return pending, r.isCurrent(own, s.passed.Revision)

@@ -27,11 +27,13 @@ const (
 // affectedBy reports whether a read must wait for a command.
 func (c Concern) affectedBy(cmd *catalog.Command) bool {
 	switch {
+	//plant:read-skips-raises drop term2
 	case cmd.Restart != nil || c == Ceilings:
 		return true
 	case c == RevokedKeys:
 		return cmd.RestoresRevokedKeys()
 	}
+	//plant:read-skips-command value = false
 	return c == WholeCatalog && !cmd.Routine()
 }
 

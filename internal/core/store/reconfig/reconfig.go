@@ -64,8 +64,6 @@ type Leader struct {
 	Peers   *peers.Table
 	Spread  Spread
 
-	Replacing catalog.Replacement // The latest, whether or not the cluster's version lets the membership hold it.
-
 	Hears        func(ids.Address) bool // Whether a process sends heartbeats, though it may be no peer yet.
 	ServersHeard int                    // How many live servers renew with the leader.
 	LongestLease time.Duration
@@ -82,15 +80,14 @@ const handingOver = "the leader is handing over to another member"
 
 // Toward returns the next step of an AddMember or a RemoveMember.
 func (l *Leader) Toward(op catalog.Operation) Step {
-	current := l.Catalog.Membership
-	current.Replacing = l.Replacing
+	current, latest := l.Catalog.Membership, l.Catalog.Membership.Replacing
 	if op.Replacement != "" && waitsForAnother(op, &current) {
-		return Step{WaitsFor: fmt.Sprintf("the replacement of %s by %s is half done. Repeat that one to see what it waits for", l.Replacing.Old, l.Replacing.New)}
+		return Step{WaitsFor: fmt.Sprintf("the replacement of %s by %s is half done. Repeat that one to see what it waits for", latest.Old, latest.New)}
 	}
-	current.Replacing.CalledOff = l.Replacing.CalledOff || callsOff(op, &current)
+	current.Replacing.CalledOff = latest.CalledOff || callsOff(op, &current)
 	step := l.stepFrom(current, op)
 	switch {
-	case step.Propose == nil && current.Replacing != l.Replacing: // Otherwise the leader might finish it while op waits.
+	case step.Propose == nil && current.Replacing != latest: // Otherwise the leader might finish it while op waits.
 		return Step{Propose: &current}
 	case step.Propose != nil && op.Replacement != "":
 		step.Propose.Replacing = recordOf(op, &current)
@@ -150,6 +147,7 @@ func (l *Leader) stepToRemove(next catalog.Membership, op catalog.Operation) (_ 
 	}
 	next.Unsaved, next.Leaving = next.Members, op.Server
 	next.Members = slices.DeleteFunc(slices.Clone(next.Members), func(a ids.Address) bool { return a == op.Server })
+	//plant:unsaved-removal before next.Unsaved = next.Members
 	if why := l.lacksMajority(next); why != "" {
 		return next, why
 	}
@@ -188,10 +186,12 @@ func (l *Leader) maySave(address ids.Address) bool {
 // unsettled says why the last change does not allow another yet, or returns "".
 func (l *Leader) unsettled(current catalog.Membership) string {
 	switch {
+	//plant:change-half-saved term2 = 1
 	case len(current.Unsaved) > 0:
 		return fmt.Sprintf("%v have yet to save the last change. Bring back any that is down, or destroy its disk and name it with --destroyed", current.Unsaved)
 	case l.Spread.since != current.Since || l.Spread.applied == 0:
 		return "a majority has yet to apply the last change"
+	//plant:change-skips-leases arg1 = 0 * $
 	case l.Spread.applied.Within(lease.GrantLength(l.LongestLease), l.Now):
 		return "leases from before the last change may not have run out"
 	}

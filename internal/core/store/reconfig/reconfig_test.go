@@ -53,7 +53,7 @@ func (s *store) commit(next *catalog.Membership) {
 	if !slices.Equal(next.Members, s.Catalog.Membership.Members) {
 		next.Since.Revision++
 	}
-	s.Catalog.Membership, s.Replacing = *next, next.Replacing
+	s.Catalog.Membership = *next
 }
 
 // repeat gives a command for a minute, and returns the members after each change, and the least time between two changes.

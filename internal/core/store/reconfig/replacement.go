@@ -38,8 +38,9 @@ func callsOff(op catalog.Operation, current *catalog.Membership) bool {
 	return r.Old != "" && (undoes || halves)
 }
 
-// RestOf returns the change that finishes a replacement, if that is half done.
-func RestOf(r catalog.Replacement, current *catalog.Membership) (rest catalog.Operation, halfDone bool) {
+// RestOf returns the change that finishes the latest replacement, if that is half done.
+func RestOf(current *catalog.Membership) (rest catalog.Operation, halfDone bool) {
+	r := current.Replacing
 	destroyed := append(slices.DeleteFunc(r.Destroyed[:], func(a ids.Address) bool { return a == "" }), r.Old)
 	switch {
 	case r.Old == "" || r.CalledOff:
@@ -54,14 +55,14 @@ func RestOf(r catalog.Replacement, current *catalog.Membership) (rest catalog.Op
 // waitsForAnother reports whether a replacement must wait until another has removed its old member. One that has yet to add
 // its newcomer holds the place of Joining.
 func waitsForAnother(op catalog.Operation, current *catalog.Membership) bool {
-	rest, halfDone := RestOf(current.Replacing, current)
+	rest, halfDone := RestOf(current)
 	return halfDone && rest.Kind == catalog.RemoveMember && !is(current.Replacing, op)
 }
 
-// CheckReplacement refuses a replacement that would not leave the store at its size, given the latest one. It lets one finish
+// CheckReplacement refuses a replacement that would not leave the store at its size. It lets one finish
 // what an operator has begun with an addition or a removal.
-func CheckReplacement(op catalog.Operation, latest catalog.Replacement, current *catalog.Membership, members *peers.Table) *catalog.Error {
-	old, newcomer := op.Server, op.Replacement
+func CheckReplacement(op catalog.Operation, current *catalog.Membership, members *peers.Table) *catalog.Error {
+	old, newcomer, latest := op.Server, op.Replacement, current.Replacing
 	refuse := func(next, problem string, args ...any) *catalog.Error {
 		return &catalog.Error{Problem: "nothing was replaced: " + fmt.Sprintf(problem, args...), Next: next}
 	}
@@ -80,8 +81,9 @@ func CheckReplacement(op catalog.Operation, latest catalog.Replacement, current 
 }
 
 // CheckAddition refuses to confirm a member that the leader is about to remove, to finish a replacement.
-func CheckAddition(op catalog.Operation, latest catalog.Replacement, current *catalog.Membership) *catalog.Error {
-	if _, halfDone := RestOf(latest, current); !halfDone || op.Server != latest.Old || !current.Has(op.Server) {
+func CheckAddition(op catalog.Operation, current *catalog.Membership) *catalog.Error {
+	latest := current.Replacing
+	if _, halfDone := RestOf(current); !halfDone || op.Server != latest.Old || !current.Has(op.Server) {
 		return nil
 	}
 	return &catalog.Error{

@@ -31,6 +31,7 @@ func (r *Replica) Propose(data []byte) bool {
 	if request == nil {
 		return false
 	}
+	//plant:unreserved-append instead r.appendReserved()
 	r.askToReserve(request)
 	return true
 }
@@ -115,8 +116,10 @@ func (r *Replica) stepUnlessCloned(message *pb.Message, subject ids.Position) {
 	named := ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}
 	switch kind := message.GetType(); {
 	case term < r.log.Term():
+	//plant:second-vote cond = false
 	case kind == pb.MsgVote && term == r.log.Term() && message.GetFrom() == r.log.Hard().GetVote():
 		return
+	//plant:original-votes term3 = false
 	case kind == pb.MsgVoteResp && !message.GetReject() && subject != r.log.Last():
 		return
 	case kind == pb.MsgAppResp && r.leadsWithout(ids.Position{Term: term, Revision: named.Revision}):
@@ -125,6 +128,7 @@ func (r *Replica) stepUnlessCloned(message *pb.Message, subject ids.Position) {
 	case (kind == pb.MsgHeartbeat || kind == pb.MsgApp) && r.lacksAcknowledged(subject):
 		r.startAfresh("this member lacks an entry that it has acknowledged")
 		return
+	//plant:commits-any-entry drop term2.term1
 	case kind == pb.MsgHeartbeat && (r.log.Last().Term != term || message.GetCommit() > uint64(r.log.Last().Revision)):
 		message.Commit = nil // Raft would not check that this log is the leader's up to there.
 	}
@@ -141,6 +145,7 @@ func (r *Replica) stepUnlessCloned(message *pb.Message, subject ids.Position) {
 // index without comparing entries, so the last applied entry is checked too: it may be a second store's, in a term of the same number.
 func (r *Replica) lacksAcknowledged(entry ids.Position) bool {
 	applied := r.catalog.Applied
+	//plant:commits-any-entry term3 = entry.Revision > r.log.Last().Revision
 	return entry.Revision >= applied.Revision && entry != applied && !r.log.Holds(entry)
 }
 

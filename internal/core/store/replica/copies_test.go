@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 )
@@ -33,12 +34,12 @@ func TestEmptyMemberDoubtsOldCopiesBeforeTheirOwnMembersDo(t *testing.T) {
 		heartbeat := &heard.At(address).Heartbeat
 		heartbeat.MarkedCopy, heartbeat.Last = true, end
 	}
-	empty.countCommitAgainstCopies(end)
+	empty.countLogAgainstCopies(&msg.Heartbeat{Committed: end})
 	if doubted := empty.copiesInDoubt(); len(doubted) != 0 {
 		t.Fatalf("it doubts %v, though nothing is later", doubted)
 	}
 	end.Revision++
-	empty.countCommitAgainstCopies(end)
+	empty.countLogAgainstCopies(&msg.Heartbeat{Committed: end})
 	if doubted := empty.copiesInDoubt(); len(doubted) != 2 {
 		t.Errorf("it doubts %v; want both copies", doubted)
 	}

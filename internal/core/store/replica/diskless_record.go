@@ -81,6 +81,7 @@ func (r *Replica) NextDisklessChange() *catalog.DisklessChange {
 	switch missing := r.peers.Majority() - len(record.Savers); {
 	case missing > 1:
 		return nil
+	//plant:savers-unnamed after return nil
 	case missing == 1:
 	case !r.peers.ReachableAt(record.Member):
 		return record.Withdrawal()

@@ -41,10 +41,30 @@ func (r *Replica) leaderTimeout() time.Duration {
 		// Turns that are shorter than a message takes can split the vote in every term, so a split makes them longer.
 		// Three times as long, a turn outlasts the one-way delay of any link that can keep an adaptive lease.
 		return max(electionTimeout+3*patience, electionTimeout*time.Duration(min(elections, 3)))
+	case r.FailoverWaits() && r.leaderHasHungUp():
+		return 0
 	case r.FailoverWaits():
 		return urgentTimeout + patience
 	}
 	return electionTimeout + patience
+}
+
+// NoteHangUp takes in that the process at an address has closed its connection to this member.
+func (r *Replica) NoteHangUp(now clock.Instant, address ids.Address) {
+	if r.role.leader != nil && r.role.leader.Address == address {
+		r.leaderHungUp, r.role.looked = now, now // To take a turn that has passed could split the vote with the next.
+	}
+}
+
+// leaderHasHungUp reports whether the leader has closed its connection, and has sent nothing since. Its process has most likely
+// died, so a failover need not wait out its silence. If it lives, the members that still hear it refuse their pre-votes.
+func (r *Replica) leaderHasHungUp() bool { return r.leaderHungUp > r.role.quietSince }
+
+// hastenElection asks for a tick at once if a failover has just begun to wait for a leader that has hung up.
+func (r *Replica) hastenElection() {
+	if r.life.InRaft() && !r.Leading() && r.leaderHasHungUp() && r.FailoverWaits() && !r.role.urgent {
+		r.tickBy(r.now)
+	}
 }
 
 // FailoverWaits reports whether this member suspects a server, is about to, or has released one.
@@ -89,14 +109,16 @@ func (r *Replica) takeTurn(timeout time.Duration) bool {
 
 // turnCycle returns the time in which every member has one turn. A turn must outlast a message's way to the next member.
 func (r *Replica) turnCycle(timeout time.Duration) time.Duration {
-	return timeout + r.raftDistance()*time.Duration(len(r.peers.Members))/2
+	return max(timeout, urgentTimeout+r.patience()) + r.raftDistance()*time.Duration(len(r.peers.Members))/2
 }
 
 // outranksRival breaks the tie between two members whose requests for pre-votes have crossed. Slow disks make that likely, since each
 // member times its turns by its own syncs. If each granted the other's, both would vote for themselves, and a bare majority elect nobody.
-// It applies once an election has failed. It then lasts under two turns, so a member that cannot win does not keep all others from it.
+// It applies once an election has failed, and only while the answers may be on their way, so a member that cannot win does not keep
+// all others from it. An answer waits behind the save that its sender has under way.
 func (r *Replica) outranksRival(rival *peers.Peer, itsLog ids.Position) bool {
-	crossed := r.role.campaigned.Within(r.patience()+r.peers.Distance(), r.now)
+	slowestSave := max(r.patience(), min(r.peers.VotersSyncTime(), peers.StallLimit))
+	crossed := r.role.campaigned.Within(slowestSave+r.peers.Distance(), r.now)
 	return crossed && r.elections() > 0 && itsLog == r.log.Last() && r.peers.Self.ID < rival.ID
 }
 

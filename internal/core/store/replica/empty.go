@@ -32,6 +32,7 @@ func (r *Replica) emptyImage() raftlog.Image {
 // of those disks is old. The copy would then let half of the disks outvote the rest. So the half must be proven, or an
 // operator must have vouched for it by overruling this member.
 func (r *Replica) partnerToCopy() (partner *peers.Peer, term uint64) {
+	//plant:half-of-disks drop term2
 	if !r.emptyBesideHalf() || !r.disksHoldEveryEntry() && !r.overruled(r.peers.Self.Address) {
 		return nil, 0
 	}
@@ -55,6 +56,7 @@ func (r *Replica) donorOfCopy(partner *peers.Peer) *peers.Peer {
 
 // emptyBesideHalf reports whether this is a member whose disk is empty, while the disks of half of the seats are in reach.
 func (r *Replica) emptyBesideHalf() bool {
+	//plant:waits-for-disks term4 = false
 	return r.blank() && r.cluster != 0 && r.latest.Has(r.peers.Self.Address) && r.peers.Count(r.hasDisk) >= r.peers.Quorum().Half()
 }
 
@@ -99,5 +101,5 @@ func (r *Replica) copyPartner(image raftlog.Image, c *catalog.Catalog) {
 	r.config.Log.Warn("no leader can be had without this member, whose disk is empty; copying the latest log", "from", partner.Address)
 	image.HardState.Term = new(max(image.HardState.GetTerm(), term))
 	r.life.Copy()
-	r.log.Enqueue(new(raftlog.Write(image)), func() { r.life.Saved(); r.load(image, c); r.start.refilled = true })
+	r.log.EnqueueWith(new(raftlog.Write(image)), c, func() { r.life.Saved(); r.load(image, c); r.start.refilled = true })
 }

@@ -26,16 +26,6 @@ const (
 
 func numberOf(era ids.Era) uint64 { return uint64(era) >> spareBits }
 
-// usableEra returns the first era, from the given one on, in which every build votes. A member of release 0.1.0 that trusts its
-// clocks begins a restart in an era whose spare bits name only itself, and votes for nobody until another member leads it on.
-func usableEra(era ids.Era) ids.Era {
-	const seconderBits = 3
-	if era%(1<<spareBits) != 0 && era%(1<<seconderBits) == 0 {
-		return ids.Era((numberOf(era) + 1) << spareBits)
-	}
-	return era
-}
-
 // newEra returns the era in which this member begins a restart, given the latest that the store's time can be.
 func (r *Replica) newEra(latest stamp.Timestamp) ids.Era {
 	// Lost entries may have had terms that no reachable member has seen. A number taken from the clock is above those
@@ -45,6 +35,7 @@ func (r *Replica) newEra(latest stamp.Timestamp) ids.Era {
 	for _, p := range r.peers.All {
 		number = max(number, numberOf(ids.EraOf(p.Heartbeat.Term))+1)
 	}
+	//plant:counted-eras cond = false
 	if lead := number - byClock; lead > uint64(2*catalog.ClockSkew/eraGrain) {
 		// The clocks were once ahead, so they no longer number eras. If two disks are old, counting would give a lost era
 		// again. The step is small beside the lead, so that the clock still catches up.
@@ -78,7 +69,7 @@ func (r *Replica) followIntoEra() {
 	era := own
 	for _, p := range r.peers.Members {
 		if r.peers.Reachable(p) && peers.InRaft(p) && r.agrees(p) {
-			era = max(era, usableEra(ids.EraOf(p.Heartbeat.Term)))
+			era = max(era, ids.EraOf(p.Heartbeat.Term))
 		}
 	}
 	if era > own && !r.worksWithoutLaterEra() {

@@ -10,16 +10,12 @@ import (
 // standing returns what the grant path must know of this member.
 func (r *Replica) standing() grant.Standing {
 	c := r.ServedCatalog()
-	s := grant.Standing{
-		At: r.now, Cluster: r.cluster, Start: r.start.nonce, Version: c.Version,
+	return grant.Standing{
+		At: r.now, Cluster: r.cluster, Start: r.start.nonce,
 		Serving: (r.Serving() || r.IsProvisional()) && !r.hearsRival(), MembersSince: c.Membership.Since,
 		CanCommit: r.CanCommit(), Time: walltime.Reading{Wall: r.time(), At: r.now}, Changed: c.Changed, KeysAt: c.RevokedKeys.Revision,
 		DeliveredBy: r.deliveredBy, Applied: c.Applied, Later: r.later(), Self: r.peers.Self.Address, Members: c.Membership.Members,
 	}
-	if r.restartAwaited() && !r.restartIsPutOff() {
-		s.RestartWait = absentWait
-	}
-	return s
 }
 
 func (r *Replica) updateGrantPath() { r.config.Grants.UpdateServers(r.standing(), nil) }
@@ -28,5 +24,6 @@ func (r *Replica) updateGrantPath() { r.config.Grants.UpdateServers(r.standing()
 // reached every server.
 func (r *Replica) Published(changed []catalog.Server, deliveredBy clock.Instant) {
 	r.deliveredBy = deliveredBy
+	//plant:era-before-dismissal before r.updateGrantPath()
 	r.config.Grants.UpdateServers(r.standing(), changed)
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -35,6 +34,18 @@ func (r *Replica) hearSuccessor(call witness.Succession) {
 	}
 }
 
+// HandleReplacement takes in a server's word that this cluster has been replaced, and tells the server if that is overruled.
+func (r *Replica) HandleReplacement(from ids.Address, call witness.Succession) {
+	call.From = from
+	halt, overruled := r.hearsay.HearReplacement(r.now, call, r.Cluster(), r.catalog)
+	if halt {
+		r.tickBy(r.now)
+	}
+	if overruled {
+		r.Send(from, &msg.Message{Overruled: call.Successor})
+	}
+}
+
 // HaltFor halts this member for a witness that is to be believed. The witness counts until an operator overrules it, even
 // if it falls silent. A member that starts again has forgotten it, and must be told anew.
 func (r *Replica) HaltFor(w witness.Witness) {
@@ -52,6 +63,7 @@ func (r *Replica) Halted() bool {
 func (r *Replica) tickHalt() {
 	r.tickKeptLog()
 	r.tickProofs()
+	//plant:no-halt cond = true
 	if !r.Halted() {
 		return
 	}
@@ -70,8 +82,8 @@ func (r *Replica) HandleMark(from ids.Address, mark catalog.Mark) {
 	case !r.catalog.Admits(mark):
 		r.hearsay.NoteMark(r.now, from, mark)
 		r.checkProofs()
-	case r.Serving() && r.catalog.Version >= version.Witnesses:
-		r.Send(from, &msg.Message{NextMark: &msg.NextMark{Shown: mark, Mark: r.catalog.Mark()}})
+	case r.Serving():
+		r.Send(from, &msg.Message{NextMark: &msg.NextMark{Shown: mark, Mark: r.catalog.Mark()}, Descent: new(r.catalog.Descent())})
 	}
 }
 

@@ -3,7 +3,9 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -27,20 +29,17 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 		Term: r.announcedTerm(), Last: r.log.LastSaved(), HasGroups: len(r.catalog.Groups) > 0, Committed: r.catalog.Applied,
 		Build: version.Named(r.config.BuildName),
 	}
-	heartbeat.DiskInDoubt, heartbeat.CatchUpBytes = r.diskInDoubt(), r.start.room.catchUpBytes
-	heartbeat.Strict = r.config.Strict && r.catalog.Version >= version.SharedStrictness
-	if r.catalog.Version >= version.MemberZones {
-		heartbeat.Zone = r.config.Zone
-	}
-	heartbeat.LostLog = r.log.LostLately(r.now) && r.catalog.Version >= version.LostLogs
+	heartbeat.DiskInDoubt, heartbeat.CatchUpBytes, heartbeat.Room = r.diskInDoubt(), r.start.room.catchUpBytes, r.diskTests.room
+	heartbeat.Strict, heartbeat.Zone, heartbeat.LostLog = r.config.Strict, r.config.Zone, r.log.LostLately(r.now)
 	heartbeat.Diskless, heartbeat.Wanted, heartbeat.SkipsSaves = r.catalog.Diskless, r.wantedDisklessChange(), r.isDiskless()
 	heartbeat.AllowsDiskless = r.catalog.Version >= version.DisklessVoters
-	heartbeat.Refilled = r.start.refilled && heartbeat.AllowsDiskless
+	heartbeat.Refilled, heartbeat.Stalled = r.start.refilled, r.stalls.Stalled(r.now)
 	if r.unsaved.some {
 		heartbeat.Membership.Saved = ids.Position{}
 	}
 	heartbeat.SendingTo = r.peers.Addresses(func(p *peers.Peer) bool { return !peers.InRaft(p) && r.config.Outbox.Sending(p.Address) })
 	heartbeat.CopiedDisk, heartbeat.MarkedCopy = r.hasUnvouchedCopy(), r.startsOnCopy() && r.hearsay.disk.marksVouch()
+	heartbeat.VouchedCopy = r.startsOnCopy() && r.operatorVouches()
 	heartbeat.Provisional = r.IsProvisional()
 	heartbeat.SinceStart, heartbeat.SinceGrantsEnded = r.config.Grants.SinceGrants(r.standing())
 	if r.cluster == 0 {
@@ -51,9 +50,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	}
 	if r.Serving() {
 		heartbeat.Suspects, heartbeat.Released = judge()
-		if r.catalog.Version >= version.ClosingCeilings {
-			heartbeat.Taken = r.config.Grants.Taken(heartbeat.Released)
-		}
+		heartbeat.Taken = r.config.Grants.Taken(heartbeat.Released)
 		heartbeat.Suspects = append(heartbeat.Suspects, r.unknownSuspects()...)
 	} else if heartbeat.Provisional {
 		heartbeat.Suspects = r.secondedSuspects(func(p *peers.Peer) bool { return !p.Heartbeat.Provisional })
@@ -70,6 +67,10 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 
 // handleHeartbeat takes in a heartbeat, and reports whether it is fresh and lists any server.
 func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verdicts bool) {
+	if r.isOldPeers(heartbeat) {
+		r.shun(p, heartbeat.Build)
+		return false
+	}
 	if r.cluster == 0 && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, r.config.Peers) {
 		// Neither need be wrong: both may have lost their disks since a change of members. So this member waits.
 		if !p.OtherPeers {
@@ -87,7 +88,10 @@ func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verd
 	}
 	r.config.Clocks.NotePeer(r.now, p.Address, walltime.Reading{Wall: heartbeat.Wall, At: heartbeat.Origin.Sent}, echoed, max(r.now.Sub(echoed)-peers.ReachTimeout, 0))
 	r.config.Clocks.NoteOldTime(r.now, heartbeat.OldTime)
-	r.countCommitAgainstCopies(heartbeat.Committed)
+	r.countLogAgainstCopies(heartbeat)
+	if heartbeat.IsOfCopy() { // An operator may have named it before it was heard.
+		r.hearsay.Reinstate(p.Address)
+	}
 	if r.leadsWithout(heartbeat.Committed) { // A restored leader may have nothing to propose, and so no other way to find out.
 		r.startAfresh("another member has applied an entry that this leader did not write")
 	}
@@ -102,7 +106,11 @@ func (r *Replica) noteForeign(p *peers.Peer, why string) {
 		r.config.Log.Error("ignoring a member of another cluster", "member", p.Address, "why", why)
 	}
 	p.Foreign = true
+	//plant:one-foreigner cond = r.Outsider() || $
 	if !r.Outsider() && r.peers.MostlyForeign(r.latest.Members) {
 		r.failure = fmt.Errorf("this member is not of the same cluster as %s: %s; check --peers and --data", p.Address, why)
 	}
 }
+
+// NoteLateness takes in how late this member's timer has fired, for its heartbeats.
+func (r *Replica) NoteLateness(now clock.Instant, by time.Duration) { r.stalls.Add(now, by) }

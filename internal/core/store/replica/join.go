@@ -45,9 +45,12 @@ func (r *Replica) tickJoin() {
 	if r.life.State() != life.Waiting || r.Outsider() {
 		return
 	}
-	if committing := r.peers.Committing(); len(committing) > 0 {
+	committing := r.peers.Committing()
+	partner, _ := r.partnerToCopy()
+	// A leader whose connections are lost can still commit by hedges, but it can send no log.
+	if slices.ContainsFunc(committing, r.peers.Connected) || len(committing) > 0 && partner == nil {
 		r.join(r.nextDonor(committing, joinInterval), r.start.nonce)
-	} else if partner, _ := r.partnerToCopy(); partner != nil {
+	} else if partner != nil {
 		r.join(r.donorOfCopy(partner), 0)
 	} else if holder := r.holderOfLogToCompare(); holder != nil {
 		r.join(holder, 0)
@@ -167,6 +170,7 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 	switch hasNonce := c.Boots[r.peers.Self.Address] == r.start.nonce; {
 	case wire.Foreign(c.Cluster, r.cluster) || !c.Membership.Includes(&r.latest):
 		return // The sender is of a second store, and has yet to hear so.
+	//plant:only-log-given-up term2 = false
 	case (r.life.InRaft() || hasNonce) && r.keepsLogFrom(image, c):
 		return
 	case r.life.InRaft(): // Raft's term must never fall, and a vote in that term must not be forgotten.

@@ -42,14 +42,14 @@ func (r *Replica) newNonce() ids.Nonce { return ids.Nonce(r.config.Rand.Uint64()
 
 // install replaces the log and its catalog, and takes part in Raft once the new log is saved.
 func (r *Replica) install(image raftlog.Image, c *catalog.Catalog) {
-	r.enterRaftAfter(raftlog.Write(image), func() { r.load(image, c) })
+	r.enterRaftAfter(raftlog.Write(image), c, func() { r.load(image, c) })
 }
 
-// enterRaftAfter saves a write, calls saved, and then takes part in Raft afresh.
-func (r *Replica) enterRaftAfter(w raftlog.Write, saved func()) {
+// enterRaftAfter saves a write, which may bring a catalog, calls saved, and then takes part in Raft afresh.
+func (r *Replica) enterRaftAfter(w raftlog.Write, c *catalog.Catalog, saved func()) {
 	r.life.Enter()
 	r.leaveRaft()
-	r.log.Enqueue(&w, func() {
+	r.log.EnqueueWith(&w, c, func() {
 		r.life.Saved()
 		saved()
 		r.startRaft()
@@ -110,5 +110,6 @@ func (r *Replica) committedInThisEra() bool {
 // formsTooLate reports whether this member entered Raft to form a cluster, and has since heard of another. It must leave
 // before the next message arrives, or its vote could restart that cluster from a minority of its disks.
 func (r *Replica) formsTooLate() bool {
+	//plant:empty-disk-counts,forming-restarts term3 = false
 	return r.cluster != 0 && ids.EraOf(r.latest.Updated.Term) != ids.EraOf(r.log.Term()) && r.blank()
 }

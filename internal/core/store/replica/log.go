@@ -33,8 +33,9 @@ func (r *Replica) persist(request *pb.Message) {
 		w.SetsAside = r.losesCommands(assert.Must(next, err), nil)
 	}
 	r.log.SetHard(hard)
+	//plant:unsynced-ack after for _, m := range request.Responses { if m.GetTo() != r.peers.Self.ID { r.deliver([]*pb.Message{m}) } }
 	node := r.node
-	r.log.Enqueue(w, func() {
+	r.log.EnqueueWith(w, next, func() {
 		if r.life.Installing() {
 			return // The log is being replaced.
 		}

@@ -61,6 +61,7 @@ func (r *Replica) HasLatestMembership() bool { return r.latest.Updated == r.cata
 
 // learnMembership takes in a committed membership of this member's cluster, if it supersedes the latest.
 func (r *Replica) learnMembership(cluster ids.ClusterID, heard catalog.Membership) {
+	//plant:configured-members cond = $ && (r.life.IsProven() || heard.Changes == 0 || heard.Joining == r.config.Self)
 	if heard.Supersedes(&r.latest) {
 		if r.cluster != 0 && r.latest.Since != heard.Since {
 			r.config.Log.Info("the store's members have changed", "members", heard.Members)
@@ -91,6 +92,7 @@ func (r *Replica) handleMembership(from ids.Address, cluster ids.ClusterID, hear
 	if cluster == r.cluster && r.ofLostEra(heard) {
 		return
 	}
+	//plant:joins-any-cluster drop term2
 	listed := r.cluster == 0 && heard.Follows(r.peers.Self.Address) && heard.Follows(from)
 	if cluster == r.cluster || listed {
 		r.learnMembership(cluster, *heard)
@@ -104,6 +106,8 @@ func (r *Replica) handleMembership(from ids.Address, cluster ids.ClusterID, hear
 // a wrong clock gave it a higher number. To believe in it would stop every leader of this one. A change of members is lost
 // with it, unless that change has settled.
 func (r *Replica) ofLostEra(membership *catalog.Membership) bool {
+	//plant:higher-lost-era value = false
+	//plant:changed-lost-era term2 = r.catalog.Membership.Since == membership.Since
 	return r.beginsEra(membership.Updated.Term) && r.catalog.Membership.Includes(membership) && r.worksWithoutLaterEra()
 }
 

@@ -107,6 +107,7 @@ func (r *Replica) compareWith(image raftlog.Image, c *catalog.Catalog) {
 	if era <= r.catalog.Era { // It may be a late copy of this member's own past.
 		return
 	}
+	//plant:only-log-given-up term2 = false
 	objects := r.hasAdvanceBeyond(c) && r.keepsLogFrom(image, c)
 	if !objects {
 		r.hearsay.compared = max(r.hearsay.compared, era)

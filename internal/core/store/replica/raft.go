@@ -47,8 +47,7 @@ type role struct {
 	urgent   bool // A failover was waiting when this member last looked.
 	wantsLog bool // This member has asked the leader of a later era for its whole log, and asks until the log comes.
 
-	unreserved  reserve.Queue // Used only while this member leads.
-	sawEveryLog bool          // See seesEveryLog.
+	unreserved reserve.Queue // Used only while this member leads.
 }
 
 // startRaft makes this member take part in Raft, with the log that it has loaded.
@@ -112,6 +111,7 @@ func (r *Replica) tickRaft() {
 	myTurn := r.takeTurn(timeout)
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
 	yields := r.diskLags() && r.role.quietSince.Within(peers.StallLimit, r.now)
+	//plant:memory-voter-counts drop term2
 	if myTurn && r.writtenOffVoter() == nil && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
 		r.role.campaigned = r.now
 		_ = r.node.Campaign()
@@ -163,6 +163,7 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 			return
 		}
 	case pb.MsgAppResp:
+		//plant:memory-vote-counts drop
 		r.limitToSavers(from, message)
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
 		if r.barredFromLeading(from) {
@@ -182,6 +183,7 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 // cannot safely bring this member into the leader's era. It returns whether to deliver the message to Raft.
 func (r *Replica) noteLeaderMessage(leader *peers.Peer, message *pb.Message) bool {
 	r.role.quietSince = r.now
+	//plant:keeps-lost-entries term2 = false
 	if r.mayHaveLostCommitted(message.GetTerm()) && (r.role.wantsLog || r.assumesCommitted(message)) {
 		// The new era may have lost entries that this member holds as committed, and Raft would never notice. So this
 		// member replaces its whole log with the leader's.

@@ -14,6 +14,8 @@ import (
 // for.
 func (r *Replica) Ready() error {
 	switch {
+	case r.awaitedOldPeer() != nil:
+		return oldPeerError(r.awaitedOldPeer())
 	case r.Outsider():
 		return r.outsiderError()
 	case r.hearsRival():

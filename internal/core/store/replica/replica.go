@@ -25,6 +25,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/stall"
 	"github.com/ledgerline/tso/internal/core/store/detector"
 	"github.com/ledgerline/tso/internal/core/store/grant"
 	"github.com/ledgerline/tso/internal/core/store/life"
@@ -81,7 +82,10 @@ type Replica struct {
 	node    *raft.RawNode // Nil outside Raft.
 	role    role
 	reads   reads.Queue
+	stalls  stall.Meter
 	led     clock.Instant // When this member last knew of a leader.
+
+	leaderHungUp clock.Instant // When a leader last closed its connection to this member.
 
 	// See membership.go.
 	cluster         ids.ClusterID      // From the disk, or from members that list this one. Zero until then.
@@ -125,6 +129,7 @@ func (r *Replica) Open(image raftlog.Image) (recent []*catalog.Delta, _ error) {
 			c.Cluster.Hex(), c.Membership.Members, r.config.Peers)
 	}
 	r.load(image, c)
+	//plant:early-vote before if c.Cluster != 0 { r.life.Enter(); r.life.Saved(); r.life.Prove(); r.startRaft() }
 	return recent, nil
 }
 
@@ -163,6 +168,7 @@ func (r *Replica) stepPeer(p *peers.Peer, message *msg.Message) (work Work) {
 		r.Hear(p.Address, witness.Testimony{Cluster: message.Cluster})
 		// A cluster with no groups may have formed from this one's lost disks, and must not make the surviving disks go away.
 		// Nor must a late message, from the last process at the address of a member that answers now.
+		//plant:late-heartbeats drop term1
 		if !r.peers.Reachable(p) && (r.Outsider() || message.Heartbeat != nil && message.Heartbeat.HasGroups) {
 			r.noteForeign(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, r.cluster))
 		}
@@ -219,6 +225,7 @@ func (r *Replica) Tick(judge Judge) {
 	r.tickRaft()
 	r.tickCatchUp()
 	r.tickHeartbeat(judge)
+	r.hastenElection()
 	r.tickReads()
 }
 

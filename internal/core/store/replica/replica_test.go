@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/detector"
@@ -113,7 +112,7 @@ func (s *store) tick(p *process) {
 	p.Tick(func() (suspects, released []ids.Incarnation) { return nil, nil })
 	opens := p.Leading() && p.AppliedOwnTerm() && p.catalog.Restarting() && p.role.unreserved.Len() == 0 && p.log.Last() == p.catalog.Applied
 	if opens {
-		if restart := p.OpenEra(lease.AdaptiveCap); restart != nil {
+		if restart := p.OpenEra(); restart != nil {
 			p.propose(*restart)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
@@ -26,12 +25,13 @@ import (
 //     spreads to every member that hears it and agrees on the latest membership (eras.go).
 //  2. Elect. Even a majority of disks may lack committed entries, so only the latest log within reach may win, and only if
 //     no running process remembers more (electable). A member that holds that log, but does not win, hands it over.
-//  3. Open. When all earlier leases have run out, the leader's Restart entry makes up for what may be lost (OpenEra).
+//  3. Open. When a majority has stopped granting, the leader's Restart entry makes up for what may be lost (OpenEra).
 //
-// spec/quorums.pml, spec/disks.pml and spec/starts.pml model these rules.
+// spec/quorums.pml, spec/disks.pml, spec/starts.pml, spec/spacing.pml and spec/later.pml model these rules.
 
 const (
-	// listenTime is how long members listen for witnesses before a restart, when no member is missing and the stop was brief.
+	// listenTime is how long members listen for witnesses before a restart, when no other log is worth waiting for and
+	// the stop was brief.
 	listenTime = 500 * time.Millisecond
 	// absentWait is how long a majority waits before a restart, for the missing members or for an election that needs
 	// no unproven member. It must also exceed catalog.ClockSkew, or a second restart could set lower floors than the
@@ -54,6 +54,7 @@ func (r *Replica) tickRestart() {
 		kept.Updated = r.catalog.Applied
 		r.learnMembership(r.catalog.Cluster, kept)
 	}
+	//plant:kept-lost-era drop
 	r.forgetLostEra()
 	r.followIntoEra()
 	switch {
@@ -61,6 +62,7 @@ func (r *Replica) tickRestart() {
 	case !r.life.InRaft():
 		r.restartIfStuck()
 	case r.Leading() || r.role.leader != nil && !r.restarting():
+	//plant:replaced-voters cond = false
 	case r.log.Idle() && r.log.Holds(r.latest.Since) && r.catalog.Applied.Revision < r.latest.Since.Revision:
 		// Another member has said that this change is committed. Raft must count by it: the old members may have no majority left.
 		commit := uint64(r.latest.Since.Revision)
@@ -132,17 +134,37 @@ func (r *Replica) restartWait() (wait time.Duration, possible bool) {
 	if r.time() == 0 || !r.latest.Has(r.peers.Self.Address) || r.Outsider() {
 		return 0, false
 	}
+	if r.awaitedOldPeer() != nil {
+		return 0, false
+	}
 	if r.forming() {
 		return listenTime, r.oddStoreRefusal() == nil && len(r.Witnesses()) == 0
 	}
 	disks := r.peers.Count(func(p *peers.Peer) bool { return r.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis })
 	// Disks from before the cluster formed would form a second cluster, so their members wait to be told its name.
+	//plant:empty-disk-counts drop term2
+	//plant:empty-disk-counts term3.term1 = max($, r.peers.Count(r.peers.Reachable))
 	possible = r.cluster != 0 && !r.blank() && disks >= r.peers.Majority() && !r.awaitsEveryMember()
 	// After an outage a successor may be calling from another region, and each of its calls takes three round trips.
-	if r.peers.Every(r.peers.Reachable) && r.peers.Count(r.peers.Voter) < r.peers.Majority() && !r.catalog.IsOutAt(r.time()) {
+	hasEveryEntry := r.peers.Every(r.peers.Reachable) || r.needsOneDisk()
+	if hasEveryEntry && r.peers.Count(r.peers.Voter) < r.peers.Majority() && !r.catalog.IsOutAt(r.time()) {
 		return listenTime, possible
 	}
 	return absentWait, possible
+}
+
+// needsOneDisk reports whether the members that have kept running are only one short of a majority, as when a zone is down and
+// one more member starts. Two of them then have each committed entry, or one and this disk, so the missing members have none to add.
+//
+// They must have heard each other without a break. One that was restored from a snapshot of its memory may have forgotten a
+// restart, and by the time that its links are steady again the clock has passed that restart's floors.
+func (r *Replica) needsOneDisk() bool {
+	inTouch := func(p *peers.Peer) bool {
+		return r.peers.Voter(p) && r.peers.Every(func(q *peers.Peer) bool {
+			return q == p || !r.peers.Voter(q) || slices.Contains(q.Heartbeat.Steady, p.Address)
+		})
+	}
+	return r.peers.Count(inTouch) >= r.peers.Majority()-1
 }
 
 // blank reports whether this member's disk is empty, or holds only an attempt to form another cluster than the one that
@@ -153,10 +175,12 @@ func (r *Replica) blank() bool {
 	if last == storage.Genesis {
 		return true
 	}
+	//plant:attempt-is-disk value = false
 	return r.catalog.Cluster != r.cluster && !r.precedesForming(last) && !r.log.Holds(r.latest.Since)
 }
 
 func (r *Replica) precedesForming(last ids.Position) bool {
+	//plant:attempt-after-restart value = last.Before(r.latest.Updated)
 	return r.latest.Changes == 0 && last.Before(r.latest.Since)
 }
 
@@ -176,7 +200,7 @@ func (r *Replica) restart(latest stamp.Timestamp) {
 	hard := &pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(r.catalog.Applied.Revision))}
 	if r.log.MatchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
 		w := raftlog.Write{HardState: hard}
-		r.enterRaftAfter(w, func() { r.log.Store(w) })
+		r.enterRaftAfter(w, nil, func() { r.log.Store(w) })
 		return
 	}
 	image := r.Image()
@@ -241,6 +265,8 @@ func (r *Replica) electable(term uint64, last ids.Position) bool {
 		return true
 	case !r.latest.Has(r.peers.Self.Address): // A removed member may lack an offset that the others have put in use.
 		return false
+	//plant:strict-skips-added drop term3
+	//plant:strict-skips-log drop term2.term2
 	case r.Strict() && (!r.peers.Every(r.peers.Connected) || !r.peers.Every(r.agrees) || r.lacksLoggedMember()):
 		return false
 	}
@@ -271,6 +297,7 @@ func (r *Replica) ownLog() ids.Position {
 // holderOfLogAfter returns the other member with the latest log that this member could fetch, or nil if no such log goes beyond last.
 func (r *Replica) holderOfLogAfter(last ids.Position) (holder *peers.Peer) {
 	for _, p := range r.peers.All {
+		//plant:slow-best-log term2 = $ && p.Heartbeat.InRaft && r.peers.Healthy(p)
 		if r.credible(p) && r.peers.Connected(p) && last.Before(p.Heartbeat.Last) {
 			holder, last = p, p.Heartbeat.Last
 		}
@@ -288,34 +315,23 @@ func (r *Replica) askForLaterLog() {
 	}
 }
 
-// seesEveryLog reports whether a new leader has compared its log with every member's, and found none later. It has not
-// if a member is missing, stale or overruled. Nor can it tell if its log holds an entry of this restart, because
-// the earlier leader that wrote the entry may have passed over some log.
-func (r *Replica) seesEveryLog() bool {
-	compared := func(p *peers.Peer) bool {
-		known := r.credible(p) || p.Heartbeat.Last == storage.Genesis
-		return p == r.peers.Self || r.peers.Connected(p) && known
+// OpenEra returns the Restart command that opens a new era, or nil while a server of an earlier one may yet answer. A member stops
+// granting when it enters the era, and each answer needs new grants from a majority. So once a majority has entered, no such
+// server can answer, whatever lease it holds, and even if only lost entries knew of it. The majority must be of the last
+// membership in the leader's log.
+func (r *Replica) OpenEra() *catalog.Command {
+	//plant:restart-unpolled cond = false
+	if r.config.Clocks.IsRecounting(r.now) {
+		return nil
 	}
-	return !r.beginsEra(r.log.Last().Term) && r.peers.Every(compared) && r.holderOfLogAfter(r.log.Last()) == nil
-}
-
-// OpenEra returns the Restart command that opens a new era, or nil while a server may hold a lease from an earlier one. A
-// member stops granting when it enters the era. So when a majority has entered and all their grants have run out,
-// every lease has ended, even that of a server which only lost entries knew of. A member knows the grants that it has
-// made since it started, and assumes the longest of any before. The majority must be of the last membership in the
-// leader's log. LongestLease is the longest that the catalog or the configuration allows.
-func (r *Replica) OpenEra(longestLease time.Duration) *catalog.Command {
-	era, wait := ids.EraOf(r.catalog.Applied.Term), lease.GrantLength(longestLease)
-	if !r.role.sawEveryLog {
-		wait = lease.GrantLength(lease.Max) // Lost entries may have registered a lease of any length.
-	}
+	era := ids.EraOf(r.catalog.Applied.Term)
 	_, doubt := r.config.Clocks.ForRestart(r.now) // Nothing may have been issued within it: see package walltime.
+	//plant:configured-members value = &r.latest
 	members := &r.catalog.Membership
 	released := 0
 	for _, address := range members.Members {
 		p := r.peers.At(address)
-		leaseless := min(p.Heartbeat.SinceGrantsEnded, p.Heartbeat.SinceStart-wait)
-		if ids.EraOf(p.Heartbeat.Term) == era && walltime.Surely(leaseless) >= doubt && r.agrees(p) {
+		if ids.EraOf(p.Heartbeat.Term) == era && walltime.Surely(p.Heartbeat.SinceGrantsEnded) >= doubt && r.agrees(p) {
 			released++
 		}
 	}

@@ -43,6 +43,7 @@ type room struct {
 
 // diskTests are those of this member's disk.
 type diskTests struct {
+	room    int      // See NoteRoom.
 	running bool     // The next batch, or the one being saved, tests that the disk has room.
 	passed  diskTest // The latest.
 }
@@ -53,6 +54,9 @@ type diskTest struct {
 	bytes int
 	era   ids.Era // Of the member's catalog. The restart that opens another uses the room up.
 }
+
+// NoteRoom takes in how many bytes the disk says that a snapshot and its log can take, for this member's heartbeats.
+func (r *Replica) NoteRoom(bytes int) { r.diskTests.room = bytes }
 
 // tickRoom tests this member's disk, once a restart has been awaited for longer than an election takes.
 func (r *Replica) tickRoom() {

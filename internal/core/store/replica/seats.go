@@ -12,19 +12,21 @@ import (
 // vacantSeat is a voter in Raft that never answers. With it, Raft's majorities are those of package quorum: 3 of 3 or 4
 // members, and 4 of 5 or 6. No peers.RaftID is this high.
 //
-// The seat exists only in a running Raft node. No snapshot lists it, so that logs stay readable for release 0.1.0, which
-// takes every voter for a member.
+// The seat exists only in a running Raft node. No snapshot lists it, since every release reads a snapshot's voters
+// as its members.
 const vacantSeat = 1<<62 + 1
 
 // addVacantSeat gives Raft the vacant seat. Call it whenever Raft may have taken its voters from a snapshot or a catalog,
 // before any other event.
 func (r *Replica) addVacantSeat() {
+	//plant:no-vacant-seat Type = pb.ConfChangeAddLearnerNode.Enum()
 	r.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(vacantSeat))})
 }
 
 // stepNode hands Raft a message from another member.
 func (r *Replica) stepNode(message *pb.Message) {
 	_ = r.node.Step(message) // Raft refuses only messages that no member should have sent.
+	//plant:snapshot-loses-seat drop
 	if message.GetType() == pb.MsgSnap {
 		r.addVacantSeat()
 	}
@@ -40,6 +42,7 @@ func (r *Replica) RefuseToForm() *catalog.Error {
 
 // oddStoreRefusal says why the members on the command line may not form a store, or returns nil.
 func (r *Replica) oddStoreRefusal() *catalog.Error {
+	//plant:odd-store arg1 = 4
 	if !quorum.Of(len(r.config.Peers)).HasVacantSeat() {
 		return nil
 	}

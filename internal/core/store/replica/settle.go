@@ -20,6 +20,7 @@ func (r *Replica) Settle() {
 	defer r.updateGrantPath()
 	for {
 		switch {
+		//plant:forms-until-tick cond = $ && r.peers.Self.Heard == r.now
 		case r.life.InRaft() && r.formsTooLate():
 			r.withdraw(life.FormedTooLate)
 		case r.life.InRaft() && r.node.HasReady():
@@ -51,7 +52,6 @@ func (r *Replica) setLeader(id uint64) {
 	}
 	r.role.leader, r.role.progress = leader, r.now
 	r.role.unreserved = reserve.Queue{}
-	r.role.sawEveryLog = leader == r.peers.Self && r.seesEveryLog()
 	r.config.StateMachine.LeaderChanged()
 	if leader == r.peers.Self && r.restarting() {
 		r.config.Clocks.Forget(r.now)
@@ -100,6 +100,7 @@ func (r *Replica) apply(e *pb.Entry) {
 	if r.failure != nil {
 		return
 	}
+	assert.That(storage.PositionOf(e).Revision == r.catalog.Applied.Revision+1, "a committed entry does not follow the catalog's last")
 	command, membership := assert.Must(storage.CommandOf(e)), r.catalog.Membership
 	var result catalog.Result
 	r.log.Timed(func() { result = r.catalog.ApplyEntry(storage.PositionOf(e), command, e.Data) })
@@ -117,10 +118,16 @@ func (r *Replica) apply(e *pb.Entry) {
 
 // replaceCatalog switches to a catalog that came from a snapshot or a loaded log, not from applying one more entry.
 func (r *Replica) replaceCatalog(c *catalog.Catalog) {
+	assert.That(r.log.Holds(c.Applied), "a catalog is not of the log that came with it")
+	catchesUp := r.Serving() && c.Era == r.catalog.Era && !c.Restarting()
 	r.endProvisional()
 	r.catalog, r.savedMembership, r.deliveredBy = c, c.Membership.Since, 0
 	r.learnMembership(c.Cluster, c.Membership)
 	r.updateProven()
 	r.config.StateMachine.CatalogReplaced(c)
+	if catchesUp {
+		r.config.Grants.CatchUpServers(r.standing(), c.ServersWhere(nil))
+		return
+	}
 	r.config.Grants.ReplaceServers(r.standing(), c.ServersWhere(nil))
 }

@@ -16,7 +16,12 @@ import (
 // Serving reports whether this member may act on its catalog. The member must be proven (see join.go), and the
 // catalog must already show the end of any restart of the store that has begun.
 func (r *Replica) Serving() bool {
-	return r.failure == nil && r.life.IsProven() && !r.catalog.Restarting() && ids.EraOf(r.log.Term()) == r.catalog.Era
+	return r.failure == nil && r.life.IsProven() && servable(r.catalog, ids.EraOf(r.log.Term()))
+}
+
+// servable reports whether a catalog has opened an era, at a version that this build serves: see upgrade.go.
+func servable(c *catalog.Catalog, era ids.Era) bool {
+	return c.Era == era && !c.Restarting() && !c.Version.BelowFloor()
 }
 
 // Send sends a message in the name of the cluster.

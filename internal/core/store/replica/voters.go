@@ -19,6 +19,7 @@ import (
 func (r *Replica) applyMembership(old catalog.Membership) {
 	current := r.catalog.Membership
 	r.learnMembership(r.catalog.Cluster, current)
+	//plant:first-voters drop
 	if old.Members != nil { // The entry that forms the cluster lists the members with which Raft began.
 		r.reconfigureRaft(old, current)
 	}
@@ -57,6 +58,7 @@ func (r *Replica) reconfigureRaft(old, current catalog.Membership) {
 
 // confStateOf returns a catalog's membership in Raft's terms.
 func (r *Replica) confStateOf(c *catalog.Catalog) *pb.ConfState {
+	//plant:configured-members after if !r.life.IsProven() && c.Boots[r.config.Self] != r.start.nonce { membership = r.latest }
 	membership, state := c.Membership, new(pb.ConfState)
 	if c.Cluster == 0 {
 		membership.Members = r.latest.Members
@@ -122,5 +124,6 @@ func (r *Replica) voters() []ids.Address {
 	if r.catalog.Cluster == 0 {
 		return r.latest.Members
 	}
+	//plant:configured-members value = r.latest.Members
 	return r.catalog.Membership.Members
 }

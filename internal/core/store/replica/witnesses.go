@@ -44,6 +44,12 @@ func (r *Replica) hearsRival() bool { return r.hearsay.HasRival(r.cluster, &r.la
 
 func (r *Replica) overruled(address ids.Address) bool { return r.hearsay.Overruled(r.now, address) }
 
+// passesOver reports whether an overruling keeps a member's log out of a restart. It never does if that log can be fetched, since
+// nothing then has to be lost.
+func (r *Replica) passesOver(p *peers.Peer) bool {
+	return r.overruled(p.Address) && !r.peers.Connected(p)
+}
+
 // unlistedBy returns the members of a cluster that has answered this empty member without listing it, or nil.
 func (r *Replica) unlistedBy() []ids.Address {
 	if r.cluster != 0 {
@@ -63,13 +69,14 @@ func (r *Replica) tickHearsay() {
 	}
 	mayRestart := !r.Serving() && !r.Outsider() && len(r.peers.Committing()) == 0
 	if (mayRestart || r.Leading()) && r.hearsay.asked.TryReset(joinInterval, r.now) {
+		//plant:servers-unasked drop
 		r.TellSilentServers()
 	}
 }
 
 // credible reports whether what another member says about its log counts in a restart.
 func (r *Replica) credible(p *peers.Peer) bool {
-	return p != r.peers.Self && p.Heard.Within(witness.Memory, r.now) && r.agrees(p) && !p.Heartbeat.Membership.Stale && !r.overruled(p.Address)
+	return p != r.peers.Self && p.Heard.Within(witness.Memory, r.now) && r.agrees(p) && !p.Heartbeat.Membership.Stale && !r.passesOver(p)
 }
 
 // witnessesAgainst returns the processes that remember what a log which ends at last lacks, by address.
@@ -112,7 +119,7 @@ func (r *Replica) bestLog() ids.Position {
 // forgets a membership that every log in reach lacks, and disregards it for as long. The members would otherwise go on
 // repeating that membership to each other. To overrule an empty member is to give up what its disk held: see partnerToCopy.
 func (r *Replica) Overrule(addresses []ids.Address) {
-	addresses = r.vouchForCopies(addresses)
+	addresses = slices.DeleteFunc(r.vouchForCopies(addresses), r.servesUnopposed)
 	r.hearsay.Overrule(r.now, addresses)
 	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return r.peers.At(a) != nil })
 	holdsIt := func(p *peers.Peer) bool { return r.hasDisk(p) && !p.Heartbeat.Last.Before(r.latest.Updated) }
@@ -123,6 +130,14 @@ func (r *Replica) Overrule(addresses []ids.Address) {
 	}
 }
 
+// servesUnopposed reports whether there is a member at an address that helps to commit, and is no witness. An overruling that names
+// it has come late, and would otherwise silence it in the next failure.
+func (r *Replica) servesUnopposed(address ids.Address) bool {
+	p := r.peers.At(address)
+	return p != nil && r.peers.Reachable(p) && p.Heartbeat.Proven && p.Heartbeat.CanCommit &&
+		!slices.ContainsFunc(r.Witnesses(), func(w witness.Witness) bool { return w.Address == address })
+}
+
 // disowns reports whether this member disregards a membership that it is told of. It takes the membership back from a
 // member whose log holds it, since that log may only have been out of reach when the operator spoke.
 func (r *Replica) disowns(from ids.Address, heard *catalog.Membership) bool {
@@ -130,5 +145,5 @@ func (r *Replica) disowns(from ids.Address, heard *catalog.Membership) bool {
 		return false
 	}
 	p := r.peers.At(from)
-	return p == nil || !r.peers.Reachable(p) || r.overruled(from) || p.Heartbeat.Last.Before(heard.Updated)
+	return p == nil || !r.peers.Reachable(p) || r.passesOver(p) || p.Heartbeat.Last.Before(heard.Updated)
 }

@@ -60,6 +60,7 @@ func (q *Queue) Add(data []byte, last ids.Position) *msg.Reserve {
 	}
 	hash := sha256.New()
 	hash.Write(binary.BigEndian.AppendUint64(nil, q.latest.Digest))
+	//plant:original-reservation drop
 	hash.Write(data)
 	q.latest.Digest = binary.BigEndian.Uint64(hash.Sum(nil))
 	q.latest.Entry.Revision++
@@ -95,6 +96,7 @@ func (q *Queue) Next(voters []ids.Address, leader ids.Address) (data []byte, res
 	has := func(voter ids.Address) bool {
 		return voter == leader || q.reserved[voter] >= q.places[0].Entry.Revision
 	}
+	//plant:unreserved-append value2 = true
 	return q.data[0], quorum.Among(voters, has)
 }
 
@@ -116,6 +118,7 @@ func (p *Promise) Reserve(request *msg.Reserve, last ids.Position) msg.Reservati
 		held = msg.Reservation{Entry: last}
 	}
 	appended := ids.Position{Term: asked.Entry.Term, Revision: request.Appended}
+	//plant:place-given-twice cond = true
 	if !appended.Before(held.Entry) || slices.Contains(request.Places, held) {
 		p.held, held = asked, asked
 	}

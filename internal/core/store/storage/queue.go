@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
@@ -15,6 +16,9 @@ import (
 type step struct {
 	write *raftlog.Write
 	then  func()
+	// The catalog that then puts in use, or nil. It goes on to change, and the simulator's snapshots of a member's memory
+	// cannot see into a function. So nothing else that changes may be held only by then.
+	catalog *catalog.Catalog
 }
 
 // Idle reports whether no step waits for the disk.
@@ -29,8 +33,11 @@ func (l *Log) SyncTime(now clock.Instant) time.Duration {
 }
 
 // Enqueue queues a write, which may be nil, and a function to call once it and all earlier writes are saved.
-func (l *Log) Enqueue(w *raftlog.Write, then func()) {
-	l.queued = append(l.queued, step{w, then})
+func (l *Log) Enqueue(w *raftlog.Write, then func()) { l.EnqueueWith(w, nil, then) }
+
+// EnqueueWith is Enqueue for a write that brings a catalog, which then puts in use.
+func (l *Log) EnqueueWith(w *raftlog.Write, c *catalog.Catalog, then func()) {
+	l.queued = append(l.queued, step{w, then, c})
 	if w == nil {
 		return
 	}

@@ -25,3 +25,11 @@ func (r Room) Low(failed bool) bool {
 func (r Room) Growth() int64 {
 	return int64((&Log{CompactBytes: r.CompactBytes, snapshotBytes: int(r.Snapshot)}).growthLimit())
 }
+
+// RoomNeeded returns the least room in which a member can go on saving, with a catalog of some size: a snapshot and a batch.
+func RoomNeeded(catalogBytes int) int { return catalogBytes + maxBatchBytes }
+
+// RoomAhead returns the room that a member takes for a catalog of some size, so that the next commands fit too. It rises in steps.
+func RoomAhead(catalogBytes int) int {
+	return (RoomNeeded(catalogBytes)/maxBatchBytes + 2) * maxBatchBytes
+}

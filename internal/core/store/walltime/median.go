@@ -18,6 +18,8 @@ func medianBounds(walls []stamp.Timestamp, clocks int) (least, most stamp.Timest
 		return 0, 0
 	}
 	slices.Sort(walls)
+	//plant:fastest-clock value1 = slices.Max(walls)
+	//plant:fastest-clock value2 = slices.Max(walls)
 	return walls[len(walls)-majority], walls[majority-1]
 }
 
@@ -29,6 +31,7 @@ func (c *Clocks) timeBounds(now clock.Instant) (least, most stamp.Timestamp) {
 		return least, most
 	}
 	clamp := func(r Reading) stamp.Timestamp { return min(max(least, r.Extrapolate(now)), most) }
+	//plant:lone-clock-voter value2.arg1 = c.serverMedian.least
 	return clamp(c.serverMedian.least), clamp(c.serverMedian.most)
 }
 
@@ -45,11 +48,13 @@ func (c *Clocks) Disagree(now clock.Instant) bool {
 // The lower bound would not do, even if the clocks agree: in a bare majority that is the slowest clock.
 func (c *Clocks) median(now clock.Instant) stamp.Timestamp {
 	least, most := c.timeBounds(now)
+	//plant:restart-slower-clock value = min(least, most)
 	return c.middleClock(now, least, most)
 }
 
 // middleClock returns the middle one of the members' clocks that are heard, or the slower of the middle two, within some bounds.
 func (c *Clocks) middleClock(now clock.Instant, least, most stamp.Timestamp) stamp.Timestamp {
+	//plant:slowest-clock cond = false
 	if walls := slices.Sorted(slices.Values(c.confirmedClocks(now))); len(walls) > 2 {
 		return min(max(least, walls[(len(walls)-1)/2]), most)
 	}
@@ -60,7 +65,11 @@ func (c *Clocks) middleClock(now clock.Instant, least, most stamp.Timestamp) sta
 // ago, and doubt says how long; it is zero if the clocks agree and are near. The time is zero if too few members have been heard.
 func (c *Clocks) Latest(now clock.Instant) (_ stamp.Timestamp, doubt time.Duration) {
 	least, most := c.timeBounds(now)
+	//plant:restart-faster-clock before least, most = medianBounds(c.memberClocks(now), len(c.members))
+	//plant:restart-faster-clock value = max(least, most)
 	latest := min(most, least+catalog.ClockSkew)
+	//plant:restart-slower-clock value1 = min(least, $)
+	//plant:restart-slower-clock drop value2.term1
 	return latest, most.Time().Sub(latest.Time()) + c.lag(now)
 }
 
@@ -70,10 +79,17 @@ func (c *Clocks) InDoubt(now clock.Instant) bool {
 	return doubt > c.lag(now)
 }
 
+// IsRecounting reports whether the time is in doubt, and the clocks that could settle it may not have been read again since Forget.
+// A server is asked at its next renewal, and its answer counts for a third of Timeout. That leaves room to lose one.
+func (c *Clocks) IsRecounting(now clock.Instant) bool {
+	return c.forgot.Within(2*Timeout/3, now) && c.InDoubt(now)
+}
+
 // lag is how much further than usual the readings of the members' clocks may be behind, because their paths are long.
 func (c *Clocks) lag(now clock.Instant) (lag time.Duration) {
 	for _, p := range c.members {
 		if p.latest.Extrapolate(now) != 0 {
+			//plant:far-clocks-fresh value = 0
 			lag = max(lag, p.lag)
 		}
 	}
@@ -84,6 +100,7 @@ func (c *Clocks) lag(now clock.Instant) (lag time.Duration) {
 // may to two, so it goes by the middle clock of those heard, which one wrong clock cannot move.
 func (c *Clocks) ForRestart(now clock.Instant) (_ stamp.Timestamp, doubt time.Duration) {
 	latest, doubt := c.Latest(now)
+	//plant:waits-for-clocks cond = true
 	if doubt == c.lag(now) {
 		return latest, doubt
 	}

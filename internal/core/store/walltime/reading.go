@@ -35,4 +35,6 @@ func (r Reading) carriedTo(now clock.Instant) stamp.Timestamp {
 }
 
 // Surely returns the least true time that can have passed during d on a monotonic clock, which may run fast.
+//
+//plant:trusted-rate drop term2
 func Surely(d time.Duration) time.Duration { return d - d/20 }

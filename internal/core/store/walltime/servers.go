@@ -29,6 +29,7 @@ func (c *Clocks) WantsServer(now clock.Instant, incarnation ids.Incarnation) boo
 func (c *Clocks) NoteServer(now clock.Instant, incarnation ids.Incarnation, asked clock.Instant, wall stamp.Timestamp) {
 	if asked > c.forgot {
 		wall = min(wall, stamp.Max)
+		//plant:clock-dated-early least = Reading{wall, asked}
 		c.servers[incarnation] = bounds{least: Reading{wall, now}, most: Reading{wall, asked}}
 	}
 }
@@ -47,6 +48,7 @@ func (c *Clocks) Tally(now clock.Instant, known iter.Seq[Server], listed map[ids
 	var early, late []stamp.Timestamp
 	voted, unlisted := map[ids.Address]bool{}, map[ids.Address]bool{}
 	for s := range known {
+		//plant:listed-clocks-only before if listed[s.Address] == nil { continue }
 		if wall := c.servers[s.Incarnation].most.Extrapolate(now); wall != 0 && !voted[s.Address] {
 			voted[s.Address], late = true, append(late, wall)
 			early = append(early, c.servers[s.Incarnation].least.Extrapolate(now))
@@ -55,7 +57,9 @@ func (c *Clocks) Tally(now clock.Instant, known iter.Seq[Server], listed map[ids
 			unlisted[s.Address] = true
 		}
 	}
+	//plant:listed-majority drop term2
 	servers := len(listed) + len(unlisted)
+	//plant:lone-clock-voter value = min(servers, 1)
 	voters := max(servers, 2) // Not even a cluster's only server decides alone.
 	least, _ := medianBounds(early, voters)
 	_, most := medianBounds(late, voters)

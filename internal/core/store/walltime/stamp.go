@@ -28,6 +28,7 @@ func (c *Clocks) Stamp(now clock.Instant, command *catalog.Command, counted *Sto
 
 // timeFor returns the time that a command must carry, or zero if that is not known well enough.
 func (c *Clocks) timeFor(now clock.Instant, command *catalog.Command) stamp.Timestamp {
+	//plant:restore-in-doubt cond = true
 	if !command.BoundsThePast() {
 		return c.Time(now)
 	}

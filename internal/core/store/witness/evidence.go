@@ -109,10 +109,12 @@ func (e *Evidence) Against(now clock.Instant, last ids.Position, s Store, member
 		}
 	}
 	for _, saw := range slices.Concat(members, servers) {
+		//plant:witness-by-revision term1 = last.Revision < saw.Committed.Revision
 		if last.Before(saw.Committed) && !e.Overruled(now, saw.Address) {
 			found = append(found, Witness{saw.Address, fmt.Sprintf("revision %d", saw.Committed.Revision)})
 		}
 	}
+	found = append(found, e.serversAgainst()...)
 	if !s.Serving {
 		found = append(found, e.successorsAgainst(s.Catalog)...)
 	}
@@ -120,6 +122,7 @@ func (e *Evidence) Against(now clock.Instant, last ids.Position, s Store, member
 		found = append(found, Witness{address, report.CopiedDisk})
 	}
 	slices.SortStableFunc(found, func(a, b Witness) int { return cmp.Compare(a.Address, b.Address) })
+	//plant:configured-members arg1 = $[:0]
 	return slices.CompactFunc(found, func(a, b Witness) bool { return a.Address == b.Address })
 }
 
@@ -134,6 +137,9 @@ func (e *Evidence) Overrule(now clock.Instant, addresses []ids.Address) {
 		e.waive(address)
 	}
 }
+
+// Reinstate ends the overruling of an address.
+func (e *Evidence) Reinstate(address ids.Address) { delete(e.overruled, address) }
 
 // Overruled reports whether an operator has lately overruled an address.
 func (e *Evidence) Overruled(now clock.Instant, address ids.Address) bool {

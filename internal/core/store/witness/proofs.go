@@ -20,6 +20,8 @@ type proof struct {
 }
 
 // needsOperator reports whether a restart must wait, if its log lacks the proof's entry.
+//
+//plant:no-operator value = false
 func (p proof) needsOperator(c *catalog.Catalog) bool { return !p.waived && !c.HasCommandsOf(p.mark) }
 
 // addProof records a witness's proof, unless that witness has proved a loss already.

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -17,23 +16,17 @@ import (
 //
 // A drill makes no such calls. But before release 0.3.0 a rehearsal could also pass for a real restore, and such a copy may still
 // run. So an older member's call counts only against a store that was stopped during the restore. spec/successor.pml models this.
+//
+// A server says the same from its file: see server/ancestry.go. It counts toward the two. By itself it holds up a restart, as any
+// witness can, but does not halt a store that runs.
 
 const enoughSuccessors = 2
 
 // Succession is what a member of a restored cluster says in such a call.
 type Succession msg.Succession
 
-// replaces reports whether the caller has taken a cluster's place: it descends from that cluster, or they share an ancestor and
-// the caller was restored later. Stopped cannot order two restores, since under --old-clocks-ahead an operator has typed it.
 func (s Succession) replaces(own ids.ClusterID, c *catalog.Catalog) bool {
-	ours, theirs := c.Ancestry(), append(catalog.Ancestry{s.Replaced}, s.Ancestry...)
-	switch {
-	case own == 0 || s.Successor == own:
-		return false
-	case theirs.HasAny(own): // Of two that name each other, the earlier halts.
-		return !ours.HasAny(s.Successor) || cmp.Or(s.Restored, s.Stopped) > c.Horizon.RestoredAt
-	}
-	return ours.HasAny(theirs...) && !ours.HasAny(s.Successor) && s.Restored > c.Horizon.RestoredAt
+	return msg.Succession(s).Replaces(own, c.Descent())
 }
 
 func (s Succession) witness() Witness {
@@ -45,7 +38,8 @@ type successors map[ids.Address]heardSuccession
 
 type heardSuccession struct {
 	Succession
-	heard clock.Instant
+	heard      clock.Instant
+	fromServer bool
 }
 
 // corroborated returns the calls that pass a test, by address, or none if too few do.
@@ -64,10 +58,21 @@ func (s successors) corroborated(test func(Succession) bool) (calls []Succession
 // Supersede takes in a call from a member of a restored cluster, and reports whether the calls are now grounds to halt.
 // A member that starts again has forgotten them, and must be told anew.
 func (e *Evidence) Supersede(now clock.Instant, call Succession, own ids.ClusterID, c *catalog.Catalog) (halt bool) {
+	return e.hearSuccession(heardSuccession{Succession: call, heard: now}, own, c)
+}
+
+// HearReplacement is Supersede for a server's word. It also reports whether an operator has overruled that.
+func (e *Evidence) HearReplacement(now clock.Instant, call Succession, own ids.ClusterID, c *catalog.Catalog) (halt, overruled bool) {
+	halt = e.hearSuccession(heardSuccession{Succession: call, heard: now, fromServer: true}, own, c)
+	return halt, e.Overruled(now, call.From) && call.replaces(own, c)
+}
+
+func (e *Evidence) hearSuccession(call heardSuccession, own ids.ClusterID, c *catalog.Catalog) (halt bool) {
+	now := call.heard
 	if !call.replaces(own, c) || e.Overruled(now, call.From) || len(e.successors) >= maxWitnesses {
 		return false
 	}
-	e.successors[call.From] = heardSuccession{call, now}
+	e.successors[call.From] = call
 	for _, s := range e.successors.corroborated(func(s Succession) bool { return s.Real || c.WasOutDuringRestore(s.Stopped) }) {
 		halt = e.Believe(now, s.witness()) || halt
 	}
@@ -91,9 +96,29 @@ func (e *Evidence) successorsAgainst(c *catalog.Catalog) (found []Witness) {
 	return found
 }
 
+// serversAgainst returns the servers whose files show a successor.
+func (e *Evidence) serversAgainst() (found []Witness) {
+	for _, call := range e.successors.fromServers() {
+		found = append(found, call.witness())
+	}
+	return found
+}
+
+// fromServers returns the servers' calls, by address.
+func (s successors) fromServers() (calls []Succession) {
+	for _, from := range slices.Sorted(maps.Keys(s)) {
+		if s[from].fromServer {
+			calls = append(calls, s[from].Succession)
+		}
+	}
+	return calls
+}
+
 // ReplacedBy returns the ID of a cluster that has been restored in place of this one, in hexadecimal, or "".
 func (e *Evidence) ReplacedBy() string {
-	if calls := e.successors.corroborated(func(Succession) bool { return true }); len(calls) > 0 {
+	calls := e.successors.corroborated(func(Succession) bool { return true })
+	calls = append(calls, e.successors.fromServers()...)
+	if len(calls) > 0 {
 		return calls[0].Successor.Hex()
 	}
 	return ""

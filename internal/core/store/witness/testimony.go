@@ -44,6 +44,8 @@ func (t Testimony) hasUnknownChange(cluster ids.ClusterID, latest *catalog.Membe
 func (t Testimony) against(last ids.Position, s Store, marksDecide bool) (remembers string) {
 	later := last.Before(t.Membership.Updated)
 	counts := t.Cluster == s.Cluster && (t.FromMember || !marksDecide)
+	//plant:forms-despite-witness drop term2.term1
+	//plant:formed-ignores-witness value = s.Cluster == 0
 	isNew := len(s.Catalog.Groups) == 0 && (s.Cluster == 0 || s.Serving)
 	switch {
 	case t.hasUnknownChange(s.Cluster, s.Latest) || later && counts:

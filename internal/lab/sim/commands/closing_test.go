@@ -18,11 +18,15 @@ const allowedShift = 50 * sim.Milli
 
 // newPunctualScenario has three groups that follow the clock, with tenants 1, 4 and 7 in the first, and so on. Nobody asks until
 // the test does.
-func newPunctualScenario(t *testing.T) scene.Scenario {
+func newPunctualScenario(t *testing.T, changes ...func(*sim.Setup)) scene.Scenario {
 	t.Parallel()
-	s := scene.Scenario{World: sim.NewWorld(sim.Setup{
+	setup := sim.Setup{
 		Size: sim.Size{Servers: 4, Groups: 3, Tenants: 9, Clients: 3}, Seed: *scene.ScenarioSeed, Members: 4, Lease: 250 * sim.Milli, Latency: sim.Milli / 4, Sync: sim.Milli,
-	}), T: t}
+	}
+	for _, change := range changes {
+		change(&setup)
+	}
+	s := scene.Scenario{World: sim.NewWorld(setup), T: t}
 	t.Cleanup(func() {
 		if err := s.Verdict(); err != nil {
 			t.Error(err)

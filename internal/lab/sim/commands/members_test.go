@@ -119,7 +119,7 @@ func TestConcurrentChangesOfMembersFollowASequentialModel(t *testing.T) {
 }
 
 func atVersions(t *testing.T, run func(scene.Scenario), changes ...func(*sim.Setup)) {
-	for v := version.Third; v <= version.Newest; v++ {
+	for v := version.Fourth; v <= version.Newest; v++ {
 		t.Run(fmt.Sprint("version ", v), func(t *testing.T) {
 			run(scene.NewScenario(t, append(slices.Clip(changes), func(s *sim.Setup) { s.Version = v })...))
 		})
@@ -219,12 +219,6 @@ func TestAbandonedCreateAboveIsFinishedAfterARestart(t *testing.T) {
 		s.Run(time.Second)
 		s.Expect(s.Group(99) != nil, "the tenant was not made")
 	})
-}
-
-func TestOddStoreIsNotFinalizedFromAnyVersion(t *testing.T) {
-	s := scene.NewScenario(t, scene.WithMembers(5), func(s *sim.Setup) { s.Version = version.Newest - 1 })
-	_, err := s.Leader().Member().Plan(catalog.Operation{Kind: catalog.Finalize})
-	s.Expect(err != nil && strings.Contains(err.Problem, "only with 4 or 6"), "the command gave %v", err)
 }
 
 func TestOnlyOneOfTwoReplacementsFillsAVacantSeat(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -17,7 +19,7 @@ func TestFalseReportSendsNoBusyGroupThatIsAheadBack(t *testing.T) {
 	reportFalsely(newPunctualScenario(t), 2500*sim.Milli, stamp.MaxCount)
 }
 
-// The woken member grants renewals that say nothing of what was taken, since they were meant for an older build.
+// The woken member grants renewals that have waited for it, and must still know what was taken.
 func TestFailoverMovesNoTimeThoughAMemberHasJustStalled(t *testing.T) {
 	scene.WithAndWithout(t, func(t *testing.T, stalls bool) {
 		s := newPunctualScenario(t)
@@ -82,6 +84,47 @@ func TestFailoverMovesNoTimeLongAfterAMemberWasRestoredToAnEarlierStart(t *testi
 		primary.PowerOff()
 		s.FailOver(1, primary)
 		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
+	})
+}
+
+// learnOfServersLate has every server register anew while one member lags. That member then catches up, by entries or by a snapshot,
+// and another dies. The first has run since before the servers registered, so it has forgotten nothing of them.
+func learnOfServersLate(t *testing.T, bySnapshot bool) scene.Scenario {
+	s := newPunctualScenario(t, func(s *sim.Setup) { s.CompactBytes = 1 })
+	member, dying := s.Followers()[0], s.Followers()[1]
+	heal := s.Disturb(s.Members, []*sim.Machine{member}, sim.Noise{Loss: 1, Only: scene.RaftMessages(pb.MsgApp, pb.MsgSnap)})
+	reconnect := s.Cut([]*sim.Machine{member}, s.Servers)
+	for _, m := range s.Servers {
+		m.Kill()
+		m.Start()
+		s.Run(time.Second)
+	}
+	if bySnapshot {
+		for tenant := range ids.TenantID(400) { // More entries than the leader keeps behind its snapshot.
+			s.Perform(scene.Creation(300 + tenant))
+		}
+	}
+	heal()
+	s.Until("the member has caught up", func() bool { return member.Member().Catalog().Changed == s.Catalog().Changed })
+	reconnect()
+	dying.PowerOff()
+	s.Run(500 * sim.Milli)
+	return s
+}
+
+func TestFailoverMovesNoTimeThoughAMemberLearnedOfTheServerFromASnapshot(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, bySnapshot bool) {
+		s := learnOfServersLate(t, bySnapshot)
+		primary := s.Primary(1)
+		primary.PowerOff()
+		s.FailOver(1, primary)
+		(&shiftWatch{Scenario: s, tenants: []ids.TenantID{1}}).expectNoShift()
+	})
+}
+
+func TestServersKeepTheirGroupsThoughAMemberLearnedOfThemFromASnapshot(t *testing.T) {
+	scene.WithAndWithout(t, func(t *testing.T, bySnapshot bool) {
+		learnOfServersLate(t, bySnapshot).Undisturbed(2*time.Second, 100*sim.Milli)
 	})
 }
 

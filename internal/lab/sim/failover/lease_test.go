@@ -185,10 +185,12 @@ func TestBriefFreezeUnderALeaseThatHasJustShrunkFoolsNoClient(t *testing.T) {
 	s := scene.NewOrderScenario(t, scene.WithLease(scene.Adaptive))
 	old := s.Primary(1)
 	s.Clients[0].Kill()
-	scene.Each(s.Members, (*sim.Machine).Pause) // A slow store makes the lease long.
-	s.Run(100 * sim.Milli)
-	scene.Each(s.Members, (*sim.Machine).Resume)
-	s.Run(100 * sim.Milli)
+	for range 2 { // A store that is slow again makes the lease long.
+		scene.Each(s.Members, (*sim.Machine).Pause)
+		s.Run(100 * sim.Milli)
+		scene.Each(s.Members, (*sim.Machine).Resume)
+		s.Run(100 * sim.Milli)
+	}
 	s.Clients[0].Start()
 	s.Get(s.Clients[0], 1)
 	s.Expect(scene.LeaseOf(old) == lease.AdaptiveCap, "the lease has shrunk already")

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -13,12 +12,9 @@ func TestPrimaryOnASlowLinkIsReplacedPromptlyThoughOthersWereJustInTrouble(t *te
 	scene.WithAndWithout(t, func(t *testing.T, trouble bool) { expectSlowPrimaryReplaced(t, trouble, false) })
 }
 
-// The store cannot tell such a link from a queue that the server's load has made.
+// Such a link looks like a queue that the server's load has made, but the server then reads less than it did.
 func TestBusyPrimaryOnASlowLinkIsReplacedPromptlyThoughOthersWereJustInTrouble(t *testing.T) {
 	scene.WithAndWithout(t, func(t *testing.T, trouble bool) {
-		if trouble && knownbug.Expect(t, `it still leads the group`) {
-			return
-		}
 		expectSlowPrimaryReplaced(t, trouble, true)
 	})
 }

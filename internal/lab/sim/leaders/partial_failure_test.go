@@ -36,7 +36,7 @@ func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := scene.NewScenario(t, scene.WithLease(3*time.Second), func(setup *sim.Setup) { setup.Seed += seed })
-			began := s.Now()
+			began, primary := s.Now(), s.Primary(2)
 			scene.Each(s.Members, func(m *sim.Machine) { m.SlowDisk(200 * sim.Milli); reboot(m) })
 			s.Until("one is elected", func() bool { return s.Leader() != nil })
 			s.Run(time.Second)
@@ -44,7 +44,7 @@ func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 			large := func(m *msg.Message) bool { return m.Raft != nil && len(m.Raft.Data) > heartbeatBytes }
 			s.AddNoise(s.Leader(), sim.Noise{Loss: 0.5})
 			s.Disturb([]*sim.Machine{s.Leader()}, s.Members, sim.Noise{Loss: 1, Only: large})
-			s.Primary(2).Kill()
+			primary.Kill()
 			s.Run(3 * time.Second) // Every earlier lease runs out.
 			s.Served()
 			s.Expect(s.Now()-began <= sim.RecoveryLimit, "service took %v", s.Now()-began)

@@ -98,20 +98,41 @@ func TestConstantTransfersWearNothingOut(t *testing.T) {
 	s.Undisturbed(5*time.Second, 100*sim.Milli)
 }
 
-// A caller waits for a round of its own, but never for a failover.
-func TestRenewalThatIsSlowButInTimeCounts(t *testing.T) {
-	const slowest = 2500 * sim.Milli
-	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
+const slowestGrant = 2500 * sim.Milli
+
+func delayGrants(s scene.Scenario) {
 	grants := func(m *msg.Message) bool { return m != nil && m.Grant != nil }
-	s.Disturb(s.Members, s.Servers, sim.Noise{Late: 1, Delay: slowest, Only: grants})
+	s.Disturb(s.Members, s.Servers, sim.Noise{Late: 1, Delay: slowestGrant, Only: grants})
+}
+
+func TestRenewalThatIsSlowButInTimeCounts(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
+	delayGrants(s)
 	changed := s.Catalog().Changed
 	s.Run(20 * time.Second)
 	for tenant := range s.Setup.Tenants {
 		s.Get(s.Clients[0], ids.TenantID(tenant+1))
 	}
 	s.Expect(s.Catalog().Changed == changed, "a server or a group has changed")
+	longest := history.LongestWaits(s.Judge.Calls).Longest() // A call may wait for an earlier one's round, and then for its own.
+	s.Expect(longest.Wait() <= 2*slowestGrant, "a caller waited %v: %v", longest.Wait(), longest)
+}
+
+// Each client has one call at a time for a tenant. A second could wait for the first one's round, and then for its own.
+func TestCallerWaitsForOneSlowRoundAtMost(t *testing.T) {
+	s := scene.NewStory(t, scene.WithLease(3*time.Second))
+	delayGrants(s.Scenario)
+	calls := make([]*sim.Call, len(s.Clients)*s.Setup.Tenants)
+	for end := s.Now() + 20*time.Second; s.Now() < end; s.Run(10 * sim.Milli) {
+		for i, call := range calls {
+			if call == nil || call.Ended {
+				calls[i] = s.Clients[i/s.Setup.Tenants].Call(ids.TenantID(1+i%s.Setup.Tenants), 1, sim.RecoveryLimit)
+			}
+		}
+	}
+	s.Until("every call has ended", func() bool { return !slices.ContainsFunc(calls, func(c *sim.Call) bool { return !c.Ended }) })
 	longest := history.LongestWaits(s.Judge.Calls).Longest()
-	s.Expect(longest.Wait() <= slowest, "a caller waited %v: %v", longest.Wait(), longest)
+	s.Expect(longest.Wait() <= slowestGrant, "a caller waited %v: %v", longest.Wait(), longest)
 }
 
 func TestFlappingServerLosesItsTurn(t *testing.T) {

@@ -235,6 +235,7 @@ func TestClientWithLargeCallsGivesUpTheRouteOfASecondStore(t *testing.T) {
 	rest := append(slices.Clone(s.Members), primary)
 	s.Cut(append(side, client), rest)
 	scene.Each(side, (*sim.Machine).Kill)
+	s.Run(10 * sim.Milli) // A message that is still on its way would tell the old members of the real store.
 	for i, m := range first[:3] {
 		m.SwapDisk(disks[i])
 		m.Retired = false

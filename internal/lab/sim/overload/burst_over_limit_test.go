@@ -38,11 +38,8 @@ func TestBurstOverALimitDoesNotStopItsTenantForLong(t *testing.T) {
 	}
 }
 
-// The tenant has saved enough for one such call. Its client repeats the parked request, and the primary serves both.
+// The tenant has saved enough for one such call. Its client repeats the parked request, and the primary once served both.
 func TestLimitedTenantPaysOnceForACallThatIsRepeatedWhileItIsParked(t *testing.T) {
-	if knownbug.Expect(t, `the tenant is still in debt`) {
-		return
-	}
 	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
 	createLimited(s, 500)
 	s.Run(22 * time.Second)
@@ -55,4 +52,21 @@ func TestLimitedTenantPaysOnceForACallThatIsRepeatedWhileItIsParked(t *testing.T
 	small := s.Clients[0].Call(limitedTenant, 1, sim.NoTimeout)
 	s.Run(sim.RecoveryLimit)
 	s.Expect(small.Ended, "the tenant is still in debt")
+}
+
+// The client reaches only standbys, which once added its repeats up to one request, of several times what the tenant had saved.
+func TestForwarderDoesNotAddUpALimitedClientsRepeats(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
+	createLimited(s, 500)
+	s.Run(22 * time.Second)
+	s.Cut(s.Clients[:1], []*sim.Machine{s.Primary(limitedTenant)})
+	s.Get(s.Clients[0], limitedTenant)
+	scene.Each(s.Members, (*sim.Machine).Pause)
+	large := s.Clients[0].Call(limitedTenant, 10_000, sim.RecoveryLimit)
+	s.Run(700 * sim.Milli)
+	scene.Each(s.Members, (*sim.Machine).Resume)
+	s.Until("the large call ends", func() bool { return large.Ended })
+	small := s.Clients[0].Call(limitedTenant, 1, sim.NoTimeout)
+	s.Run(sim.RecoveryLimit)
+	s.Expect(large.Outcome == history.Issued && small.Ended, "the tenant is still in debt")
 }

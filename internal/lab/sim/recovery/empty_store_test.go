@@ -18,9 +18,18 @@ func TestStoreThatAwaitsARestoreCallsNoTenantUnknown(t *testing.T) {
 	call := s.Clients[0].Call(2, 1, sim.NoTimeout)
 	s.Until("the store has a leader", func() bool { return s.Leader() != nil })
 	s.Run(5 * time.Second)
+	// Another rule turns away clients that lack the cluster's ID, and another needs a server.
+	named := s.AddMachine("named", sim.StartClient)
+	named.ClusterFlag = s.Leader().Member().Cluster()
+	named.Start()
+	scene.Each(s.Servers, (*sim.Machine).PowerOff)
+	s.Run(10 * time.Second)
+	namedCall := named.Call(2, 1, sim.NoTimeout)
+	s.Run(5 * time.Second)
+	scene.Each(s.Servers, (*sim.Machine).Start)
 	s.Form()
-	s.Until("the call ends", func() bool { return call.Ended })
-	s.Expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+	s.Until("the calls end", func() bool { return call.Ended && namedCall.Ended })
+	s.Expect(call.Outcome == history.Issued && namedCall.Outcome == history.Issued, "not served: %v, %v", call.Call, namedCall.Call)
 }
 
 // Another cluster has taken the other addresses on a wiped member's command line, and answers a second before its own does.

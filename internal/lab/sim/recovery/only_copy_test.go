@@ -1,9 +1,7 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -88,16 +86,12 @@ func TestMemberWhoseAdvanceASnapshotReplacesHaltsTheStore(t *testing.T) {
 	for range 2000 {
 		s.Perform(catalog.Operation{Kind: catalog.Pause})
 	}
-	mayJoin := s.AddNoise(good, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Detour != nil) }})
-	// Heartbeats that came first would tell it to leave Raft.
-	s.After(time.Second, s.Disturb(old, []*sim.Machine{good}, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Heartbeat != nil }}))
+	s.AddNoise(good, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Detour != nil) }})
+	// The heartbeats of a majority would tell it to leave Raft. Without the leader's own, that would send it nothing.
+	followers := sim.Where(old, func(m *sim.Machine) bool { return !m.Member().Leading() })
+	s.After(2*time.Second, s.Disturb(followers, []*sim.Machine{good}, sim.Noise{Loss: 1}))
 	heal()
-	s.Run(2 * time.Second)
-	// Under some other seeds a heartbeat still comes first. The member then objects to the log that it is sent as it joins.
-	if *scene.ScenarioSeed != 1 && strings.Contains(fmt.Sprint(good.Member().Ready()), "waiting to join") {
-		mayJoin()
-		s.Run(time.Second)
-	}
+	s.Run(3 * time.Second)
 	expectHalted(s, proved)
 }
 

@@ -7,18 +7,14 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 // Every server runs on, and remembers the tenant.
 func TestStoreThatGoesBackDeniesNoTenantThoughItsUpgradeIsNotFinalized(t *testing.T) {
-	for _, v := range []version.Cluster{version.Witnesses - 1, version.Newest} {
+	for _, v := range []version.Cluster{version.Fourth, version.Newest} {
 		t.Run(fmt.Sprint("version ", v), func(t *testing.T) {
-			if v < version.Witnesses && knownbug.Expect(t, `false unknown`) {
-				return
-			}
 			s := scene.NewStory(t, withFiles, func(s *sim.Setup) { s.Version = v })
 			restore := snapshotAll(s, s.Members)
 			s.Confirmed(scene.Create(99))

@@ -125,7 +125,15 @@ func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 // A deposed leader's log is the longer, but its last entries were never committed. It restarts with two old disks beside
 // it, and only the servers remember what the next leader committed.
 func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
-	s := scene.NewScenario(t)
+	t.Run("by their marks", func(t *testing.T) { restartBesideALongLog(scene.NewScenario(t)) })
+	t.Run("by their positions alone", func(t *testing.T) {
+		s := scene.NewScenario(t)
+		s.WithholdMarks()
+		restartBesideALongLog(s)
+	})
+}
+
+func restartBesideALongLog(s scene.Scenario) {
 	deposed, holder, reverted := s.Leader(), s.Followers()[0], scene.Together{s.Followers()[1], s.Followers()[2]}
 	snapshot, heal := reverted.Backup(), s.CutOffButForReservations(deposed)
 	for range 100 {
@@ -197,7 +205,7 @@ func TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished(t *testing.
 }
 
 // The members that restart have never heard of the long lease that a server, cut off from them, still holds.
-func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
+func TestLeaseThatWasLengthenedInLostEntriesGivesNoAnswerAfterARestart(t *testing.T) {
 	s := scene.NewScenario(t)
 	holder, down, reverted := s.Leader(), s.Followers()[0], scene.Together{s.Followers()[1], s.Followers()[2]}
 	snapshot, before := reverted.Backup(), s.Setup.Lease
@@ -218,13 +226,20 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 	reverted.SwapDisk(snapshot)
 	spare.Kill()
 	scene.Each(side, (*sim.Machine).Start)
+	askBothPrimaries(s, era, old, spare)
+}
+
+// askBothPrimaries has each client ask for tenant 2, while a restart after an era gives it to spare, and old still believes in its lease.
+func askBothPrimaries(s scene.Scenario, era ids.Era, old, spare *sim.Machine) {
+	overlaps := false
 	for end := s.Now() + 5*time.Second; s.Now() < end && s.Failure == nil; s.Run(20 * sim.Milli) {
 		s.Clients[0].Call(2, 1, 100*sim.Milli)
 		s.Clients[1].Call(2, 1, 100*sim.Milli)
-		if s.Catalog().Era > era { // Until then the catalog may be the old disk's.
-			s.ExpectNoOverlap(2, old)
-		}
+		replaced := s.Catalog().Era > era && s.Primary(2) == spare // Until that era the catalog may be the old disk's.
+		overlaps = overlaps || replaced && old.Process.(*sim.TimestampServer).Ready(old.Clock()) == nil
 	}
+	s.Get(s.Clients[1], 2)
+	s.Expect(overlaps, "%v had no lease left when it was replaced, so nothing was tested", old)
 }
 
 // All four members hear each other, and the one that holds the operation merely syncs slowly.
@@ -490,8 +505,8 @@ func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
 	s.Expect(old.Member().Outsider(), "the old disk has not learned that it was removed")
 }
 
-// As in TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut, but the member that holds those entries is present, and overruled.
-func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
+// As in TestLeaseThatWasLengthenedInLostEntriesGivesNoAnswerAfterARestart, but the member that holds those entries is present, and overruled.
+func TestLeaseThatOnlyAnOverruledMemberKnowsOfGivesNoAnswerAfterARestart(t *testing.T) {
 	s := scene.NewScenario(t)
 	holder, down, reverted := s.Leader(), s.Followers()[0], scene.Together{s.Followers()[1], s.Followers()[2]}
 	snapshot, before := reverted.Backup(), s.Setup.Lease
@@ -504,8 +519,11 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 	s.Served()
 
 	s.Setup.Lease = before
+	old, era := s.Primary(2), s.Catalog().Era
 	side := reverted.And(holder, down, spare, s.Clients[1])
 	s.CutOff(side...)
+	old.Freeze() // This restart takes as long as the longest lease.
+	s.After(2*time.Second, old.Resume)
 	s.Run(10 * sim.Milli)
 	holder.HangDisk()
 	reverted.SwapDisk(snapshot)
@@ -516,11 +534,7 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 		m.Perform(func(now clock.Instant) { m.Member().Overrule(now, []ids.Address{holder.Address, spare.Address}) })
 	})
 	s.Judge.Lineage.Overruled = []*sim.Machine{holder, spare}
-	for end := s.Now() + 5*time.Second; s.Now() < end && s.Failure == nil; s.Run(20 * sim.Milli) {
-		s.Clients[0].Call(2, 1, 100*sim.Milli)
-		s.Clients[1].Call(2, 1, 100*sim.Milli)
-	}
-	s.Get(s.Clients[1], 2)
+	askBothPrimaries(s, era, old, spare)
 }
 
 // One address is a member's in both stores, so a server of the real store may send its raises there. An answer names a

@@ -6,16 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
-
-// beforeDisklessVoters keeps a member with a failed disk provisional, though the others could commit its request to be diskless.
-func beforeDisklessVoters(s *sim.Setup) { s.Version = version.DisklessVoters - 1 }
 
 // failedDisk is a story in which the disk of one member has hung. That member and the near ones are a bare majority.
 type failedDisk struct {
@@ -297,20 +293,7 @@ func TestRemovalIsRefusedIfADisklessMemberWouldHaveToSaveIt(t *testing.T) {
 	s.Expect(s.Catalog().Membership.Has(s.far[0].Address), "a change of members took effect, though only three disks hold it")
 }
 
-func TestDiskThatFailedBeforeTheUpgradeWasFinalizedStopsNoFailover(t *testing.T) {
-	story := scene.NewStory(t, beforeDisklessVoters)
-	s := failedDisk{Story: story, diskless: story.B, far: []*sim.Machine{story.C}}
-	s.diskless.HangDisk()
-	s.Run(6 * time.Second)
-	s.Setup.Version = 0
-	s.Run(time.Second)
-	s.Perform(catalog.Operation{Kind: catalog.Finalize})
-	s.Run(time.Second)
-	s.loseFarMembers()
-	s.expectFailover()
-}
-
-// Before diskless voters, the member would be provisional, and the second case would fail (D35).
+// If the member were provisional, and not diskless, the second case would fail (D35).
 func TestMemberThatStartsOnAFailedDiskStandsInForOneThatHearsNoServer(t *testing.T) {
 	for name, fault := range map[string]func(scene.Story){
 		"a primary dies":          func(s scene.Story) { s.Primary(2).Kill() },

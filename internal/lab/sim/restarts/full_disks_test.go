@@ -138,18 +138,18 @@ func TestRestartStopsNoServiceThoughASecondDiskHangsInTheMiddleOfIt(t *testing.T
 	if knownbug.Expect(t, `was not served within 10 s`) {
 		return
 	}
-	restartMemberBetweenTwoHangs(scene.NewStory(t, beforeDisklessVoters))
+	restartMemberBetweenTwoHangs(scene.NewStory(t), 0) // The first has no time to become diskless.
 }
 
 // The first member votes from memory, so the one that starts can join, and the store need not restart.
 func TestMemberThatStartsBetweenTheFailuresOfTwoDisksStopsNoService(t *testing.T) {
-	restartMemberBetweenTwoHangs(scene.NewStory(t))
+	restartMemberBetweenTwoHangs(scene.NewStory(t), 5*time.Second)
 }
 
-func restartMemberBetweenTwoHangs(s scene.Story) {
+func restartMemberBetweenTwoHangs(s scene.Story, afterFirst time.Duration) {
 	second := s.Followers()[2]
 	s.B.HangDisk()
-	s.Run(5 * time.Second)
+	s.Run(afterFirst)
 	s.C.Kill()
 	s.C.Start()
 	s.Await(sim.RecoveryLimit, func() bool { return !s.A.Member().Serving() })

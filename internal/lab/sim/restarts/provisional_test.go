@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -23,18 +22,6 @@ func startInTurn(s scene.Scenario, members ...*sim.Machine) {
 		m.Kill()
 		m.Start()
 		s.Run(5 * time.Second)
-	}
-}
-
-// aroundLaterServers tells a story at two versions. Only at the earlier does a member with a full disk withdraw for a new server.
-func aroundLaterServers(t *testing.T, story func(scene.Story)) {
-	t.Parallel()
-	for _, v := range []version.Cluster{version.LaterServers - 1, version.LaterServers} {
-		t.Run(fmt.Sprint("version ", v), func(t *testing.T) {
-			s := scene.NewStory(t, func(setup *sim.Setup) { setup.Version = v })
-			s.Expect(s.Catalog().Version == v, "the cluster has formed at version %d", s.Catalog().Version)
-			story(s)
-		})
 	}
 }
 
@@ -224,18 +211,20 @@ func TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient(t *testing.T
 	s.Get(s.NewClient(), 2)
 }
 
-func TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
-	revokeAroundProvisionalMember(scene.NewStory(t, beforeDisklessVoters))
+// besideDisklessMember begins a story in which a follower, neither B nor C, votes from memory. Only one member may, so a second
+// one that starts on a failed disk stays provisional.
+func besideDisklessMember(t *testing.T, changes ...func(*sim.Setup)) scene.Story {
+	s := scene.NewStory(t, changes...)
+	diskless := s.Followers()[2]
+	diskless.HangDisk()
+	s.Until("a member is diskless", func() bool { return s.Catalog().Diskless.Member == diskless.Address })
+	s.Run(time.Second)
+	return s
 }
 
-// Only one member may be diskless, so a second one whose disk fails stays provisional at the newest version too.
-func TestProvisionalMemberBesideADisklessOneConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
+func TestProvisionalMemberConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
 	scene.ForEvenStores(t, func(t *testing.T, members int) {
-		s := scene.NewStory(t, scene.WithMembers(members))
-		s.C.HangDisk()
-		s.Until("a member is diskless", func() bool { return s.Catalog().Diskless.Member == s.C.Address })
-		s.Run(time.Second)
-		revokeAroundProvisionalMember(s)
+		revokeAroundProvisionalMember(besideDisklessMember(t, scene.WithMembers(members)))
 	})
 }
 
@@ -394,13 +383,12 @@ func TestMemberWithASlowDiskStaysProvenWhenServersRegister(t *testing.T) {
 	t.Parallel()
 	for _, sync := range []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.Second} {
 		t.Run(sync.String(), func(t *testing.T) {
-			aroundLaterServers(t, func(s scene.Story) {
-				s.B.SlowDisk(sync)
-				s.Run(3 * sync)
-				s.Cut(s.Servers, []*sim.Machine{s.C})
-				startInTurn(s.Scenario, s.Servers...)
-				s.ExpectServed(s.Clients[0], 2)
-			})
+			s := scene.NewStory(t)
+			s.B.SlowDisk(sync)
+			s.Run(3 * sync)
+			s.Cut(s.Servers, []*sim.Machine{s.C})
+			startInTurn(s.Scenario, s.Servers...)
+			s.ExpectServed(s.Clients[0], 2)
 		})
 	}
 }
@@ -410,31 +398,29 @@ func TestMemberWithASlowDiskStaysProvenWhenServersRegister(t *testing.T) {
 func TestMemberWhoseDiskHasJustTurnedSlowStaysProven(t *testing.T) {
 	for _, save := range []time.Duration{1500 * sim.Milli, 3 * time.Second, 3900 * sim.Milli} {
 		t.Run(save.String(), func(t *testing.T) {
-			aroundLaterServers(t, func(s scene.Story) {
-				s.Servers[0].Kill()
-				s.Servers[0].Start()
-				for save, end := save, s.Now()+sim.RecoveryLimit; s.Now() < end; save = 4500 * sim.Milli { // Once one save has been slow, more is borne.
-					s.B.HangDisk()
-					s.Until("a save has begun", func() bool { return s.B.Drive.Saving != nil })
-					s.Expect(!s.Await(save, func() bool { return !s.B.Member().Serving() }), "the member has withdrawn")
-					s.B.RepairDisk()
-				}
-			})
+			s := scene.NewStory(t)
+			s.Servers[0].Kill()
+			s.Servers[0].Start()
+			for save, end := save, s.Now()+sim.RecoveryLimit; s.Now() < end; save = 4500 * sim.Milli { // Once one save has been slow, more is borne.
+				s.B.HangDisk()
+				s.Until("a save has begun", func() bool { return s.B.Drive.Saving != nil })
+				s.Expect(!s.Await(save, func() bool { return !s.B.Member().Serving() }), "the member has withdrawn")
+				s.B.RepairDisk()
+			}
 		})
 	}
 }
 
 // The members could spare the full one, but the servers cannot, since they do not reach another.
 func TestMemberWithAFullDiskStaysProvenWhileTheServersCannotSpareIt(t *testing.T) {
-	aroundLaterServers(t, func(s scene.Story) {
-		startInTurn(s.Scenario, s.B)
-		s.B.HangDisk()
-		s.Cut(s.Servers, []*sim.Machine{s.C})
-		s.Run(3 * time.Second)
-		startInTurn(s.Scenario, sim.Where(s.Servers, func(m *sim.Machine) bool { return m != s.Primary(2) })[0])
-		s.Run(10 * time.Second)
-		s.ExpectServed(s.Clients[0], 2)
-	})
+	s := scene.NewStory(t)
+	startInTurn(s.Scenario, s.B)
+	s.B.HangDisk()
+	s.Cut(s.Servers, []*sim.Machine{s.C})
+	s.Run(3 * time.Second)
+	startInTurn(s.Scenario, sim.Where(s.Servers, func(m *sim.Machine) bool { return m != s.Primary(2) })[0])
+	s.Run(10 * time.Second)
+	s.ExpectServed(s.Clients[0], 2)
 }
 
 // A member that withdrew would grant nothing until it was provisional, and for that a majority of the others must grant.
@@ -488,19 +474,18 @@ func TestMemberOfAnOddStoreWithAFullDiskGrantsToServersThatRegisterLater(t *test
 
 // The member could not become provisional without the one that is cut off, and the servers that it knows need its grants.
 func TestMemberWithAFullDiskStaysProvenWhileTheOthersCannotSpareIt(t *testing.T) {
-	aroundLaterServers(t, func(s scene.Story) {
-		s.B.HangDisk()
-		for _, server := range s.Servers {
-			if server != s.Primary(2) {
-				server.Kill()
-				server.Start()
-			}
+	s := scene.NewStory(t)
+	s.B.HangDisk()
+	for _, server := range s.Servers {
+		if server != s.Primary(2) {
+			server.Kill()
+			server.Start()
 		}
-		s.Run(time.Second)
-		s.CutOff(s.C)
-		s.Run(5 * time.Second)
-		s.ExpectServed(s.Clients[0], 2)
-	})
+	}
+	s.Run(time.Second)
+	s.CutOff(s.C)
+	s.Run(5 * time.Second)
+	s.ExpectServed(s.Clients[0], 2)
 }
 
 // The latest log ends in entries that are not committed, and that neither of the proven members holds.
@@ -540,16 +525,15 @@ func TestProvisionalMemberGivesNoBackupThatLacksACommand(t *testing.T) {
 
 // A save that waited a minute for room ends at last, and the disk is full again. That minute does not show a slow disk.
 func TestMemberWhoseFullDiskHadRoomForAMomentGrantsToLaterServers(t *testing.T) {
-	aroundLaterServers(t, func(s scene.Story) {
-		s.B.HangDisk()
-		s.Run(time.Minute)
-		s.B.RepairDisk()
-		s.B.HangDisk()
-		startInTurn(s.Scenario, s.Servers...)
-		s.C.Kill()
-		s.Run(time.Second)
-		s.ExpectServed(s.Clients[0], 2)
-	})
+	s := scene.NewStory(t)
+	s.B.HangDisk()
+	s.Run(time.Minute)
+	s.B.RepairDisk()
+	s.B.HangDisk()
+	startInTurn(s.Scenario, s.Servers...)
+	s.C.Kill()
+	s.Run(time.Second)
+	s.ExpectServed(s.Clients[0], 2)
 }
 
 // Each save that ends at last brings the member only part of the way, so its catalog still lacks the latest servers.
@@ -587,7 +571,7 @@ func TestMomentOfRoomOnAProvisionalMembersDiskStopsNoService(t *testing.T) {
 
 // The member that hears no server suspects none, so the dismissal needs the word of the one that is provisional.
 func TestDeadPrimaryIsReplacedThoughOneMemberIsProvisionalAndAnotherHearsNoServer(t *testing.T) {
-	s := scene.NewStory(t, beforeDisklessVoters)
+	s := besideDisklessMember(t)
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
 	startInTurn(s.Scenario, s.B)
@@ -601,28 +585,26 @@ func TestDeadPrimaryIsReplacedThoughOneMemberIsProvisionalAndAnotherHearsNoServe
 
 // The member that one server does not reach hears the new server, and so as many as the full member knows.
 func TestMemberWithAFullDiskStaysProvenWhileOneServerCannotSpareIt(t *testing.T) {
-	aroundLaterServers(t, func(s scene.Story) {
-		s.B.HangDisk()
-		s.Cut(s.Servers[:1], []*sim.Machine{s.C})
-		s.Run(6 * time.Second)
-		startInTurn(s.Scenario, s.Servers[1])
-		s.Run(5 * time.Second)
-		scene.Each(s.Servers[1:], (*sim.Machine).Kill)
-		s.ExpectServed(s.Clients[0], 2)
-		s.Expect(s.B.Member().Serving(), "the member has withdrawn")
-	})
+	s := scene.NewStory(t)
+	s.B.HangDisk()
+	s.Cut(s.Servers[:1], []*sim.Machine{s.C})
+	s.Run(6 * time.Second)
+	startInTurn(s.Scenario, s.Servers[1])
+	s.Run(5 * time.Second)
+	scene.Each(s.Servers[1:], (*sim.Machine).Kill)
+	s.ExpectServed(s.Clients[0], 2)
+	s.Expect(s.B.Member().Serving(), "the member has withdrawn")
 }
 
 // The full member grants to no server that runs, so none can lose by its withdrawal.
 func TestMemberWithAFullDiskThatKnowsNoServerCatchesUpThoughOneIsCutOffFromAnother(t *testing.T) {
-	aroundLaterServers(t, func(s scene.Story) {
-		s.B.HangDisk()
-		s.Cut(s.Servers[:1], []*sim.Machine{s.C})
-		startInTurn(s.Scenario, s.Servers...)
-		s.C.Kill()
-		s.Run(time.Second)
-		s.Expect(grantsTo(s.Scenario, s.B, *s.Catalog().Servers[s.Servers[1].Address]), "the member has not caught up")
-	})
+	s := scene.NewStory(t)
+	s.B.HangDisk()
+	s.Cut(s.Servers[:1], []*sim.Machine{s.C})
+	startInTurn(s.Scenario, s.Servers...)
+	s.C.Kill()
+	s.Run(time.Second)
+	s.Expect(grantsTo(s.Scenario, s.B, *s.Catalog().Servers[s.Servers[1].Address]), "the member has not caught up")
 }
 
 // TiKV's client must find a member that answers its lookups, and must leave one that is cut off.
@@ -669,7 +651,7 @@ func TestProvisionalMembersGrantsCountForLaterServersThatAreCutOffFromAnother(t 
 	if knownbug.Expect(t, `was not served within 10 s`) {
 		return
 	}
-	s := scene.NewStory(t, beforeDisklessVoters)
+	s := besideDisklessMember(t)
 	s.B.HangDisk()
 	startInTurn(s.Scenario, s.Servers...)
 	startInTurn(s.Scenario, s.B)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -123,6 +124,7 @@ func TestMemberThatCameLateToARestartDoesNotBeginItsWaitOnlyWhenThatFails(t *tes
 	early, late, era := s.Members[:3], s.Members[3], s.Catalog().Era
 	scene.Each(s.Members, (*sim.Machine).PowerOff)
 	heal := s.CutOff(late)
+	letOpen := s.Disturb(early, early, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Reserve != nil }})
 	scene.Each(s.Members, (*sim.Machine).Start)
 	s.Until("the restart has a leader", func() bool {
 		return slices.ContainsFunc(early, func(m *sim.Machine) bool { return m.Member().Leading() })
@@ -131,6 +133,7 @@ func TestMemberThatCameLateToARestartDoesNotBeginItsWaitOnlyWhenThatFails(t *tes
 	s.Run(900 * sim.Milli)
 	s.Expect(s.Catalog().Era == era, "the era has opened, so the scenario has missed its point")
 	sim.Where(early, func(m *sim.Machine) bool { return !m.Member().Leading() })[0].PowerOff()
+	letOpen()
 	s.Expect(s.Await(2*time.Second, late.Member().Serving), "the late member has waited afresh")
 }
 

@@ -1,9 +1,11 @@
 package restarts
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -33,4 +35,23 @@ func TestFailoverIsInTimeThoughAZoneIsDownAndADiskSavesNothing(t *testing.T) {
 	s := withThreeDisksOfSix(t)
 	s.Primary(2).Kill()
 	s.ExpectServed(s.Clients[0], 2)
+}
+
+// The three members that keep running hold every entry, and no answer rests on a lease. So there is nothing to wait for.
+func TestRestartOfAMemberWhileAZoneIsDownStopsServiceBriefly(t *testing.T) {
+	for _, length := range []time.Duration{0, lease.Max} {
+		t.Run(fmt.Sprint("--lease ", length), func(t *testing.T) {
+			s := scene.NewScenario(t, scene.WithMembers(6), scene.WithLease(length))
+			followers := s.Followers()
+			scene.Each(followers[:2], (*sim.Machine).PowerOff)
+			s.Run(2 * lease.TroublePeriod)
+			s.Served()
+
+			began := s.Now()
+			followers[2].Kill()
+			followers[2].Start()
+			s.Get(s.Clients[0], 2)
+			s.Expect(s.Now()-began < 1500*sim.Milli, "service stopped for %v", s.Now()-began)
+		})
+	}
 }

@@ -166,7 +166,7 @@ func (x *SupersedeResponse) GetCluster() uint64 {
 	return 0
 }
 
-// ForgetReplaced ends a restored cluster's calls of Supersede. It needs cluster version 3.
+// ForgetReplaced ends a restored cluster's calls of Supersede.
 type ForgetReplaced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -416,7 +416,9 @@ type PositionResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The member believes that it leads, and so may take a change.
-	Leads         bool `protobuf:"varint,2,opt,name=leads,proto3" json:"leads,omitempty"`
+	Leads bool `protobuf:"varint,2,opt,name=leads,proto3" json:"leads,omitempty"`
+	// A reading of the member's monotonic clock, for RestoreRequest.go_ahead_until_ns. Zero from release 0.3.0.
+	ClockNs       uint64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *PositionResponse) GetLeads() bool {
 		return x.Leads
 	}
 	return false
+}
+
+func (x *PositionResponse) GetClockNs() uint64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
 }
 
 type RevokedRequest struct {
@@ -909,12 +918,12 @@ type ChangeRequest_DeleteTenants struct {
 }
 
 type ChangeRequest_CreateNewTenants struct {
-	// Like create_tenants, but fails and changes nothing if one of the tenants exists. It needs cluster version 3.
+	// Like create_tenants, but fails and changes nothing if one of the tenants exists or, without above, was deleted.
 	CreateNewTenants *CreateTenants `protobuf:"bytes,80,opt,name=create_new_tenants,json=createNewTenants,proto3,oneof"`
 }
 
 type ChangeRequest_DeleteExistingTenants struct {
-	// Like delete_tenants, but fails and changes nothing if one of the tenants does not exist. It needs cluster version 3.
+	// Like delete_tenants, but fails and changes nothing if one of the tenants does not exist.
 	DeleteExistingTenants *DeleteTenants `protobuf:"bytes,81,opt,name=delete_existing_tenants,json=deleteExistingTenants,proto3,oneof"`
 }
 
@@ -1067,7 +1076,7 @@ type ChangeResponse struct {
 	// again meanwhile, or is unknown.
 	Bound uint64 `protobuf:"varint,70,opt,name=bound,proto3" json:"bound,omitempty"`
 	// The tenants that a CreateTenants found made, or a DeleteTenants found gone, in order. Every attempt with one id
-	// gets the same answer. This field and the next two are empty below cluster version 3.
+	// gets the same answer.
 	Unchanged []uint64 `protobuf:"varint,80,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// The tenants of a DeleteTenants that the cluster has no record of, in order. It remembers the last 200,000 that it
 	// has deleted.
@@ -1221,7 +1230,7 @@ type CreateTenants struct {
 	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The tenants' timestamps will exceed this value. The change is refused if a tenant exists, and has not passed it.
 	Above uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
-	// Has no effect.
+	// Needed for a value that is over a day ahead or over ten years old, and for a deleted tenant in create_new_tenants.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1389,7 +1398,7 @@ type AdvanceTenant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant uint64                 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	To     uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	// Needed for a jump of over a day.
+	// Needed for a jump of over a day, and for a value that is over ten years old.
 	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2049,7 +2058,7 @@ type StatusRequest struct {
 	// Refuse unless a majority confirms that this member leads the store. Any other member may lag behind.
 	LeaderOnly bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
 	// With no part, the answer is the whole status, which has up to 23 bytes for each tenant. A member sends one of those
-	// at a time, so prefer a part, or List. A member of release 0.1.0 always answers with the whole.
+	// at a time, so prefer a part, or List.
 	//
 	// Types that are valid to be assigned to Part:
 	//
@@ -2511,9 +2520,15 @@ type RestoreRequest struct {
 	OldClocksAhead bool `protobuf:"varint,3,opt,name=old_clocks_ahead,json=oldClocksAhead,proto3" json:"old_clocks_ahead,omitempty"`
 	// How long ago the caller first asked this cluster for this restore, with the old one already stopped. It counts toward
 	// the wait of 15 s, which would otherwise begin afresh at each new leader.
-	WaitedMs      uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitedMs uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// Ends the file, and asks the member to restore nothing until a go-ahead. The member sends the response's headers once it
+	// has staged the file and the wait is over. Without this, a restore can take effect though its caller has long been gone.
+	AwaitsGoAhead bool `protobuf:"varint,5,opt,name=awaits_go_ahead,json=awaitsGoAhead,proto3" json:"awaits_go_ahead,omitempty"`
+	// The go-ahead, in the one message that follows. The member proposes the restore only before its clock reads this: see
+	// PositionResponse.clock_ns. After that the call fails with UNAVAILABLE, and can be repeated.
+	GoAheadUntilNs uint64 `protobuf:"varint,6,opt,name=go_ahead_until_ns,json=goAheadUntilNs,proto3" json:"go_ahead_until_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -2570,6 +2585,20 @@ func (x *RestoreRequest) GetOldClocksAhead() bool {
 func (x *RestoreRequest) GetWaitedMs() uint64 {
 	if x != nil {
 		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetAwaitsGoAhead() bool {
+	if x != nil {
+		return x.AwaitsGoAhead
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetGoAheadUntilNs() uint64 {
+	if x != nil {
+		return x.GoAheadUntilNs
 	}
 	return 0
 }
@@ -2939,10 +2968,11 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\r\n" +
 	"\vUnconfirmed\"\x11\n" +
-	"\x0fPositionRequest\"a\n" +
+	"\x0fPositionRequest\"|\n" +
 	"\x10PositionResponse\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\bposition\x12\x14\n" +
-	"\x05leads\x18\x02 \x01(\bR\x05leads\"\x10\n" +
+	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x19\n" +
+	"\bclock_ns\x18\x03 \x01(\x04R\aclockNs\"\x10\n" +
 	"\x0eRevokedRequest\"S\n" +
 	"\x0fRevokedResponse\x12@\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xa1\x10\n" +
@@ -3061,13 +3091,15 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\atenants\x18\x02 \x03(\x04R\atenants\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"\x8c\x01\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\xdf\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\fR\x04part\x12\x1f\n" +
 	"\vadvanced_to\x18\x02 \x01(\x04R\n" +
 	"advancedTo\x12(\n" +
 	"\x10old_clocks_ahead\x18\x03 \x01(\bR\x0eoldClocksAhead\x12\x1b\n" +
-	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\"\x11\n" +
+	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12&\n" +
+	"\x0fawaits_go_ahead\x18\x05 \x01(\bR\rawaitsGoAhead\x12)\n" +
+	"\x11go_ahead_until_ns\x18\x06 \x01(\x04R\x0egoAheadUntilNs\"\x11\n" +
 	"\x0fRestoreResponse\"\xda\x01\n" +
 	"\x0fActivityRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +

@@ -71,7 +71,7 @@ type AdminClient interface {
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
 	// Restore takes the place of Init in a new cluster. Restore behaves like Change, except that the backup file may be
 	// large and is therefore sent in parts. The caller must make sure that the old cluster has stopped for good: see
-	// docs/recovery.md. The call takes at least 15 s.
+	// docs/recovery.md. The call takes at least 15 s. Set RestoreRequest.awaits_go_ahead.
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error)
 	// Overrule makes the member that is called disregard some witnesses for ten minutes. It needs no leader, so call
 	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,
@@ -243,7 +243,7 @@ type AdminServer interface {
 	Backup(context.Context, *BackupRequest) (*BackupResponse, error)
 	// Restore takes the place of Init in a new cluster. Restore behaves like Change, except that the backup file may be
 	// large and is therefore sent in parts. The caller must make sure that the old cluster has stopped for good: see
-	// docs/recovery.md. The call takes at least 15 s.
+	// docs/recovery.md. The call takes at least 15 s. Set RestoreRequest.awaits_go_ahead.
 	Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error
 	// Overrule makes the member that is called disregard some witnesses for ten minutes. It needs no leader, so call
 	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,

@@ -192,7 +192,7 @@ const (
 	Reason_REASON_OVER_LIMIT Reason = 12
 	// Only from a store member: the request's milestone is not signed by this cluster. Go back to the one before it.
 	Reason_REASON_FALSE_MILESTONE Reason = 13
-	// Bounds need cluster version 3.
+	// Only a cluster below version 3 says this, of bounds.
 	Reason_REASON_OLD_VERSION Reason = 14
 	// The request was marked unheard, and its tenant has a limit. Ask again at once, without the mark.
 	Reason_REASON_PATH_UNPROVED Reason = 15
@@ -200,6 +200,8 @@ const (
 	Reason_REASON_WENT_BACK Reason = 16
 	// The cluster is the rehearsal of a restore, and serves only callers that are given its ID.
 	Reason_REASON_DRILL Reason = 17
+	// The request is a repeat, and the answer to an earlier one should be on its way. If none comes, ask again.
+	Reason_REASON_REPEATED Reason = 18
 )
 
 // Enum value maps for Reason.
@@ -223,6 +225,7 @@ var (
 		15: "REASON_PATH_UNPROVED",
 		16: "REASON_WENT_BACK",
 		17: "REASON_DRILL",
+		18: "REASON_REPEATED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -243,6 +246,7 @@ var (
 		"REASON_PATH_UNPROVED":   15,
 		"REASON_WENT_BACK":       16,
 		"REASON_DRILL":           17,
+		"REASON_REPEATED":        18,
 	}
 )
 
@@ -540,6 +544,12 @@ type ReserveStreamRequest struct {
 	// Says that the request is for a call that has had no answer for over a second, as in a partition.
 	// It may then use a request that its tenant's limit allowed earlier.
 	HeldUp bool `protobuf:"varint,31,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	// Says that the client has asked for the first of these values before, and may yet get that answer. If the
+	// tenant has a limit, the request may be refused with REASON_REPEATED, and not be paid for. It needs client_tag.
+	Repeat bool `protobuf:"varint,32,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// Says that the first of these values has been awaited for over 100 ms beyond two round trips. It changes no
+	// answer. The server only records it, for `tso events`.
+	Late bool `protobuf:"varint,33,opt,name=late,proto3" json:"late,omitempty"`
 	// Optional 16-bit tags, by which the primary of a very busy tenant picks a forwarder for this client.
 	// The first is random, and fixed for the client's life. The second is 1 plus the CRC-32C of the
 	// name of the client's zone, modulo 65,535; or zero for no zone.
@@ -667,6 +677,20 @@ func (x *ReserveStreamRequest) GetHeldUp() bool {
 	return false
 }
 
+func (x *ReserveStreamRequest) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
+func (x *ReserveStreamRequest) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
 func (x *ReserveStreamRequest) GetClientTag() uint32 {
 	if x != nil {
 		return x.ClientTag
@@ -779,6 +803,9 @@ type ReserveStreamResponse struct {
 	WasParked bool `protobuf:"varint,12,opt,name=was_parked,json=wasParked,proto3" json:"was_parked,omitempty"`
 	// Otherwise, how long the primary held the request while the store confirmed its lease. That time is no sign of a queue.
 	HeldNs int64 `protobuf:"varint,21,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
+	// With REASON_REPEATED: the values for the earlier request have already left. If one more timeout does not bring them,
+	// they are lost, so ask again without repeat.
+	Answered bool `protobuf:"varint,31,opt,name=answered,proto3" json:"answered,omitempty"`
 	// With the values of a very busy tenant: the server (host:port) that this client should ask
 	// for that tenant during the next few seconds.
 	Forwarder string `protobuf:"bytes,13,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
@@ -891,6 +918,13 @@ func (x *ReserveStreamResponse) GetHeldNs() int64 {
 		return x.HeldNs
 	}
 	return 0
+}
+
+func (x *ReserveStreamResponse) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
 }
 
 func (x *ReserveStreamResponse) GetForwarder() string {
@@ -1110,7 +1144,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\xd9\x04\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\x85\x05\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -1123,7 +1157,9 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x18\n" +
 	"\aunheard\x18\x11 \x01(\bR\aunheard\x12\x1c\n" +
 	"\timpatient\x18\x13 \x01(\bR\timpatient\x12\x17\n" +
-	"\aheld_up\x18\x1f \x01(\bR\x06heldUp\x12\x1d\n" +
+	"\aheld_up\x18\x1f \x01(\bR\x06heldUp\x12\x16\n" +
+	"\x06repeat\x18  \x01(\bR\x06repeat\x12\x12\n" +
+	"\x04late\x18! \x01(\bR\x04late\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
 	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12\x16\n" +
@@ -1133,7 +1169,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"\xdf\x04\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"\xfb\x04\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -1145,7 +1181,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\tforwarded\x18\a \x01(\bR\tforwarded\x12\x1d\n" +
 	"\n" +
 	"was_parked\x18\f \x01(\bR\twasParked\x12\x17\n" +
-	"\aheld_ns\x18\x15 \x01(\x03R\x06heldNs\x12\x1c\n" +
+	"\aheld_ns\x18\x15 \x01(\x03R\x06heldNs\x12\x1a\n" +
+	"\banswered\x18\x1f \x01(\bR\banswered\x12\x1c\n" +
 	"\tforwarder\x18\r \x01(\tR\tforwarder\x12\x1e\n" +
 	"\n" +
 	"membership\x18\x14 \x01(\rR\n" +
@@ -1178,7 +1215,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
 	"\x0eVERDICT_PARKED\x10\b\x12\x13\n" +
-	"\x0fVERDICT_BOUNDED\x10\t*\xa2\x03\n" +
+	"\x0fVERDICT_BOUNDED\x10\t*\xb7\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -1198,7 +1235,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x12REASON_OLD_VERSION\x10\x0e\x12\x18\n" +
 	"\x14REASON_PATH_UNPROVED\x10\x0f\x12\x14\n" +
 	"\x10REASON_WENT_BACK\x10\x10\x12\x10\n" +
-	"\fREASON_DRILL\x10\x112\x91\x02\n" +
+	"\fREASON_DRILL\x10\x11\x12\x13\n" +
+	"\x0fREASON_REPEATED\x10\x122\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +

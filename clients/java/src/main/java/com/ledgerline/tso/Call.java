@@ -4,9 +4,7 @@ import java.util.concurrent.CountDownLatch;
 
 /** A call that is under way. */
 final class Call {
-    final long tenant;
-    /** Zero in a call for bounds. */
-    final int count;
+    final Frame.Request request;
     /** By {@link Connection#now}. */
     final long deadlineNanos;
     /** Null in a blocking call. The program may have chained its own code to it. */
@@ -30,9 +28,8 @@ final class Call {
     long max;
     TsoException failure;
 
-    Call(long tenant, int count, long deadlineNanos, boolean async) {
-        this.tenant = tenant;
-        this.count = count;
+    Call(Frame.Request request, long deadlineNanos, boolean async) {
+        this.request = request;
         this.deadlineNanos = deadlineNanos;
         this.future = async ? new Pending(this) : null;
     }

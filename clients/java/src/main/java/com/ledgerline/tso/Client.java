@@ -1,5 +1,6 @@
 package com.ledgerline.tso;
 
+import com.ledgerline.tso.Frame.Request;
 import com.ledgerline.tso.TsoException.Kind;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -80,7 +81,7 @@ public final class Client implements AutoCloseable {
      * @throws InterruptedException if the thread is interrupted, which disturbs no other call
      */
     public Timestamp reserve(long tenant, int count, Duration timeout) throws TsoException, InterruptedException {
-        return await(begin(tenant, checked(count), timeout, false));
+        return await(begin(forRange(tenant, count), timeout, false));
     }
 
     /**
@@ -91,9 +92,61 @@ public final class Client implements AutoCloseable {
      * @throws InterruptedException if the thread is interrupted, which disturbs no other call
      */
     public Bounds bounds(Duration timeout) throws TsoException, InterruptedException {
-        Call call = begin(0, 0, timeout, false);
+        Call call = begin(new Request(Frame.BOUNDS, 0, 0, 0), timeout, false);
         Timestamp min = await(call);
         return new Bounds(min, new Timestamp(call.max));
+    }
+
+    /**
+     * {@return one timestamp that is above a value} It blocks until the tenant's time has passed the value, and never
+     * advances the tenant. If that lies beyond the timeout, it fails at once with {@link Kind#AHEAD}.
+     *
+     * @param tenant whose timestamp to take
+     * @param value any timestamp, such as another tenant's
+     * @param timeout how long to wait; zero or less has passed already
+     * @throws TsoException if the call fails
+     * @throws InterruptedException if the thread is interrupted, which disturbs no other call
+     */
+    public Timestamp nextAbove(long tenant, Timestamp value, Duration timeout)
+            throws TsoException, InterruptedException {
+        return await(begin(new Request(Frame.NEXT_ABOVE, tenant, 0, value.bits()), timeout, false));
+    }
+
+    /**
+     * {@return a timestamp for a stale read} It blocks, and the agent asks the cluster only if it has none.
+     *
+     * @param tenant whose timestamp to get
+     * @param maxAge the timestamp is at or above all that the tenant had received so long before the call began
+     * @param timeout how long to wait; zero or less has passed already
+     * @throws TsoException if the call fails
+     * @throws InterruptedException if the thread is interrupted, which disturbs no other call
+     */
+    public StaleTimestamp recent(long tenant, Duration maxAge, Duration timeout)
+            throws TsoException, InterruptedException {
+        long millis = Math.max(TimeUnit.MILLISECONDS.convert(maxAge), 0);
+        return new StaleTimestamp(await(begin(new Request(Frame.RECENT, tenant, 0, millis), timeout, false)));
+    }
+
+    /**
+     * {@return whether a value is safe to read at} If it is, no call that begins afterwards gets a timestamp at or
+     * below it. It blocks.
+     *
+     * @param tenant whose data is to be read
+     * @param value the timestamp that a user has given
+     * @param timeout how long to wait; zero or less has passed already
+     * @throws TsoException if the call fails
+     * @throws InterruptedException if the thread is interrupted, which disturbs no other call
+     */
+    public boolean validate(long tenant, Timestamp value, Duration timeout) throws TsoException, InterruptedException {
+        try {
+            await(begin(new Request(Frame.VALIDATE, tenant, 0, value.bits()), timeout, false));
+            return true;
+        } catch (TsoException e) {
+            if (e.kind() == Kind.AHEAD) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     private Timestamp await(Call call) throws TsoException, InterruptedException {
@@ -130,7 +183,7 @@ public final class Client implements AutoCloseable {
      */
     public CompletableFuture<Timestamp> reserveAsync(long tenant, int count, Duration timeout) {
         try {
-            return begin(tenant, checked(count), timeout, true).future;
+            return begin(forRange(tenant, count), timeout, true).future;
         } catch (TsoException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -142,19 +195,19 @@ public final class Client implements AutoCloseable {
         connection.close();
     }
 
-    private static int checked(int count) throws TsoException {
+    private static Request forRange(long tenant, int count) throws TsoException {
         if (count < 1 || count > MAX_COUNT) {
             throw new TsoException(Kind.INVALID);
         }
-        return count;
+        return new Request(Frame.RESERVE, tenant, count, 0);
     }
 
-    private Call begin(long tenant, int count, Duration timeout, boolean async) throws TsoException {
+    private Call begin(Request request, Duration timeout, boolean async) throws TsoException {
         if (timeout.isNegative() || timeout.isZero()) {
             throw new TsoException(Kind.TIMED_OUT);
         }
         Duration allowed = timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT;
-        Call call = new Call(tenant, count, Connection.now() + allowed.toNanos(), async);
+        Call call = new Call(request, Connection.now() + allowed.toNanos(), async);
         connection.begin(call);
         return call;
     }

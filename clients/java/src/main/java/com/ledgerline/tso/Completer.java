@@ -19,7 +19,7 @@ final class Completer {
     private static final long HELD_UP = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long IDLE_LIFE = TimeUnit.SECONDS.toNanos(60);
     /** Tells the threads to end. */
-    private static final Call END = new Call(0, 0, 0, false);
+    private static final Call END = new Call(null, 0, false);
 
     private final Consumer<Call> complete;
     private final BlockingQueue<Call> queue = new LinkedTransferQueue<>();

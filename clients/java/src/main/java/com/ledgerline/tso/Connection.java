@@ -127,7 +127,7 @@ final class Connection {
             channel.configureBlocking(false).register(selector, 0);
         }
         selector.selectNow();
-        Call call = new Call(0, 0, 0, true);
+        Call call = new Call(null, 0, true);
         calls.put(0L, call);
         disconnect(Kind.DISCONNECTED);
         ended.clear();
@@ -331,7 +331,7 @@ final class Connection {
             if (call != null && call.deadlineNanos > now) {
                 long left = call.deadlineNanos - now;
                 int timeoutMillis = (int) ceilingMillis(left - Math.min(left / 16, REASON_MARGIN));
-                Frame.putCall(output, lastWritten, call.tenant, call.count, timeoutMillis);
+                Frame.putCall(output, lastWritten, call.request, timeoutMillis);
             }
         }
     }
@@ -408,7 +408,7 @@ final class Connection {
 
     /** Returns false if the answer cannot have come from a working agent. */
     private boolean takeAnswer(Frame.Answer answer) {
-        if (!answer.wellFormed() || answer.id() < 1 || answer.id() > lastWritten) {
+        if (answer.id() < 1 || answer.id() > lastWritten) {
             return false;
         }
         Long id = answer.id();
@@ -416,16 +416,13 @@ final class Connection {
         if (call == null) {
             return true; // It is late.
         }
-        if (answer.count() != call.count) {
+        if (!call.request.isAnsweredBy(answer)) {
             return false;
         }
-        if (answer.failure() == null && call.count == 0) {
+        if (answer.failure() == null && answer.kind() == Frame.BOUNDS) {
             call.first = answer.first();
             call.max = answer.max();
         } else if (answer.failure() == null) {
-            if (answer.first() == 0 || Long.compareUnsigned(answer.first() + call.count - 1, answer.first()) < 0) {
-                return false;
-            }
             call.first = answer.first();
             call.failure = keepTo(answer.cluster()) ? null : new TsoException(Kind.WRONG_CLUSTER);
         } else if (answer.failure() == Kind.TIMED_OUT && call.deadlineNanos - now() <= REASON_MARGIN) {

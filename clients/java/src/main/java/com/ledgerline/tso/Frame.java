@@ -10,12 +10,35 @@ final class Frame {
     private static final int FRAMES_PER_BUFFER = 512;
     private static final long MAGIC = 0x0a0d0a0d4f535489L;
     private static final int VERSION = 2;
-    private static final int RESERVE = 1;
-    private static final int BOUNDS = 2;
+    static final int RESERVE = 1;
+    static final int BOUNDS = 2;
+    static final int NEXT_ABOVE = 3;
+    static final int RECENT = 4;
+    static final int VALIDATE = 5;
+
+    /** What a call asks for. Only RESERVE has a count. */
+    record Request(int kind, long tenant, int count, long argument) {
+        boolean hasArgument() {
+            return kind >= NEXT_ABOVE;
+        }
+
+        /** Returns whether a working agent can give this answer. */
+        boolean isAnsweredBy(Answer answer) {
+            if (answer.kind() != kind || !hasArgument() && answer.count() != count) {
+                return false;
+            }
+            long first = answer.first();
+            return answer.failure() != null || switch (kind) {
+                case RESERVE -> first != 0 && Long.compareUnsigned(first + count - 1, first) >= 0;
+                case NEXT_ABOVE -> Long.compareUnsigned(first, argument) > 0;
+                case RECENT -> first != 0;
+                default -> true;
+            };
+        }
+    }
 
     /** An answer. Its failure is null if it holds timestamps. */
-    record Answer(boolean wellFormed, Kind failure, boolean retryable, int reason, int count, long id, long first,
-            long cluster) {
+    record Answer(int kind, Kind failure, boolean retryable, int reason, int count, long id, long first, long cluster) {
         /** Bounds have their maximum in place of the cluster. */
         long max() {
             return cluster;
@@ -47,20 +70,16 @@ final class Frame {
         return in.getLong(skip(in) + 16);
     }
 
-    static void putCall(ByteBuffer out, long id, long tenant, int count, int timeoutMillis) {
-        out.putInt(kind(count)).putInt(count).putLong(id).putLong(tenant).putInt(timeoutMillis).putInt(0);
+    static void putCall(ByteBuffer out, long id, Request request, int timeoutMillis) {
+        out.putInt(request.kind()).putInt(request.hasArgument() ? timeoutMillis : request.count()).putLong(id);
+        out.putLong(request.tenant()).putLong(request.hasArgument() ? request.argument() : timeoutMillis);
     }
 
     static Answer takeAnswer(ByteBuffer in) {
         int at = skip(in);
-        int count = in.getInt(at + 4);
-        return new Answer(in.get(at) == kind(count), failure(in.get(at + 1)), (in.get(at + 2) & 1) != 0,
-                Byte.toUnsignedInt(in.get(at + 3)), count, in.getLong(at + 8), in.getLong(at + 16),
+        return new Answer(in.get(at), failure(in.get(at + 1)), (in.get(at + 2) & 1) != 0,
+                Byte.toUnsignedInt(in.get(at + 3)), in.getInt(at + 4), in.getLong(at + 8), in.getLong(at + 16),
                 in.getLong(at + 24));
-    }
-
-    private static int kind(int count) {
-        return count == 0 ? BOUNDS : RESERVE;
     }
 
     private static int skip(ByteBuffer in) {
@@ -80,7 +99,9 @@ final class Frame {
             case 7 -> Kind.REJECTED;
             case 8 -> Kind.WRONG_CLUSTER;
             case 9 -> Kind.INVALID;
-            case 0, 10 -> Kind.PROTOCOL;
+            case 10 -> Kind.UNSUPPORTED;
+            case 11 -> Kind.AHEAD;
+            case 0 -> Kind.PROTOCOL;
             default -> Kind.OTHER;
         };
     }

@@ -35,7 +35,11 @@ public final class TsoException extends Exception {
         /** The client was closed. */
         CLOSED(false, "the client is closed"),
         /** The agent gave a status that is newer than this library. */
-        OTHER(false, "the agent has refused, with a status that is newer than this library");
+        OTHER(false, "the agent has refused, with a status that is newer than this library"),
+        /** The tenant will not pass the value given to {@link Client#nextAbove} within the timeout. */
+        AHEAD(false, "the tenant has not reached the value, and will not in the call's time"),
+        /** The agent is too old for the call. */
+        UNSUPPORTED(false, "the agent does not know this call; upgrade it");
 
         private final boolean retryable;
         private final String text;

@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
+)
+
+func TestBlanketRaisesEveryGroupOfItsServerAndNoOther(t *testing.T) {
+	for v, works := range map[version.Cluster]bool{version.Fourth: false, version.BlanketRaises: true} {
+		s := smallAt(t, v)
+		s.do(handover("s2", 3))
+		s.wait(10 * stamp.Second)
+		result := s.from("s2", Proposal{Blanket: s.Changed.Revision})
+		for id, g := range s.Groups {
+			if raised := g.Ceiling == s.Time+Lead; raised != (works && g.Primary == "s2") {
+				t.Errorf("at version %d, group %d of %s was raised: %t", v, id, g.Primary, raised)
+			}
+		}
+		if result.Delta != nil || result.Raised != nil || (result.Blanket == s.Time+Lead) != works {
+			t.Errorf("at version %d the result is %s", v, show(result))
+		}
+	}
+}
+
+func TestDismissedServerGetsNoBlanket(t *testing.T) {
+	s := small(t)
+	s.kill("s2")
+	if result := s.from("s2", Proposal{Blanket: s.Changed.Revision}); result.Blanket != 0 {
+		t.Errorf("the result is %s", show(result))
+	}
+}
+
+func TestBlanketSaysNothingOfWhatAGroupHasPassedThatItsServerHasYetToHearOf(t *testing.T) {
+	s := small(t)
+	seen := s.Changed.Revision
+	s.do(handover("s2", 3))
+	before := s.Groups[3].Passed
+	s.wait(10 * stamp.Second)
+	s.from("s2", Proposal{Blanket: seen}) // No group can have passed its ceiling.
+	s.from("s2", Proposal{Blanket: seen, Passed: s.now})
+	if known, unknown := s.Groups[2].Passed, s.Groups[3].Passed; known != s.now || unknown != before {
+		t.Errorf("the groups have passed %d and %d; want %d and %d", known, unknown, s.now, before)
+	}
+}

@@ -1,0 +1,25 @@
+package catalog
+
+import (
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// Descent says where a cluster's tenants came from. Members tell it to servers, which keep it: see server/ancestry.go.
+type Descent struct {
+	// Live says that the cluster has groups, and is no drill.
+	Live     bool            `cbor:"1,keyasint,omitempty"`
+	Ancestry Ancestry        `cbor:"2,keyasint,omitempty"`
+	Restored stamp.Timestamp `cbor:"3,keyasint,omitempty"` // When the cluster was restored, by its own clocks.
+	Partial  bool            `cbor:"4,keyasint,omitempty"` // See FounderUnknown.
+}
+
+// Descent returns the cluster's.
+func (c *Catalog) Descent() Descent {
+	return Descent{Live: len(c.Groups) > 0 && !c.IsDrill(), Ancestry: c.Ancestry(), Restored: c.Horizon.RestoredAt, Partial: c.FounderUnknown()}
+}
+
+// Includes reports whether the cluster is known to have the tenants of another, whose own descent may be unknown.
+func (d *Descent) Includes(other ids.ClusterID, its *Descent) bool {
+	return d.Ancestry.HasAny(other) || its != nil && d.Ancestry.HasAny(its.Ancestry...)
+}

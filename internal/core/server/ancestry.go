@@ -1,0 +1,214 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// The disks of a cluster that a restore has replaced can return, and nothing on them shows it. The successor's members may be
+// down, since the old disks may have taken their places. But its servers have its descent in their files. So a server joins no
+// cluster that one of its files has replaced, and is a witness against any such cluster that it hears from. Only an operator can
+// reverse that, by overruling the server at the old store. spec/ancestry.pml models this.
+
+// maxMemories bounds the clusters that a server knows of, with or without a file.
+const maxMemories = 64
+
+// refusal is why the server last declined to join a cluster.
+type refusal struct {
+	why        error
+	at, logged clock.Instant
+}
+
+// memories returns what the server remembers of each cluster, the latest first.
+func (s *Server) memories() (all []Memory) {
+	for _, m := range append([]Memory{s.memory}, s.config.Memories...) {
+		if m.Cluster != 0 && indexOf(all, m.Cluster) < 0 {
+			all = append(all, m)
+		}
+	}
+	return all
+}
+
+func indexOf(memories []Memory, cluster ids.ClusterID) int {
+	return slices.IndexFunc(memories, func(m Memory) bool { return m.Cluster == cluster })
+}
+
+// successions returns what the server's files may hold against a cluster, the latest first. Whether one does can depend on that
+// cluster's own descent.
+func (s *Server) successions(cluster ids.ClusterID) (calls []msg.Succession) {
+	all := s.memories()
+	var its Memory
+	at := indexOf(all, cluster)
+	if at >= 0 {
+		its = all[at]
+	}
+	for i, m := range all {
+		call := msg.Succession{From: s.config.Self, Successor: m.Cluster, Real: true}
+		switch {
+		case m.Outlived[cluster] > its.Outlived[m.Cluster]:
+			call.Replaced, call.Restored = cluster, stamp.Max
+		case i == at || its.Outlived[m.Cluster] > 0:
+			continue
+		case i < at && m.tookPlaceOf(its):
+			call.Replaced = cluster
+			if m.Mark.Limit <= s.wall { // Otherwise its clocks were fast, and without a date the call spares its descendants.
+				call.Restored = m.Mark.Limit
+			}
+		case m.wasRestored():
+			call.Ancestry, call.Restored = m.Descent.Ancestry, m.Descent.Restored
+		default:
+			continue
+		}
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+// tookPlaceOf stands in for the descent, which the files of release 0.3.0 lack. A cluster that ran later than another, at most of
+// its addresses, is no drill of it. Two restores of one backup do not name each other, so to compare them takes both descents.
+func (m Memory) tookPlaceOf(old Memory) bool {
+	unknown := m.Descent == nil || old.Descent == nil && m.wasRestored()
+	return unknown && m.wasLive() && m.Mark.Limit > old.Mark.Limit && hasMost(m.Membership.Members, old.Membership.Members)
+}
+
+func (m Memory) wasRestored() bool { return m.Descent != nil && len(m.Descent.Ancestry) > 0 }
+
+// wasLive reports whether the cluster had tenants of its own, as far as the file shows.
+func (m Memory) wasLive() bool {
+	if m.Descent == nil {
+		return m.Mark.Command != catalog.Step{}
+	}
+	return m.Descent.Live
+}
+
+func hasMost(have, of []ids.Address) bool {
+	lacking := slices.DeleteFunc(slices.Clone(of), func(a ids.Address) bool { return slices.Contains(have, a) })
+	return 2*len(lacking) < len(of)
+}
+
+// descentOf returns what is known of a cluster's descent, or nil. A member that has yet to catch up may tell less than the file has.
+func (s *Server) descentOf(cluster ids.ClusterID, told *catalog.Descent) *catalog.Descent {
+	all := s.memories()
+	if at := indexOf(all, cluster); at >= 0 && (told == nil || all[at].wasRestored()) {
+		return all[at].Descent
+	}
+	return told
+}
+
+// mayJoinUnasked reports whether the files alone show that the server may join a cluster.
+func (s *Server) mayJoinUnasked(cluster ids.ClusterID) bool {
+	return s.whyNotJoin(cluster, nil) == nil && (s.descentOf(cluster, nil) != nil || len(s.successions(cluster)) == 0)
+}
+
+// whyNotJoin returns nil if the server may join a cluster. Told is that cluster's descent, if a member has said.
+func (s *Server) whyNotJoin(cluster ids.ClusterID, told *catalog.Descent) error {
+	descent := cmp.Or(s.descentOf(cluster, told), &catalog.Descent{})
+	for _, call := range s.successions(cluster) {
+		if call.Replaces(cluster, *descent) {
+			return fmt.Errorf("this server does not join cluster %s, because its file shows that cluster %s has replaced that one; "+
+				"start the later cluster's members on their own disks, or see `tso status`", cluster.Hex(), call.Successor.Hex())
+		}
+	}
+	if s.config.Cluster != 0 || indexOf(s.memories(), cluster) >= 0 || told == nil || !told.Live || told.Partial {
+		return nil
+	}
+	return s.refuseStranger(cluster, told)
+}
+
+// refuseStranger refuses a live cluster that the server has never been in, if its list of members has stood for another, whose
+// tenants that one lacks. The stranger may have done nothing wrong, so the server is no witness against it.
+func (s *Server) refuseStranger(cluster ids.ClusterID, told *catalog.Descent) error {
+	own := slices.DeleteFunc(s.memories(), func(m Memory) bool {
+		return !m.wasLive() || !hasMost(slices.Concat(m.Membership.Members, m.Store), s.config.Store)
+	})
+	if len(own) == 0 || slices.ContainsFunc(own, func(m Memory) bool { return told.Includes(m.Cluster, m.Descent) }) {
+		return nil
+	}
+	return fmt.Errorf("this server does not join cluster %[1]s, which answers at --store, because its file is of cluster %[2]s, and %[1]s was not "+
+		"restored from that; correct --store, or start the server with --cluster %[1]s if it should join", cluster.Hex(), own[0].Cluster.Hex())
+}
+
+// refuses reports whether the server declines the cluster of a member that has answered it. If so, it tells the member and the log.
+func (s *Server) refuses(member ids.Address, cluster ids.ClusterID, told *catalog.Descent) bool {
+	why := s.whyNotJoin(cluster, told)
+	if why == nil {
+		return false
+	}
+	s.refusal.why, s.refusal.at = why, s.now
+	if s.refusal.logged.TryReset(10*time.Second, s.now) {
+		s.config.Log.Error("joining no cluster yet", "why", why)
+	}
+	s.testifyAgainst(member, cluster)
+	return true
+}
+
+// testifyAgainst tells a member of another cluster of those that may have replaced it. The member reports the last that it hears.
+func (s *Server) testifyAgainst(member ids.Address, cluster ids.ClusterID) {
+	if cluster == 0 {
+		return
+	}
+	for _, call := range slices.Backward(s.successions(cluster)) {
+		s.Outbox.Send(member, &msg.Message{Cluster: cluster, Replacement: &call})
+	}
+}
+
+// handleOverruled takes in that an operator has returned to a cluster, and given up one that had replaced it.
+func (s *Server) handleOverruled(cluster, successor ids.ClusterID) {
+	known := slices.Clone(s.config.Memories)
+	later := indexOf(known, successor)
+	if later < 0 || cluster == 0 || len(known) >= maxMemories {
+		return
+	}
+	if indexOf(known, cluster) < 0 {
+		known = append(known, Memory{Cluster: cluster})
+	}
+	if known[indexOf(known, cluster)].outlive(known[later]) {
+		s.config.Log.Warn("an operator has overruled this server, which gives up the later cluster and returns to the one that it replaced",
+			"cluster", cluster.Hex(), "given_up", successor.Hex())
+	}
+	s.config.Memories = known
+}
+
+// outlive makes m's cluster count as later than another, and reports whether that is news.
+func (m *Memory) outlive(other Memory) bool {
+	turn := other.Outlived[m.Cluster] + 1
+	if m.Outlived[other.Cluster] >= turn {
+		return false
+	}
+	outlived := map[ids.ClusterID]uint32{}
+	maps.Copy(outlived, m.Outlived)
+	outlived[other.Cluster], m.Outlived = turn, outlived
+	return true
+}
+
+// noteDescent remembers what a member has said of the server's own cluster. A server that sees its cluster restored knows that
+// to be the latest of its line, even if an earlier restore was dated by fast clocks.
+func (s *Server) noteDescent(told *catalog.Descent) {
+	switch { // A member of release 0.3.0 says nothing.
+	case told != nil:
+	case s.view.Drill:
+		told = &catalog.Descent{}
+	case !s.memory.wasLive(): // It may have been restored since a member last said.
+		s.memory.Descent = nil
+		return
+	default:
+		return
+	}
+	if s.awaitedTenants && told.Live {
+		for _, m := range s.memories() {
+			if m.Cluster != s.memory.Cluster && told.Includes(m.Cluster, m.Descent) {
+				s.memory.outlive(m)
+			}
+		}
+	}
+	s.memory.Descent, s.awaitedTenants = told, !told.Live
+}

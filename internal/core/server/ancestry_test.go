@@ -1,0 +1,131 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+const founder, sibling ids.ClusterID = 5, 7
+
+func restoredAt(at stamp.Timestamp, ancestry ...ids.ClusterID) *catalog.Descent {
+	return &catalog.Descent{Live: true, Ancestry: ancestry, Restored: at}
+}
+
+func (s *fixture) tellDescent(descent *catalog.Descent) {
+	next := &msg.NextMark{Shown: s.memory.Mark, Mark: catalog.Mark{Limit: s.memory.Mark.Limit + 1}}
+	s.Step(s.at, "a", &msg.Message{NextMark: next, Descent: descent})
+}
+
+// restartWith starts another process, which is given the same cluster's ID and some files.
+func (s *fixture) restartWith(memories ...Memory) {
+	config := s.config
+	config.Memories = memories
+	s.Server = assert.Must(New(config))
+}
+
+func TestServerIsAWitnessAgainstAReplacedStoreThatCallsFromOtherAddresses(t *testing.T) {
+	s := begin(t)
+	s.tellDescent(restoredAt(100, founder))
+	s.Step(s.at, "elsewhere", &msg.Message{Cluster: founder, Membership: &catalog.Membership{}})
+	told := s.sent(func(m *msg.Message) bool { return m.Replacement != nil })
+	if told == nil || told.Cluster != founder || !told.Replacement.Replaces(founder, catalog.Descent{}) {
+		t.Errorf("it sent %+v", told)
+	}
+}
+
+func TestServerThatIsGivenAReplacedClustersIDJoinsOnlyOnceItIsOverruled(t *testing.T) {
+	s := begin(t)
+	s.restartWith(Memory{Cluster: sibling, Descent: restoredAt(100, 1)})
+	answer := &msg.Message{Cluster: 1, Replies: []wire.Reply{{Cluster: 1, Verdict: wire.Redirected}}}
+	s.Step(s.at, "a", answer)
+	if s.choice.cluster != 0 || s.Ready(s.at) != s.refusal.why {
+		t.Fatalf("it has chosen cluster %d, and says %q", s.choice.cluster, s.Ready(s.at))
+	}
+	s.Step(s.at, "a", &msg.Message{Cluster: 1, Overruled: sibling})
+	s.Step(s.at, "a", answer)
+	if s.choice.cluster != 1 {
+		t.Errorf("once overruled, it has chosen cluster %d", s.choice.cluster)
+	}
+}
+
+func TestRestoreThatAServerHasSeenOutlivesOneThatFastClocksDated(t *testing.T) {
+	s, earlier := begin(t), Memory{Cluster: sibling, Descent: restoredAt(900, founder)}
+	s.config.Memories = []Memory{earlier}
+	s.tellDescent(&catalog.Descent{})
+	s.tellDescent(restoredAt(100, founder))
+	s.restartWith(s.Memory(), earlier)
+	if own, other := s.whyNotJoin(1, nil), s.whyNotJoin(sibling, nil); own != nil || other == nil {
+		t.Errorf("of its own cluster it says %v, and of the earlier one %v", own, other)
+	}
+}
+
+// releasedFile is what release 0.3.0 saves of cluster 1, which has no descent.
+func releasedFile() Memory {
+	return Memory{Cluster: 1, Mark: catalog.Mark{Limit: 50}, Membership: catalog.Membership{Members: members}}
+}
+
+func laterRestore(at ...ids.Address) Memory {
+	return Memory{Cluster: sibling, Mark: catalog.Mark{Limit: 200}, Membership: catalog.Membership{Members: at}, Descent: restoredAt(100, founder)}
+}
+
+// joinsOn reports whether a server that is given cluster 1's ID has chosen it, once a member has answered with a descent.
+func (s *fixture) joinsOn(told *catalog.Descent) bool {
+	s.Step(s.at, "a", &msg.Message{Cluster: 1, Descent: told, Replies: []wire.Reply{{Cluster: 1, Verdict: wire.Redirected}}})
+	return s.choice.cluster == 1
+}
+
+func TestServerJoinsNoEarlierRestoreOfTheSameTenants(t *testing.T) {
+	earlier := releasedFile()
+	earlier.Descent = restoredAt(40, founder)
+	for name, c := range map[string]struct {
+		files []Memory
+		told  *catalog.Descent
+		joins bool
+	}{
+		"it has no file of it":               {[]Memory{laterRestore("x")}, earlier.Descent, false},
+		"its file is of 0.3.0":               {[]Memory{laterRestore("x"), releasedFile()}, earlier.Descent, false},
+		"and so are the members":             {[]Memory{laterRestore(members...), releasedFile()}, nil, false},
+		"the member has an empty disk":       {[]Memory{laterRestore("x"), earlier}, &catalog.Descent{}, false},
+		"but it joins a later restore":       {[]Memory{laterRestore("x")}, restoredAt(300, founder), true},
+		"and one that 0.3.0 has since saved": {[]Memory{releasedFile(), laterRestore(members...)}, nil, true},
+	} {
+		s := begin(t)
+		s.restartWith(c.files...)
+		if joins := s.joinsOn(c.told); joins != c.joins {
+			t.Errorf("%s: it joins: %t; want %t", name, joins, c.joins)
+		}
+	}
+}
+
+// The members were rolled back to release 0.3.0 while their cluster was empty, and it was then restored.
+func TestServerThatIsToldNoDescentNoLongerTakesItsClusterForEmpty(t *testing.T) {
+	s := begin(t)
+	replaced := Memory{Cluster: founder, Membership: s.view.Membership, Descent: &catalog.Descent{Live: true}}
+	s.tellDescent(&catalog.Descent{})
+	s.tellDescent(nil)
+	own := s.Memory()
+	own.Mark.Command = catalog.Step{Revision: 1}
+	s.restartWith(own, replaced)
+	if s.whyNotJoin(founder, replaced.Descent) == nil {
+		t.Error("it would join the cluster that had these addresses before")
+	}
+}
+
+// Release 0.3.0 saved both files, and the founder's seems the later. Either the operator returned to it, or its clocks were fast.
+func TestFileFromTheFutureReplacesNoClusterThatWasRestoredFromIt(t *testing.T) {
+	founders := Memory{Cluster: founder, Mark: catalog.Mark{Limit: 900, Command: catalog.Step{Revision: 1}}, Membership: releasedFile().Membership}
+	for wall, want := range map[stamp.Timestamp]bool{60: true, 1000: false} {
+		s := begin(t)
+		s.restartWith(founders, releasedFile())
+		s.Tick(s.at, wall)
+		if joins := s.joinsOn(restoredAt(40, founder)); joins != want {
+			t.Errorf("at %d it joins: %t; want %t", wall, joins, want)
+		}
+	}
+}

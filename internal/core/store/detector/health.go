@@ -1,0 +1,74 @@
+package detector
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/store/health"
+)
+
+// Health returns what is known of the machine that a server runs on.
+func (d *Detector) Health(s *catalog.Server) *health.Server {
+	if known := d.health[s.Address]; known != nil {
+		return known
+	}
+	return new(health.Server)
+}
+
+// LastCut returns when a server was last found to have too much load.
+func (d *Detector) LastCut() clock.Instant { return d.lastCut }
+
+// judgeHealth gives package health the symptoms of the servers that are running, and returns those that it would dismiss.
+// Load returns the usual rate of the groups that a server leads.
+func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnation) {
+	maps.DeleteFunc(j.health, func(address ids.Address, _ *health.Server) bool { return j.catalog.Servers[address] == nil })
+	running, machines := make([]*Server, 0, len(j.all)), make([]*health.Server, 0, len(j.all))
+	var failover clock.Instant
+	for _, c := range j.all {
+		failover = max(failover, c.deposed)
+	}
+	for _, c := range j.all {
+		s := j.Record(c)
+		if s == nil || s.State != catalog.Live || !c.renewed || !c.Heard.Within(lease.AdaptiveCap, j.now) {
+			continue
+		}
+		machine := j.Health(s)
+		j.describe(c, s, machine)
+		machine.Failover = failover
+		j.health[s.Address] = machine
+		running, machines = append(running, c), append(machines, machine)
+	}
+	verdict := health.Judge(j.now, machines, func(i int) uint64 { return load(running[i].Address) })
+	j.full = verdict.Full
+	if verdict.Cut {
+		j.lastCut = j.now
+	}
+	for _, i := range verdict.Dismiss {
+		running[i].onTrial = true
+		if c := running[i]; !j.spared(c, j.Record(c)) {
+			sick = append(sick, c.Incarnation)
+		}
+	}
+	return sick
+}
+
+// describe brings the facts about a machine up to date, from its present incarnation.
+func (j Judge) describe(c *Server, s *catalog.Server, machine *health.Server) {
+	machine.Symptoms, machine.Zone = c.symptoms, s.Zone
+	machine.Busy = j.catalog.Leads(s.Address) > 0 && max(c.recentRate(j.now), c.symptoms.Rate) > harmlessRate
+	machine.Queue = max(machine.Queue, c.path.lateness(c.Heard, lease.Interval(j.LeaseOf(c, s)))-c.roundTrip)
+	machine.RoundTrip = cmp.Or(c.roundTrip, machine.RoundTrip) // A new incarnation has none at first.
+	if !s.Adaptive {                                           // A fixed lease says what stalls and delays its operator accepts.
+		machine.Stalled, machine.RoundTrip = 0, 0
+	}
+}
+
+// addMissing appends the incarnations that a list lacks.
+func addMissing(list, more []ids.Incarnation) []ids.Incarnation {
+	return append(list, slices.DeleteFunc(more, func(i ids.Incarnation) bool { return slices.Contains(list, i) })...)
+}

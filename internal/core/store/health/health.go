@@ -1,0 +1,253 @@
+// Package health decides how much load each server should have, from the symptoms that the servers report. This page has all
+// of its rules. Package detector feeds it, and the balancer carries out its shares.
+//
+// A server reports the time that it has lately lost to stalls, how long its requests wait in queues, how many it reads, and its
+// round trip to the store. Each limit grows with the fleet's median, so trouble that most servers share, such as an overload,
+// is held against none.
+//
+//	the server    its symptoms                             what follows
+//	------------  ---------------------------------------  -------------------------------------------------------
+//	stalls        Stalled is over 100 ms plus twice the    it is sick
+//	              median: two stalls of 60 ms
+//	queues        it is busy, and Queue is over 20 ms      if that lasts for 0.2 s and does not drain, it reads
+//	              plus three times the median, plus any    all that it can. So its share falls to three quarters
+//	              delay that the rest of its zone has      of Rate over the median, and the balancer runs at once
+//	is weak       for 50 ms it has queued, though Rate is  it is sick, once Queue has grown to twice its limit
+//	              under the median, or under three
+//	              quarters of its own usual one
+//	is slow       for 0.4 s RoundTrip has been 40 ms, and  it is sick
+//	              three median queues, over the median
+//	has a backlog it is busy; and in the last 3 s it was   it is neither weak nor slow
+//	              silent for 0.3 s, or another failed
+//	              over and this one has not stalled
+//	is overloaded it is busy, and in the last 3 s the      it is not dismissed for stalls or weakness, and
+//	with the rest median Queue was over 20 ms              its share falls instead
+//	is sick       until it neither queues nor is slow,     it is dismissed, and gets no groups
+//	              and has half of the limit on stalls
+//	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
+//	              of over 20 ms
+//	is well       it is not sick, and Queue is under       its share rises by 2.5% a second, from 30 s after it
+//	              20 ms                                    last fell. While half have a queue it rises at once, by
+//	                                                       10%; after a dismissal, only as far as a queue's cut
+//
+// So a machine that has got worse is dismissed, which its clients hear of from the other servers. One that only has too much
+// load hands groups over. But load can cause stalls too, under a CPU quota, and a dismissal would then pass on the load and
+// the stalls with it. So a server that stalls under a third more load than any well one has is first treated for 3 s as if it
+// queued. An overload reaches some servers sooner than others, and leaves some later, so a few may look sick beside the median.
+// But the rest have no room for their load. Nor is any dismissed while the sick outnumber the well.
+//
+// journal/decisions/sick-servers.md, acting-sooner.md and no-room.md have the evidence for these rules.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+const (
+	// A server stalls beyond harmlessStalls plus stallRatio times the median, and queues beyond harmlessQueue plus queueRatio times it.
+	harmlessStalls, stallRatio = 100 * time.Millisecond, 2
+	harmlessQueue, queueRatio  = 20 * time.Millisecond, 3
+	// A weak server's queue grows several times as fast as time passes, since its clients repeat their requests. So it is judged
+	// after a glance, in which a server that had only stalled would have read its backlog at full speed.
+	glance, hopeless = 50 * time.Millisecond, 2
+	// A server on a slow link stretches its lease, and then misses no grant. But each of its requests crosses that link four times.
+	// slowMargin is more than lies between the zones of a region. It must be exceeded for longer than any adaptive lease.
+	slowMargin, slowGap = 2 * harmlessQueue, 2 * cutGap
+
+	// A server is given a part, cut, of the rate that it kept up through a cutGap of trouble. That is longer than a burst. A queue
+	// that has shrunk to that part meanwhile is draining. The share is measured, and is not lowered in steps, because a queue outlasts
+	// its relief: steps would go on until the other servers were overloaded.
+	cut    = 0.75
+	cutGap = 200 * time.Millisecond
+	// leastShare is next to nothing, but lets shares be compared if all have fallen.
+	leastShare = 0.01
+	// A share stays down for rest, and would then rise from nothing to an even one in regrowth. Each overshoot costs a spell of
+	// queueing. But while most servers queue, it costs more to leave room unused, and urgentRegrowth takes the place of both.
+	rest, regrowth, urgentRegrowth = 30 * time.Second, 40 * time.Second, 10 * time.Second
+
+	// ReliefTime is how long the balancer is given to take load from a server that has too much.
+	ReliefTime = 3 * time.Second
+)
+
+// Server is what is known of the machine at one address. It outlasts incarnations. The zero value is well, and has an even share.
+type Server struct {
+	msg.Symptoms               // As it last reported them.
+	RoundTrip    time.Duration // Of its latest round of renewals.
+	Zone         string
+	Failover     clock.Instant // When any server last lost its groups.
+	Busy         bool          // It serves so many requests that they could be the cause of its trouble.
+
+	Sick                         bool
+	weak, slow                   bool
+	queueing, weakness, slowness spell
+	reprieved                    clock.Instant // When it fell sick, if load may have been the cause.
+	overloaded                   clock.Instant // When most servers last had a queue.
+
+	withheld   float64 // The part of an even share that it is not given.
+	unbearable float64 // The part of that which it has failed under, and does not get back before it has rested.
+	pace       float64 // Its Rate over the median, at the last judgement.
+	lowered    clock.Instant
+	usualRate  float64 // The average of Rate, over about the last second in which it had no queue.
+
+	judged   clock.Instant
+	returned clock.Instant // When it was last judged after a gap.
+}
+
+// Share is the part of an even share of the load that the server should have.
+func (s *Server) Share() float64 { return 1 - s.withheld }
+
+// String gives an operator the evidence against the server, or "" if it is used in full.
+func (s *Server) String() string {
+	queue := s.Queue.Round(time.Millisecond)
+	switch {
+	case s.slow:
+		return fmt.Sprintf("its round trips to the store take %v, far longer than the others'", s.RoundTrip.Round(time.Millisecond))
+	case s.weak:
+		return fmt.Sprintf("its requests wait for %v, though it reads only %d a second", queue, s.Rate)
+	case s.Sick:
+		return fmt.Sprintf("it keeps stalling, and has lately lost %v more than a tenth of its time", s.Stalled.Round(time.Millisecond))
+	case s.withheld > 0:
+		return fmt.Sprintf("it has stalled or had a queue, and so gets %.0f%% of an even share; its queue is now %v", 100*s.Share(), queue)
+	}
+	return ""
+}
+
+// NoteDismissed takes in that the server has lost its groups, for whatever reason. It may be in trouble only under load, which
+// it cannot show while it is idle.
+func (s *Server) NoteDismissed(now clock.Instant) {
+	if s.Busy && (s.Sick || s.Queue > harmlessQueue) {
+		s.setShare(now, leastShare)
+		s.unbearable = max(1-cut*s.pace, 0)
+	}
+}
+
+// Verdict is what a judgement asks of the store.
+type Verdict struct {
+	Dismiss []int // Indexes of the servers that should lead nothing.
+	Cut     bool  // Some server has too much load, so the balancer should run at once.
+	Full    bool  // Most servers have a queue, so they have no room for another's load.
+}
+
+// Judge brings the state of the running servers up to date. Load returns the usual rate of the groups that a server now leads.
+func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (v Verdict) {
+	if len(servers) == 0 {
+		return v
+	}
+	usual := normOf(servers)
+	v.Full = usual.Queue > harmlessQueue
+	well, sick := make([]int, 0, len(servers)), 0
+	for i, s := range servers {
+		if s.examine(now, usual) {
+			well = append(well, i)
+		}
+	}
+	for i, s := range servers {
+		stalls := s.Stalled > usual.stallLimit()
+		if stalls && !s.Sick && s.Busy && carriesFarMore(i, well, load) {
+			s.reprieved = now
+		}
+		if s.queueing.follow(now, s.Busy && (stalls || s.Queue > usual.queueLimit(s)), s.Queue) >= cutGap {
+			s.queueing = spell{now, s.Queue}
+			s.setShare(now, min(s.Share(), cut*s.pace))
+			v.Cut = true
+		}
+		s.Sick = s.Sick || stalls || s.weak || s.slow
+		if s.Sick {
+			sick++
+		}
+		if v.Full {
+			s.overloaded = now
+		}
+		excused := s.Busy && s.overloaded.Within(ReliefTime, now)
+		if s.slow || !excused && (s.weak || stalls && !s.reprieved.Within(ReliefTime, now)) {
+			v.Dismiss = append(v.Dismiss, i)
+		}
+	}
+	if sick > len(well) {
+		v.Dismiss = nil
+	}
+	return v
+}
+
+// examine finds out whether a server is weak or slow, or has recovered, and returns whether it is well.
+func (s *Server) examine(now clock.Instant, usual norm) (well bool) {
+	elapsed := min(now.Sub(cmp.Or(s.judged, now)), cutGap) // Time in which it was away does not count.
+	if elapsed > glance {
+		s.returned = now
+	}
+	s.judged = now
+	rate, limit := float64(s.Rate), usual.queueLimit(s)
+	s.pace = (rate + 1) / (float64(usual.Rate) + 1)
+	if s.Queue <= harmlessQueue {
+		s.usualRate += (rate - s.usualRate) * elapsed.Seconds()
+	}
+	readsLittle := rate < max(float64(usual.Rate), cut*s.usualRate) && !s.hasBacklog(now)
+	if s.weakness.follow(now, s.Busy && s.Queue > limit && readsLittle, s.Queue) >= glance {
+		s.weak = s.weak || s.Queue > max(hopeless*limit, s.weakness.queue)
+	}
+	slowFor := s.slowness.follow(now, s.RoundTrip > usual.roundTrip+max(slowMargin, queueRatio*usual.Queue), 0)
+	s.slow = slowFor >= slowGap && (s.slow || !s.hasBacklog(now))
+
+	if s.slow || s.Stalled >= usual.stallLimit()/2 || s.Queue > limit {
+		return false
+	}
+	s.Sick, s.weak, s.reprieved = false, false, 0
+	if s.Queue > harmlessQueue {
+		return false
+	}
+	s.regrow(now, elapsed, usual.crowded)
+	return true
+}
+
+// hasBacklog reports whether a healthy server might now be doing other work than to read requests. To dismiss it would pass
+// the backlog on. Inherited groups explain no stalls.
+func (s *Server) hasBacklog(now clock.Instant) bool {
+	return s.Busy && (s.returned.Within(ReliefTime, now) || s.Failover.Within(ReliefTime, now) && s.Stalled == 0)
+}
+
+// spell times one kind of trouble. The zero spell is none.
+type spell struct {
+	began clock.Instant
+	queue time.Duration // At that moment.
+}
+
+// follow takes in whether there is trouble now, and returns how long it has lasted without the queue's draining.
+func (s *spell) follow(now clock.Instant, troubled bool, queue time.Duration) time.Duration {
+	switch {
+	case !troubled:
+		*s = spell{}
+		return 0
+	case s.began == 0 || float64(queue) < cut*float64(s.queue):
+		*s = spell{now, queue}
+	}
+	return now.Sub(s.began)
+}
+
+func (s *Server) setShare(now clock.Instant, share float64) {
+	s.withheld, s.lowered = 1-max(share, leastShare), now
+}
+
+// regrow credits a server with some time in which it has been well.
+func (s *Server) regrow(now clock.Instant, elapsed time.Duration, urgent bool) {
+	if !s.lowered.Within(rest, now) {
+		s.unbearable = 0
+	} else if !urgent {
+		return
+	}
+	period := regrowth
+	if urgent {
+		period = urgentRegrowth
+	}
+	s.withheld = max(s.withheld-float64(elapsed)/float64(period), min(s.unbearable, s.withheld))
+}
+
+func carriesFarMore(server int, others []int, load func(int) uint64) bool {
+	near := cut * float64(load(server))
+	return !slices.ContainsFunc(others, func(other int) bool { return float64(load(other)) >= near })
+}

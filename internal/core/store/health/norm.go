@@ -1,0 +1,79 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// norm is what each server is compared with.
+type norm struct {
+	msg.Symptoms               // The medians.
+	roundTrip    time.Duration // Likewise.
+	crowded      bool          // At least half have a queue.
+	zones        map[string]quickest
+}
+
+// quickest has the two servers of a zone whose round trips are the shortest.
+type quickest struct{ first, second *Server }
+
+func normOf(servers []*Server) norm {
+	n := norm{zones: map[string]quickest{}}
+	n.Stalled = median(servers, func(s *Server) time.Duration { return s.Stalled })
+	n.Queue = median(servers, func(s *Server) time.Duration { return s.Queue })
+	n.Rate = median(servers, func(s *Server) uint64 { return s.Rate })
+	n.roundTrip = median(servers, func(s *Server) time.Duration { return s.RoundTrip })
+	queues := 0
+	for _, s := range servers {
+		if s.Queue > harmlessQueue {
+			queues++
+		}
+		switch z := n.zones[s.Zone]; {
+		case z.first == nil || s.RoundTrip < z.first.RoundTrip:
+			n.zones[s.Zone] = quickest{s, z.first}
+		case z.second == nil || s.RoundTrip < z.second.RoundTrip:
+			n.zones[s.Zone] = quickest{z.first, s}
+		}
+	}
+	n.crowded = 2*queues >= len(servers)
+	return n
+}
+
+// StallLimit returns how much time one of some machines may have lost to stalls, given what each has.
+func StallLimit(stalled []time.Duration) time.Duration {
+	return norm{Symptoms: msg.Symptoms{Stalled: middle(stalled)}}.stallLimit()
+}
+
+func (n norm) stallLimit() time.Duration { return harmlessStalls + stallRatio*n.Stalled }
+
+// queueLimit allows for a delay that all the other servers of a zone have. That is a longer path, which less load would not shorten.
+func (n norm) queueLimit(s *Server) time.Duration {
+	limit, neighbour := harmlessQueue+queueRatio*n.Queue, n.zones[s.Zone].first
+	if neighbour == s {
+		neighbour = n.zones[s.Zone].second
+	}
+	if neighbour == nil {
+		return limit
+	}
+	return limit + max(neighbour.RoundTrip-n.roundTrip, 0)
+}
+
+// median returns the value that half of the servers keep to.
+func median[T cmp.Ordered](servers []*Server, of func(*Server) T) T {
+	values := make([]T, len(servers))
+	for i, s := range servers {
+		values[i] = of(s)
+	}
+	return middle(values)
+}
+
+// middle sorts some values, and returns the lower median, or zero if there are none.
+func middle[T cmp.Ordered](values []T) (none T) {
+	if len(values) == 0 {
+		return none
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

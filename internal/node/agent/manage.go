@@ -1,0 +1,209 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/admin"
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/auth/trust"
+)
+
+// This file has the calls of `tso agent --manage`, which docs/openapi.yaml describes. The package admin finds the leader, and makes
+// each change take effect once. manage_callers.go decides who may call, and manage_input.go reads the requests.
+
+const (
+	// manageFor is how long a call keeps trying. It outlasts a restart of the store, and ends before package api cuts off the response.
+	manageFor = 25 * time.Second
+	// maxManageCalls is how many calls go to the store at once. The others wait for their turn.
+	maxManageCalls = 64
+)
+
+// manager answers the calls that manage tenants.
+type manager struct {
+	store           *admin.Client // Nil without --manage.
+	credentials     *trust.Credentials
+	trustLocalUsers bool
+	turns           *semaphore.Weighted
+}
+
+// newManager returns a manager that refuses every call, unless c.Manage is set.
+func newManager(c Config) (_ *manager, err error) {
+	m := &manager{credentials: c.Credentials, trustLocalUsers: c.TrustLocalUsers, turns: semaphore.NewWeighted(maxManageCalls)}
+	if !c.Manage {
+		return m, nil
+	}
+	if err := m.checkOwnRole(); err != nil {
+		return nil, err
+	}
+	options := []admin.Option{admin.WithCluster(uint64(c.Cluster))}
+	if c.Credentials != nil {
+		options = append(options, admin.WithCertificates(c.Credentials.Dir()))
+	}
+	m.store, err = admin.New(c.Store, options...)
+	return m, err
+}
+
+func (m *manager) close() {
+	if m.store != nil {
+		m.store.Close()
+	}
+}
+
+// routes exist without --manage too, since a caller would take a 404 to mean that its tenant is gone.
+func (m *manager) routes() map[string]api.Route {
+	return map[string]api.Route{
+		"PUT /v1/tenants/{id}":          route(m, m.create),
+		"GET /v1/tenants/{id}":          route(m, m.show),
+		"DELETE /v1/tenants/{id}":       route(m, m.delete),
+		"PUT /v1/tenants/{id}/limit":    route(m, m.limit),
+		"POST /v1/tenants/{id}/advance": route(m, m.advance),
+	}
+}
+
+// route checks a call's caller and input before the call, and words its error.
+func route[Input any](m *manager, call func(context.Context, tso.TenantID, Input) (code int, body any, _ error)) api.Route {
+	serve := func(r *http.Request) (int, any, error) {
+		if err := m.authorize(r); err != nil {
+			return 0, nil, failure{http.StatusForbidden, err}
+		}
+		tenant, input, err := readRequest[Input](r)
+		if err != nil {
+			return 0, nil, failure{http.StatusBadRequest, err}
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), manageFor)
+		defer cancel()
+		if err := m.turns.Acquire(ctx, 1); err != nil {
+			return 0, nil, fmt.Errorf("%d other calls are waiting for the store: %w", maxManageCalls, err)
+		}
+		defer m.turns.Release(1)
+		return call(ctx, tenant, input)
+	}
+	return func(r *http.Request) (int, any) {
+		code, body, err := serve(r)
+		if err != nil {
+			return statusOfFailure(err), map[string]string{"error": flagsToFields.Replace(err.Error())}
+		}
+		return code, body
+	}
+}
+
+// flagsToFields rewords the store's advice, which is written for the operator's commands.
+var flagsToFields = strings.NewReplacer("add --force", `add "force": true`, "leave out --must-be-new", `leave out "must_be_new"`)
+
+// failure is an error whose HTTP status is known.
+type failure struct {
+	code int
+	error
+}
+
+func statusOfFailure(err error) int {
+	var known failure
+	switch {
+	case errors.As(err, &known):
+		return known.code
+	case errors.Is(err, admin.ErrNotFound):
+		return http.StatusNotFound
+	case errors.Is(err, admin.ErrRejected):
+		return http.StatusForbidden
+	case errors.Is(err, admin.ErrRefused), errors.Is(err, admin.ErrNoBound):
+		return http.StatusConflict
+	}
+	return http.StatusServiceUnavailable
+}
+
+// classify gives the store's refusal a status that depends on whether the tenant exists. It leaves any other error as it is.
+func (m *manager) classify(ctx context.Context, tenant tso.TenantID, err error, ifExists, ifNot int) error {
+	if !errors.Is(err, admin.ErrRefused) {
+		return err
+	}
+	_, lookup := m.store.Tenant(ctx, tenant)
+	switch {
+	case lookup == nil:
+		return failure{ifExists, err}
+	case errors.Is(lookup, admin.ErrNotFound):
+		return failure{ifNot, err}
+	}
+	return lookup
+}
+
+type createInput struct {
+	Above     decimal `json:"above"`
+	Force     bool    `json:"force"`
+	MustBeNew bool    `json:"must_be_new"`
+}
+
+func (m *manager) create(ctx context.Context, tenant tso.TenantID, in createInput) (int, any, error) {
+	done, err := m.store.CreateTenants(ctx, admin.CreateOptions{Above: tso.Timestamp(in.Above), Force: in.Force, MustBeNew: in.MustBeNew}, tenant)
+	if in.Above != 0 {
+		err = m.classify(ctx, tenant, err, http.StatusConflict, http.StatusBadRequest)
+	}
+	code := http.StatusOK
+	if len(done.Created) > 0 {
+		code = http.StatusCreated
+	}
+	return code, tenantID{decimal(tenant)}, err
+}
+
+type tenantID struct {
+	ID decimal `json:"id"`
+}
+
+type limit struct {
+	Requests uint32 `json:"requests"`
+	Values   uint32 `json:"values"`
+}
+
+func (m *manager) show(ctx context.Context, tenant tso.TenantID, _ struct{}) (int, any, error) {
+	seen, err := m.store.Tenant(ctx, tenant)
+	return http.StatusOK, struct {
+		ID      decimal `json:"id"`
+		Group   decimal `json:"group"`
+		Primary string  `json:"primary"`
+		Ceiling decimal `json:"ceiling"`
+		Limit   limit   `json:"limit"`
+	}{decimal(tenant), decimal(seen.Group), seen.Primary, decimal(seen.Ceiling), limit(seen.Limit)}, err
+}
+
+func (m *manager) delete(ctx context.Context, tenant tso.TenantID, _ struct{}) (int, any, error) {
+	done, err := m.store.DeleteTenants(ctx, admin.DeleteOptions{}, tenant)
+	return http.StatusOK, struct {
+		ID    decimal `json:"id"`
+		Bound decimal `json:"bound"`
+	}{decimal(tenant), decimal(done.Bound)}, err
+}
+
+type limitInput struct {
+	Requests *uint32 `json:"requests"`
+	Values   *uint32 `json:"values"`
+}
+
+func (m *manager) limit(ctx context.Context, tenant tso.TenantID, in limitInput) (int, any, error) {
+	if in == (limitInput{}) { // A body that was forgotten must not lift the limit.
+		return 0, nil, failure{http.StatusBadRequest, errors.New(`give "requests" or "values", as in {"requests": 1000}; 0 is no cap`)}
+	}
+	none := new(uint32)
+	err := m.store.LimitTenants(ctx, admin.Limit{Requests: *cmp.Or(in.Requests, none), Values: *cmp.Or(in.Values, none)}, tenant)
+	return http.StatusOK, tenantID{decimal(tenant)}, m.classify(ctx, tenant, err, http.StatusConflict, http.StatusNotFound)
+}
+
+type advanceInput struct {
+	To    decimal `json:"to"`
+	Force bool    `json:"force"`
+}
+
+func (m *manager) advance(ctx context.Context, tenant tso.TenantID, in advanceInput) (int, any, error) {
+	if in.To == 0 {
+		return 0, nil, failure{http.StatusBadRequest, errors.New(`give "to", the timestamp to exceed, as in {"to": "471600000000000000"}`)}
+	}
+	err := m.store.AdvanceTenant(ctx, admin.AdvanceOptions{Force: in.Force}, tenant, tso.Timestamp(in.To))
+	return http.StatusOK, tenantID{decimal(tenant)}, m.classify(ctx, tenant, err, http.StatusBadRequest, http.StatusNotFound)
+}
