@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -61,7 +62,7 @@ func TestBackupOrRebalanceThatSucceedsIsInTheHistory(t *testing.T) {
 					return
 				}
 				leader.catalog = catalog.New()
-				leader.catalog.Groups[1] = &catalog.Group{ID: 1}
+				leader.catalog.Groups[1] = &view.Group{ID: 1}
 				ctx, cancel := context.WithTimeout(operatorContext(t), 2*noteLimit)
 				defer cancel()
 				err := run(ctx, &adminService{store: &leader, log: slog.New(slog.DiscardHandler)})

@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
 
@@ -34,7 +34,7 @@ const (
 
 // refuseKeys makes the process refuse the keys that its catalog or view lists as revoked. It runs under the core's lock
 // after every event, so the keys are refused before any request is served from the same view.
-func (s *shell) refuseKeys(list *catalog.KeyList) {
+func (s *shell) refuseKeys(list *view.KeyList) {
 	if s.keyring != nil && list.Revision != s.keysRevision {
 		s.keysRevision = list.Revision
 		s.keyring.Revoke(time.Now(), list.Keys)

@@ -18,8 +18,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 const (
@@ -154,18 +154,18 @@ func holds(path string, memory server.Memory) bool {
 
 // keep saves each new Memory until ctx ends. It saves one again if that failed, or if its file has been lost since.
 // It tells next of the last mark that it has tried to save, and whether it could. Next waits until it is time to look again.
-func (f memoryFiles) keep(ctx context.Context, next func(tried catalog.Mark, inFile bool) server.Memory) {
+func (f memoryFiles) keep(ctx context.Context, next func(tried trail.Mark, inFile bool) server.Memory) {
 	var tried server.Memory
 	var lastPath string // Empty after a failure.
 	for memory := next(tried.Mark, false); ctx.Err() == nil; memory = next(tried.Mark, lastPath != "") {
 		sameView := slices.Equal(memory.RevokedKeys, tried.RevokedKeys) && memory.Membership.Updated == tried.Membership.Updated
 		saved := memory.Mark == tried.Mark && memory.Offset == tried.Offset && sameView && holds(lastPath, tried)
-		if saved || memory.Mark == (catalog.Mark{}) {
+		if saved || memory.Mark == (trail.Mark{}) {
 			continue
 		}
 		path, err := f.save(memory)
 		switch {
-		case len(f.dirs) == 0, path == lastPath && tried.Mark != catalog.Mark{}:
+		case len(f.dirs) == 0, path == lastPath && tried.Mark != trail.Mark{}:
 		case err != nil:
 			f.log.Warn("cannot save what this server remembers of its cluster; serving all the same. Give --data a directory that it can write", "error", err)
 		default:

@@ -8,8 +8,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
@@ -105,9 +105,9 @@ func TestMemoryIsSavedAgainAfterAFailureAndAfterItsFileIsDeleted(t *testing.T) {
 	turns, ended := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(ended)
-		f.keep(t.Context(), func(catalog.Mark, bool) server.Memory {
+		f.keep(t.Context(), func(trail.Mark, bool) server.Memory {
 			<-turns
-			return server.Memory{Cluster: 1, Mark: catalog.Mark{Digest: 7}}
+			return server.Memory{Cluster: 1, Mark: trail.Mark{Digest: 7}}
 		})
 	}()
 	t.Cleanup(func() { close(turns); <-ended })

@@ -11,11 +11,11 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/store/grant"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestRevocationVoidsWhatRenewalsHaveSaid(t *testing.T) {
@@ -28,12 +28,12 @@ func TestRevocationVoidsWhatRenewalsHaveSaid(t *testing.T) {
 
 	grants, since := n.member.Grants, ids.Position{Term: 1, Revision: 1}
 	const secret = ids.Secret(77)
-	server := catalog.Server{Address: "s:1", Incarnation: secret.Incarnation(), Lease: time.Second, State: catalog.Live}
-	grants.UpdateServers(grant.Standing{Cluster: 7, Serving: true, MembersSince: since}, []catalog.Server{server})
+	server := view.Server{Address: "s:1", Incarnation: secret.Incarnation(), Lease: time.Second, State: view.Live}
+	grants.UpdateServers(grant.Standing{Cluster: 7, Serving: true, MembersSince: since}, []view.Server{server})
 	grants.Answer(clock.Now(), server.Address, 7, &msg.Renew{
 		Incarnation: server.Incarnation, Round: 1, Length: time.Second, View: since, Fenced: since, AsksLanes: true, Vouched: ids.Nonce(secret),
 	})
-	server.State = catalog.Dismissing
+	server.State = view.Dismissing
 	grants.Release(&server)
 
 	knows := func() bool {

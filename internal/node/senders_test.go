@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -28,7 +29,7 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 		senders trust.Role
 	}{
 		"a grant":                         {msg.Message{Grant: &msg.Grant{}}, trust.Store},
-		"a change of the view":            {msg.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
+		"a change of the view":            {msg.Message{Deltas: []view.Delta{{}}}, trust.Store},
 		"a ceiling":                       {msg.Message{Raised: &msg.Raised{}}, trust.Store},
 		"a command":                       {msg.Message{Forward: &catalog.Command{}}, trust.Store},
 		"a renewal":                       {msg.Message{Renew: &msg.Renew{}}, trust.Server},
@@ -45,9 +46,9 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 
 func TestLongestMembershipFitsAServersMessage(t *testing.T) {
 	address, last := ids.Address(strings.Repeat("a", ids.MaxNameBytes)), ids.Position{Term: math.MaxUint64, Revision: math.MaxUint64}
-	testimony := catalog.Membership{
-		Members: slices.Repeat([]ids.Address{address}, catalog.MaxMembers), Joining: address, Leaving: address,
-		Unsaved: slices.Repeat([]ids.Address{address}, catalog.MaxMembers+2),
+	testimony := view.Membership{
+		Members: slices.Repeat([]ids.Address{address}, view.MaxMembers), Joining: address, Leaving: address,
+		Unsaved: slices.Repeat([]ids.Address{address}, view.MaxMembers+2),
 		Since:   last, Updated: last, Signature: math.MaxUint64, Digest: math.MaxUint64,
 		Changes: ids.MaxChanges, Earlier: slices.Repeat([]ids.Position{last}, ids.MaxChanges-1),
 	}

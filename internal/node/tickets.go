@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -65,7 +65,7 @@ func (n *memberNode) tendTickets(now clock.Instant) {
 	}
 	var heard []ids.Address
 	for address, s := range n.member.Catalog().Servers {
-		if s.State == catalog.Live && n.member.Hears(now, address) {
+		if s.State == view.Live && n.member.Hears(now, address) {
 			heard = append(heard, address)
 		}
 	}

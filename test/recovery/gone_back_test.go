@@ -11,8 +11,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/test/rig"
@@ -134,7 +134,7 @@ func TestStolenServerKeyHaltsNoStore(t *testing.T) {
 			answer.Store(m.NextMark)
 		}
 	})
-	show := func(mark catalog.Mark) catalog.Mark {
+	show := func(mark trail.Mark) trail.Mark {
 		rig.Eventually(t, "a member that serves has answered the thief", func() bool {
 			for _, p := range s.Members() {
 				thief.Send(p.Address, (&msg.Message{Cluster: id, Mark: &mark}).Encode())
@@ -144,7 +144,7 @@ func TestStolenServerKeyHaltsNoStore(t *testing.T) {
 		})
 		return answer.Load().Mark
 	}
-	mark := show(catalog.Mark{})
+	mark := show(trail.Mark{})
 	for _, forge := range []func(){
 		func() { mark.Position = rig.EndOfTime },
 		func() { mark.Digest++ },

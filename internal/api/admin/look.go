@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/net/resolve"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -152,7 +153,7 @@ func (c *Lookout) examine(ctx context.Context, member tsov1.AdminClient, its ids
 	if err != nil {
 		return undecided, fmt.Errorf("gives no backup, which alone would show its ancestors: %s", reasonOf(err))
 	}
-	findings := map[catalog.Containment]finding{catalog.Contained: survivor, catalog.Undecided: unknownOrigin, catalog.Lacking: harmless}
+	findings := map[trail.Containment]finding{trail.Contained: survivor, trail.Undecided: unknownOrigin, trail.Lacking: harmless}
 	return findings[theirs.HasTenantsOf(b)], nil
 }
 

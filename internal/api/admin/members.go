@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/view"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -50,8 +50,8 @@ func (c Client) PrepareMemberChange(ctx context.Context, addresses, destroyed []
 
 // Addition returns the steps that add the addresses.
 func (c MemberChange) Addition() ([]*tsov1.ChangeRequest, error) {
-	if size := c.Size() + len(c.Addresses) - c.named(); c.Known && size > catalog.MaxMembers {
-		return nil, refuse("the store would have %d members, and %d is the most that it can have; use `tso member replace`", size, catalog.MaxMembers)
+	if size := c.Size() + len(c.Addresses) - c.named(); c.Known && size > view.MaxMembers {
+		return nil, refuse("the store would have %d members, and %d is the most that it can have; use `tso member replace`", size, view.MaxMembers)
 	}
 	return report.List(c.Addresses, c.add), nil
 }

@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"github.com/ledgerline/tso/internal/base/durable"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // maxLinks is how many symbolic links Save follows, as many as Linux does.
@@ -97,12 +97,12 @@ func checkReplaces(path string, held, file []byte) (keep bool, _ error) {
 		return false, err
 	}
 	switch found := b.Contains(old); {
-	case found != catalog.Lacking:
-		return found == catalog.Undecided, nil
+	case found != trail.Lacking:
+		return found == trail.Undecided, nil
 	case b.Cluster != old.Cluster:
 		return false, fmt.Errorf("%s holds a backup of cluster %016x, from which cluster %016x was not restored, and was left as it is; "+
 			"give another name, or delete the file if it is no longer needed", path, old.Cluster, b.Cluster)
-	case old.Contains(b) == catalog.Contained:
+	case old.Contains(b) == trail.Contained:
 		return false, fmt.Errorf("%s holds a later backup (revision %d, and this one is of revision %d), and was left as it is; "+
 			"use that one, or give another name", path, old.Revision, b.Revision)
 	}

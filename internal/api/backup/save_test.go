@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 func fileAt(cluster ids.ClusterID, term uint64, revision ids.Revision) []byte {
@@ -30,7 +31,7 @@ func holds(path string, file []byte) bool {
 
 func TestSaveReplacesOnlyWhatTheNewBackupSupersedes(t *testing.T) {
 	successor := func(from ids.Revision) []byte {
-		return Encode(&catalog.Backup{Cluster: 2, RestoredFrom: catalog.BackupID{Cluster: 1, At: ids.Position{Term: 5, Revision: from}}})
+		return Encode(&catalog.Backup{Cluster: 2, RestoredFrom: trail.BackupID{Cluster: 1, At: ids.Position{Term: 5, Revision: from}}})
 	}
 	held := fileAt(1, 5, 50)
 	for name, c := range map[string]struct {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // sent returns op as an operator's client would send it now: with an ID of its own, and the present position.
@@ -31,7 +32,7 @@ func TestLateCommandUndoesNoLaterOneEvenIfThatChangedNothing(t *testing.T) {
 		{move(2, 1), move(1, 1)},
 		{split(1, 5), move(1, 5)},
 		{merge(2, 1), move(1, 5)},
-		{limit(Rates{Values: 1}, 3), limit(Rates{}, 3)},
+		{limit(view.Rates{Values: 1}, 3), limit(view.Rates{}, 3)},
 		{pin(Pin, 1), pin(Unpin, 1)},
 		{handover("s2", 1), handover("s1", 1)},
 		{handover("s2", 1), {Kind: Drain, Server: "s2"}},

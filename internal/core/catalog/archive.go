@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A deleted tenant's offset must be kept for good (see Offset), but no server needs it. So it leaves View.Offsets, where it would take
@@ -47,11 +48,11 @@ func (a archive) highest() stamp.Timestamp {
 }
 
 // OffsetRecord returns a tenant's record, from whichever table has it.
-func (c *Catalog) OffsetRecord(tenant ids.TenantID) Offset {
+func (c *Catalog) OffsetRecord(tenant ids.TenantID) view.Offset {
 	if record, found := c.Offsets[tenant]; found {
 		return record
 	}
-	return Offset{InUse: c.archive.offsetOf(tenant)}
+	return view.Offset{InUse: c.archive.offsetOf(tenant)}
 }
 
 // OffsetOf is View.OffsetOf, and holds for deleted tenants too.
@@ -80,7 +81,7 @@ func (c *Catalog) OffsetsAbove(other *Catalog) iter.Seq2[ids.TenantID, stamp.Tim
 }
 
 // OffsetsRaisedBy yields, in no order, the offsets that the latest entry has put in use, given its delta.
-func (c *Catalog) OffsetsRaisedBy(d *Delta) iter.Seq2[ids.TenantID, stamp.Timestamp] {
+func (c *Catalog) OffsetsRaisedBy(d *view.Delta) iter.Seq2[ids.TenantID, stamp.Timestamp] {
 	return func(yield func(ids.TenantID, stamp.Timestamp) bool) {
 		for tenant, record := range d.Offsets {
 			recalled := record.InUse == c.archive.offsetOf(tenant) && !contains(d.Archived, tenant)

@@ -11,6 +11,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -32,9 +34,9 @@ type Backup struct {
 	Revision ids.Revision  `cbor:"3,keyasint"`
 	Term     uint64        `cbor:"13,keyasint,omitempty"` // Of the entry at Revision.
 	// RestoredFrom is the backup from which Cluster was itself restored, if it was.
-	RestoredFrom BackupID `cbor:"14,keyasint,omitzero"`
+	RestoredFrom trail.BackupID `cbor:"14,keyasint,omitzero"`
 	// Lineage is that of the old cluster's Trail.
-	Lineage Lineage `cbor:"70,keyasint,omitzero" since:"4"`
+	Lineage trail.Lineage `cbor:"70,keyasint,omitzero" since:"4"`
 	// FormerMembers are those of Ledger. Some clients' settings may still name them.
 	FormerMembers []ids.Address `cbor:"15,keyasint,omitempty"`
 	// Predecessors are those of Ledger too.
@@ -65,9 +67,9 @@ type Backup struct {
 	LeastOffset stamp.Timestamp                  `cbor:"11,keyasint,omitempty"`
 	Archive     *owners.Encoded                  `cbor:"17,keyasint,omitempty" since:"3"` // See archive.go.
 
-	RevokedKeys []ids.RevokedKey       `cbor:"12,keyasint,omitempty"`
-	Limits      map[ids.TenantID]Rates `cbor:"20,keyasint,omitempty"`
-	Servers     []SavedServer          `cbor:"21,keyasint,omitempty"`
+	RevokedKeys []ids.RevokedKey            `cbor:"12,keyasint,omitempty"`
+	Limits      map[ids.TenantID]view.Rates `cbor:"20,keyasint,omitempty"`
+	Servers     []SavedServer               `cbor:"21,keyasint,omitempty"`
 }
 
 // Detach makes b a backup for a drill. A cluster that is restored from it has the same tenants, but does not take the old
@@ -115,7 +117,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
 	}
-	b.Lineage, b.LineIsLonger = c.Trail.Lineage.frozen(), c.LineIsLonger
+	b.Lineage, b.LineIsLonger = c.Trail.Lineage.Frozen(), c.LineIsLonger
 	index := map[ids.Address]uint16{}
 	for i, s := range c.ServersWhere(nil) {
 		index[s.Address] = uint16(i)
@@ -155,7 +157,7 @@ func (b *Backup) Tenants() int {
 
 // ApproximateBytes is about the size of the backup's encoding, unless its groups list their tenants.
 func (b *Backup) ApproximateBytes() int {
-	return b.Owners.Table().Bytes() + b.archive().Bytes() + offsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits)) + b.Lineage.bytes()
+	return b.Owners.Table().Bytes() + b.archive().Bytes() + view.OffsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits)) + b.Lineage.Bytes()
 }
 
 // owners returns the backup's tenants as a table, and by group, in whichever form it holds them.
@@ -163,12 +165,12 @@ func (b *Backup) owners() (owners.Table, map[ids.GroupID]owners.List) {
 	if b.Owners != nil {
 		return b.Owners.Table(), b.Owners.Lists(MaxGroups)
 	}
-	lists, all := make(map[ids.GroupID]owners.List, len(b.Groups)), make([]Owned, len(b.Groups))
+	lists, all := make(map[ids.GroupID]owners.List, len(b.Groups)), make([]view.Owned, len(b.Groups))
 	for i, g := range b.Groups {
-		lists[g.ID], all[i] = owners.ListOf(g.Tenants), Owned{Group: g.ID, Tenants: g.Tenants}
+		lists[g.ID], all[i] = owners.ListOf(g.Tenants), view.Owned{Group: g.ID, Tenants: g.Tenants}
 	}
-	var v View
-	v.own(all)
+	var v view.View
+	v.Own(all)
 	return v.Owners, lists
 }
 
@@ -352,7 +354,7 @@ func (c *Catalog) restore(op Operation) {
 	c.Horizon.restore(c.Watermark, c.Time)
 	c.LeastOffset = b.raise(b.LeastOffset, op.To)
 	for tenant, offset := range b.Offsets {
-		c.setOffset(tenant, Offset{InUse: b.raise(offset, op.To)})
+		c.setOffset(tenant, view.Offset{InUse: b.raise(offset, op.To)})
 	}
 	c.restoreArchive(b, op.To)
 	c.revokeKeys(op)
@@ -374,11 +376,66 @@ func (c *Catalog) drainAgain(servers []SavedServer) {
 			continue
 		}
 		if c.Servers[saved.Address] == nil && len(c.Servers) < ids.MaxServers {
-			c.Servers[saved.Address] = &Server{Address: saved.Address, State: Dismissed, Since: c.Time}
+			c.Servers[saved.Address] = &view.Server{Address: saved.Address, State: view.Dismissed, Since: c.Time}
 		}
 		if s := c.Servers[saved.Address]; s != nil {
 			s.Draining = true
 			c.changedServer(s)
 		}
 	}
+}
+
+func (b *Backup) id() trail.BackupID {
+	return trail.BackupID{Cluster: b.Cluster, At: ids.Position{Term: b.Term, Revision: b.Revision}}
+}
+
+// Contains says whether b can take the place of another backup: b is no older and has all its commands, or is of a cluster that was
+// restored from such a backup.
+func (b *Backup) Contains(other *Backup) trail.Containment {
+	h, end, commands := trail.History{Lineage: b.Lineage, Last: b.id().At}, other.id().At, other.Lineage.Commands
+	switch other.Cluster {
+	case b.Cluster:
+	case b.RestoredFrom.Cluster:
+		h = trail.History{Last: b.RestoredFrom.At}
+	default:
+		return trail.Lacking
+	}
+	if len(commands) == 0 || len(h.Commands) == 0 || commands[len(commands)-1].Revision < h.Commands[0].Revision {
+		// No digest can be compared, but a lost advance still shows. If no restart can have lost it, it may have been withdrawn.
+		found := min(h.FindPosition(end), trail.ContainedIf(!h.Last.Before(end)))
+		switch {
+		case b.hasOffsetsOf(other):
+			return found
+		case found == trail.Contained:
+			return trail.Undecided
+		}
+		return trail.Lacking
+	}
+	command := commands[len(commands)-1]
+	switch older := h.Last.Before(end) && command == h.Commands[len(h.Commands)-1]; {
+	case older || h.FindCommand(end, command) == trail.Lacking:
+		return trail.Lacking
+	case b.Time < other.Time: // A jump of the clocks is no command, but a restore must know of it too.
+		return trail.Undecided
+	}
+	return trail.Contained
+}
+
+// hasOffsetsOf reports whether every tenant is at least as far advanced as in another backup.
+func (b *Backup) hasOffsetsOf(other *Backup) bool {
+	archived := b.archive()
+	offsetOf := func(tenant ids.TenantID) stamp.Timestamp {
+		return max(b.LeastOffset, b.Offsets[tenant], archived.offsetOf(tenant))
+	}
+	for tenant, offset := range other.Offsets {
+		if offsetOf(tenant) < offset {
+			return false
+		}
+	}
+	for tenant, milliseconds := range other.archive().All() {
+		if offsetOf(tenant) < offsetIn(milliseconds) {
+			return false
+		}
+	}
+	return b.LeastOffset >= other.LeastOffset
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // The catalog bounds the timestamps of all tenants, with no help from a clock. Ceilings bound the past. Floors do not bound the
@@ -29,14 +30,14 @@ func (c *Catalog) Bounds() (low, high stamp.Timestamp) {
 
 // notePassed takes in the word of g's primary that it will issue nothing up to a value. That primary's key may have been stolen,
 // so its word counts only as far as the store's time.
-func (c *Catalog) notePassed(g *Group, passed stamp.Timestamp) {
+func (c *Catalog) notePassed(g *view.Group, passed stamp.Timestamp) {
 	if c.Version >= version.Bounds {
 		g.Passed = max(g.Passed, min(passed, g.Ceiling, c.Time))
 	}
 }
 
 // passFloor counts g's floor as passed, unless g has a primary that may know only a lower one.
-func (c *Catalog) passFloor(g *Group) {
+func (c *Catalog) passFloor(g *view.Group) {
 	//plant:unheard-floor drop term2
 	if c.Version >= version.Bounds && (g.Primary == "" || g.Promoted == c.Applied.Revision) {
 		g.Passed = max(g.Passed, g.Floor)

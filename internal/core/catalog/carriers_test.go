@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/net/transport"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -63,7 +64,7 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 	})
 
 	check("a server's first view", func(t *testing.T) {
-		carry(t, &msg.Message{Deltas: []catalog.Delta{*c.Whole()}}, transport.MaxPayloadBytes)
+		carry(t, &msg.Message{Deltas: []view.Delta{*c.Whole()}}, transport.MaxPayloadBytes)
 	})
 
 	check("a backup", func(t *testing.T) {

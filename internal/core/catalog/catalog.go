@@ -5,7 +5,7 @@
 // carry. Both run only after the old issuer has stopped, and both lift the new issuer's floor to the old ceiling as it
 // stands at that log entry. If the old issuer has said what it took, that is a closing ceiling (see closing.go).
 //
-// Start with Apply, and with the records in records.go. servers.go and successors.go handle failover, plan.go,
+// Start with Apply, and with the records in package view. servers.go and successors.go handle failover, plan.go,
 // operation.go and accepted.go handle operators' commands, and transfer.go moves tenants. horizon.go and offsets.go keep
 // timestamps rising after a restart that has lost log entries.
 package catalog
@@ -18,22 +18,24 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/slowdown"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Catalog is the state at one position of the log. Only Apply changes it.
 type Catalog struct {
-	View
+	view.View
 	Ledger
 
-	tenants   map[ids.GroupID]owners.List            // The inverse of Owners.
-	inOrder   []*Group                               // The values of Groups, by ID.
-	bySize    sizeHeap                               // See room.go.
-	accepted  acceptedIndex                          // See accepted.go.
-	deletions deletionIndex                          // See deletions_index.go.
-	led       map[ids.Address]map[ids.GroupID]*Group // The groups that each server leads, or led last: the inverse of Members[0].
-	announced map[ids.TenantID]bool                  // The tenants whose Offsets have an announcement.
-	archive   archive                                // The offsets of deleted tenants; see archive.go.
-	change    change                                 // What the entry being applied has done so far.
+	tenants   map[ids.GroupID]owners.List                 // The inverse of Owners.
+	inOrder   []*view.Group                               // The values of Groups, by ID.
+	bySize    sizeHeap                                    // See room.go.
+	accepted  acceptedIndex                               // See accepted.go.
+	deletions deletionIndex                               // See deletions_index.go.
+	led       map[ids.Address]map[ids.GroupID]*view.Group // The groups that each server leads, or led last: the inverse of Members[0].
+	announced map[ids.TenantID]bool                       // The tenants whose Offsets have an announcement.
+	archive   archive                                     // The offsets of deleted tenants; see archive.go.
+	change    change                                      // What the entry being applied has done so far.
 
 	highestOffset stamp.Timestamp // Of those that are in use.
 }
@@ -58,8 +60,8 @@ type Ledger struct {
 	Creations map[ids.TenantID]Creation `cbor:"26,keyasint,omitempty"`           // See creations.go.
 	Deletions []Deletion                `cbor:"80,keyasint,omitempty" since:"3"` // The latest maxDeletions, oldest first.
 
-	Staging      Staging  `cbor:"29,keyasint,omitzero" since:"3"` // Empty once there are groups.
-	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"`           // Zero unless the cluster began with a Restore.
+	Staging      Staging        `cbor:"29,keyasint,omitzero" since:"3"` // Empty once there are groups.
+	RestoredFrom trail.BackupID `cbor:"25,keyasint,omitzero"`           // Zero unless the cluster began with a Restore.
 	// Predecessors is never changed in place. See predecessors.go.
 	Predecessors []Predecessor `cbor:"81,keyasint,omitempty" since:"3"`
 	Outages      []Outage      `cbor:"82,keyasint,omitempty" since:"3"` // The latest maxOutages, oldest first.
@@ -92,7 +94,7 @@ type Ledger struct {
 
 	MilestoneKey ids.MilestoneKey `cbor:"61,keyasint,omitzero"` // Never sent to a server, nor put in a backup.
 
-	Trail Trail `cbor:"70,keyasint,omitzero" since:"3"` // See trail.go.
+	Trail trail.Trail `cbor:"70,keyasint,omitzero" since:"3"` // See marks.go.
 
 	History History `cbor:"50,keyasint"` // See events.go.
 	// Slowdowns is like the history: no decision rests on it, and a backup leaves it out.
@@ -102,10 +104,10 @@ type Ledger struct {
 // New returns the catalog of a cluster that has not formed.
 func New() *Catalog {
 	return &Catalog{
-		View:      NewView(),
+		View:      view.New(),
 		Ledger:    Ledger{Boots: map[ids.Address]ids.Nonce{}},
 		tenants:   map[ids.GroupID]owners.List{},
-		led:       map[ids.Address]map[ids.GroupID]*Group{},
+		led:       map[ids.Address]map[ids.GroupID]*view.Group{},
 		announced: map[ids.TenantID]bool{},
 	}
 }
@@ -117,7 +119,7 @@ func (c *Catalog) Tenants(group ids.GroupID) []ids.TenantID { return c.tenants[g
 func (c *Catalog) TenantList(group ids.GroupID) owners.List { return c.tenants[group] }
 
 // GroupsWhere returns the groups that match, by ID. A nil match takes all.
-func (c *Catalog) GroupsWhere(match func(*Group) bool) (found []*Group) {
+func (c *Catalog) GroupsWhere(match func(*view.Group) bool) (found []*view.Group) {
 	if match == nil {
 		return slices.Clone(c.inOrder)
 	}
@@ -130,18 +132,18 @@ func (c *Catalog) GroupsWhere(match func(*Group) bool) (found []*Group) {
 }
 
 // addGroup takes in an empty group, whose ID must be above all others.
-func (c *Catalog) addGroup(g *Group) {
+func (c *Catalog) addGroup(g *view.Group) {
 	c.Groups[g.ID], c.inOrder = g, append(c.inOrder, g)
 	c.bySize.set(g.ID, 0)
 	c.change.rerouted = true
 	c.indexPrimary(g)
 }
 
-func (c *Catalog) dropGroup(g *Group) {
+func (c *Catalog) dropGroup(g *view.Group) {
 	c.unindexPrimary(g)
 	delete(c.Groups, g.ID)
 	delete(c.tenants, g.ID)
-	at, _ := slices.BinarySearchFunc(c.inOrder, g.ID, func(g *Group, id ids.GroupID) int { return cmp.Compare(g.ID, id) })
+	at, _ := slices.BinarySearchFunc(c.inOrder, g.ID, func(g *view.Group, id ids.GroupID) int { return cmp.Compare(g.ID, id) })
 	c.inOrder = slices.Delete(c.inOrder, at, at+1)
 	c.bySize.remove(g.ID)
 }
@@ -157,7 +159,7 @@ func (c *Catalog) Restarting() bool { return c.Cluster == 0 || ids.EraOf(c.Appli
 
 // Result is what servers and operators must be told about one entry.
 type Result struct {
-	Delta    *Delta          // Nil if the view did not change.
+	Delta    *view.Delta     // Nil if the view did not change.
 	Raised   []Raise         // The saved ceilings, which are sent only to the server that asked for them.
 	Blanket  stamp.Timestamp // Likewise. No group that the server leads has a lower ceiling.
 	Outcomes []Outcome       // One for each submission that ended in this entry.
@@ -171,7 +173,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	}
 	c.noteOutage(min(cmd.Time, maxTime))
 	c.Time = min(cmd.Time, maxTime)
-	c.change = change{Delta: Delta{Offsets: map[ids.TenantID]Offset{}, Limits: map[ids.TenantID]Rates{}}, degraded: cmd.Degraded, busy: cmd.Busy}
+	c.change = change{Delta: view.Delta{Offsets: map[ids.TenantID]view.Offset{}, Limits: map[ids.TenantID]view.Rates{}}, degraded: cmd.Degraded, busy: cmd.Busy}
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
 	switch {
 	case cmd.Restart != nil:
@@ -186,7 +188,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.Dismissed != nil:
 		c.finishDismissing(cmd.Dismissed)
 	case cmd.Adopt != nil:
-		vacant := c.GroupsWhere(func(g *Group) bool { return g.Primary == "" })
+		vacant := c.GroupsWhere(func(g *view.Group) bool { return g.Primary == "" })
 		c.promoteSuccessors(vacant, c.anyServer())
 		c.recordAdopted(vacant)
 	case cmd.Note != nil:

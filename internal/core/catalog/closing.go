@@ -4,6 +4,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A group's ceiling runs up to Lead ahead of its values, so tenants that continue above it jump by seconds. A primary that
@@ -31,7 +32,7 @@ const (
 
 // closingCeiling returns a value that no tenant which g's primary has stopped serving can have passed. Without a report, that
 // is the group's ceiling.
-func (c *Catalog) closingCeiling(g *Group, report *Closing) stamp.Timestamp {
+func (c *Catalog) closingCeiling(g *view.Group, report *Closing) stamp.Timestamp {
 	//plant:missing-report before if report == nil { report = new(Closing) }
 	if report == nil || c.Version < version.ClosingCeilings {
 		return g.Ceiling
@@ -56,7 +57,7 @@ func (c *Catalog) closingCeilingOf(t *Transfer) stamp.Timestamp {
 
 // closeGroups saves the closing ceilings of a server that leaves. A ceiling may be lowered only as its epoch ends, since
 // an allocator keeps the highest that it has been told.
-func (c *Catalog) closeGroups(s *Server, report *Closing) {
+func (c *Catalog) closeGroups(s *view.Server, report *Closing) {
 	for _, g := range c.led[s.Address] {
 		if g.Primary == s.Address {
 			g.Ceiling = c.closingCeiling(g, report)

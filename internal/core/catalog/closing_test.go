@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // allowedShift is how far a planned change may move the time of a group that follows the clock.
@@ -103,7 +104,7 @@ func TestGroupsWithoutAnyServerKeepTheirClosingCeilings(t *testing.T) {
 
 func (s *fixture) nearTheClock(groups ...ids.GroupID) {
 	s.t.Helper()
-	for _, g := range s.GroupsWhere(func(g *Group) bool { return groups == nil || contains(groups, g.ID) }) {
+	for _, g := range s.GroupsWhere(func(g *view.Group) bool { return groups == nil || contains(groups, g.ID) }) {
 		if g.Floor > s.now+allowedShift {
 			s.t.Errorf("group %d is %d ms ahead", g.ID, (g.Floor-s.now)/stamp.Millisecond)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // An operator's drain is complete when its server neither leads a group nor would take one back on registering. So it also
@@ -18,13 +19,13 @@ func (c *Catalog) drainsWholly(op Operation) bool {
 }
 
 // takesFrom reports whether a drain has yet to take a group from its server.
-func (c *Catalog) takesFrom(drain Operation, g *Group) bool {
+func (c *Catalog) takesFrom(drain Operation, g *view.Group) bool {
 	return g.Primary == drain.Server || c.drainsWholly(drain) && g.Members[0] == drain.Server
 }
 
 func (c *Catalog) planDrain(op Operation) ([]*Transfer, *Error) {
 	transfers := c.drainTransfers(op, MaxCommandGroups)
-	if len(transfers) > 0 && c.Servers[op.Server].State != Dismissed && !c.anotherAvailable(op.Server) {
+	if len(transfers) > 0 && c.Servers[op.Server].State != view.Dismissed && !c.anotherAvailable(op.Server) {
 		return nil, refuse("start another, or undrain one", "no server can take over from %s", op.Server)
 	}
 	return transfers, nil

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // BenchmarkFailover times each step that the tenants of a dead server wait for, if it led a sixth of 20,000 groups.
@@ -14,7 +15,7 @@ func BenchmarkFailover(b *testing.B) {
 	s.apply = s.Apply
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: 20_000, Tenants: 20_000}})
 	dead := &Dismissal{Incarnations: []ids.Incarnation{s.ServersWhere(nil)[0].Incarnation}}
-	next := func(c *Catalog, command Command) *Delta {
+	next := func(c *Catalog, command Command) *view.Delta {
 		command.Time = c.Time
 		return c.Apply(ids.Position{Term: c.Applied.Term, Revision: c.Applied.Revision + 1}, &command).Delta
 	}
@@ -35,7 +36,7 @@ func BenchmarkFailover(b *testing.B) {
 	})
 	b.Run("decode the delta", func(b *testing.B) {
 		for encoded := codec.Encode(delta); b.Loop(); {
-			assert.That(codec.Decode(encoded, new(Delta)) == nil, "a delta cannot be read")
+			assert.That(codec.Decode(encoded, new(view.Delta)) == nil, "a delta cannot be read")
 		}
 	})
 }

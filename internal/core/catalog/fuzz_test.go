@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // eventful returns a catalog with an offset, a deleted tenant, a merge, a dead server, and transfers sealed and queued.
@@ -61,11 +62,11 @@ func FuzzFollow(f *testing.F) {
 	whole := codec.Encode(eventful(f).Whole())
 	f.Add(whole)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var first, next Delta
+		var first, next view.Delta
 		if codec.Decode(whole, &first) != nil || codec.Decode(data, &next) != nil {
 			return
 		}
-		v := NewView()
+		v := view.New()
 		v.Follow(&first)
 		next.Previous = v.Changed
 		if v.Follow(&next) && v.Changed != next.Position {

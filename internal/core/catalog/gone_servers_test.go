@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // churn has servers at new addresses register and leave, all within one moment.
@@ -56,7 +57,7 @@ func TestFailoverIsQuickThoughManyServersAreLongGone(t *testing.T) {
 func TestServersThatLeaveTogetherCauseOneSearchForOldRecords(t *testing.T) {
 	s := small(t)
 	s.churn(1)
-	s.wait(forgetAfter)
+	s.wait(view.ForgetAfter)
 	s.from("s1", Proposal{Leave: true})
 	s.wait(stamp.Millisecond) // Only now is the first server long gone.
 	s.from("s2", Proposal{Leave: true})
@@ -78,7 +79,7 @@ func TestDrainOutlastsADayAwayAndAFullTableOfServers(t *testing.T) {
 	s.wait(24 * hour)
 	s.churn(ids.MaxServers)
 	s.register("drained", "")
-	if server := s.Servers["drained"]; server.State != Live || !server.Draining {
+	if server := s.Servers["drained"]; server.State != view.Live || !server.Draining {
 		t.Errorf("the server returned as %s", show(server))
 	}
 }

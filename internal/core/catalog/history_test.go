@@ -7,12 +7,13 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-func (c trailed) command(name string) Mark { return c.write(1, Command{Saved: &Saved{}}, name) }
+func (c trailed) command(name string) trail.Mark { return c.write(1, Command{Saved: &Saved{}}, name) }
 
-func (c trailed) serve(entries int) Mark {
+func (c trailed) serve(entries int) trail.Mark {
 	return c.write(entries, Command{Proposal: &Proposal{}}, "raise")
 }
 
@@ -27,7 +28,7 @@ func (c trailed) changeMembers() {
 }
 
 func (c trailed) saved() *Backup {
-	return &Backup{Cluster: 1, Term: c.Applied.Term, Revision: c.Applied.Revision, Lineage: c.Trail.Lineage.frozen()}
+	return &Backup{Cluster: 1, Term: c.Applied.Term, Revision: c.Applied.Revision, Lineage: c.Trail.Lineage.Frozen()}
 }
 
 // forked returns two catalogs with one past.
@@ -46,19 +47,23 @@ func TestMarkOfALostCommandNeverExpires(t *testing.T) {
 		from  version.Cluster
 		since func(trailed)
 	}{
-		"servers use the store":       {version.Witnesses, func(c trailed) { c.serve(4 * minTrail) }},
-		"its log stays the shorter":   {version.Witnesses, func(c trailed) { c.restartIn(2); c.serve(minTrail + 20) }},
-		"a restart, and a command":    {version.Witnesses, func(c trailed) { c.restartIn(2); c.serve(4 * minTrail); c.command("later") }},
-		"a command, with no restart":  {version.Lineages, func(c trailed) { c.serve(4 * minTrail); c.command("later") }},
-		"its members change":          {version.Witnesses, trailed.changeMembers},
-		"more commands than are kept": {version.Lineages, func(c trailed) { c.restartIn(2); c.write(2*maxTrail, Command{Saved: &Saved{}}, ""); c.restartIn(3) }},
+		"servers use the store":      {version.Witnesses, func(c trailed) { c.serve(4 * trail.MinDigests) }},
+		"its log stays the shorter":  {version.Witnesses, func(c trailed) { c.restartIn(2); c.serve(trail.MinDigests + 20) }},
+		"a restart, and a command":   {version.Witnesses, func(c trailed) { c.restartIn(2); c.serve(4 * trail.MinDigests); c.command("later") }},
+		"a command, with no restart": {version.Lineages, func(c trailed) { c.serve(4 * trail.MinDigests); c.command("later") }},
+		"its members change":         {version.Witnesses, trailed.changeMembers},
+		"more commands than are kept": {version.Lineages, func(c trailed) {
+			c.restartIn(2)
+			c.write(2*trail.MaxDigests, Command{Saved: &Saved{}}, "")
+			c.restartIn(3)
+		}},
 	} {
 		for v := story.from; v <= version.Newest; v++ {
 			original, restored := forked(v)
 			original.command("advance")
-			mark := original.serve(2 * minTrail)
+			mark := original.serve(2 * trail.MinDigests)
 			story.since(restored)
-			if restored.Admits(mark) || restored.HasCommandsOf(mark) || restored.Contains(original.Catalog) != Lacking {
+			if restored.Admits(mark) || restored.HasCommandsOf(mark) || restored.Contains(original.Catalog) != trail.Lacking {
 				t.Errorf("%s, at version %d: the loss is not seen", name, v)
 			}
 		}
@@ -69,7 +74,7 @@ func TestMarkOfALostCommandNeverExpires(t *testing.T) {
 func TestHistoryContainsAllItsOwnPast(t *testing.T) {
 	for seed := range uint64(20) {
 		random, c := rand.New(rand.NewPCG(seed, 0)), newTrailed(version.Witnesses)
-		var marks []Mark
+		var marks []trail.Mark
 		var backups []*Backup
 		for step := range ids.Era(60) {
 			switch random.IntN(12) {
@@ -77,18 +82,18 @@ func TestHistoryContainsAllItsOwnPast(t *testing.T) {
 				c.Version = version.Newest
 				c.command("finalize")
 			case 1:
-				c.write(random.IntN(maxCommands), Command{Saved: &Saved{}}, "many")
+				c.write(random.IntN(trail.MaxCommands), Command{Saved: &Saved{}}, "many")
 			case 2, 3:
 				c.restartIn(step + 1)
 			case 4, 5:
 				c.Applied.Term++
 				c.command("one")
 			default:
-				c.serve(1 + random.IntN(minTrail))
+				c.serve(1 + random.IntN(trail.MinDigests))
 			}
 			marks, backups = append(marks, c.Mark()), append(backups, c.saved())
 			for i, mark := range marks {
-				if !c.Admits(mark) || !c.HasCommandsOf(mark) || c.saved().Contains(backups[i]) == Lacking {
+				if !c.Admits(mark) || !c.HasCommandsOf(mark) || c.saved().Contains(backups[i]) == trail.Lacking {
 					t.Fatalf("seed %d: at %v, the history disowns %v", seed, c.Applied, mark)
 				}
 			}
@@ -97,7 +102,7 @@ func TestHistoryContainsAllItsOwnPast(t *testing.T) {
 }
 
 func TestLongerBackupOfALaterTermMayLackACommand(t *testing.T) {
-	for v, want := range map[version.Cluster]Containment{version.Witnesses: Undecided, version.Lineages: Lacking} {
+	for v, want := range map[version.Cluster]trail.Containment{version.Witnesses: trail.Undecided, version.Lineages: trail.Lacking} {
 		original, restored := forked(v)
 		original.command("create")
 		restored.restartIn(2)
@@ -107,7 +112,7 @@ func TestLongerBackupOfALaterTermMayLackACommand(t *testing.T) {
 			t.Errorf("at version %d, Contains = %v; want %v", v, got, want)
 		}
 		good.Offsets = map[ids.TenantID]stamp.Timestamp{42: 1000 * stamp.Millisecond}
-		if got := bad.Contains(good); got != Lacking {
+		if got := bad.Contains(good); got != trail.Lacking {
 			t.Errorf("at version %d, with a lost advance, Contains = %v", v, got)
 		}
 	}
@@ -118,18 +123,18 @@ func TestBackupThatKnowsOfAJumpOfTheClocksIsKept(t *testing.T) {
 	original.serve(1)
 	restored.restartIn(2)
 	good, later := original.saved(), restored.saved()
-	if got := later.Contains(good); got != Contained {
+	if got := later.Contains(good); got != trail.Contained {
 		t.Errorf("with only ceilings lost, Contains = %v", got)
 	}
 	good.Time = later.Time + 1000*stamp.Millisecond
-	if got := later.Contains(good); got != Undecided {
+	if got := later.Contains(good); got != trail.Undecided {
 		t.Errorf("with a jump lost, Contains = %v", got)
 	}
 }
 
 // A backup holds an offset that is only announced, and the store may withdraw that.
 func TestWithdrawnAdvanceStopsNoLaterBackup(t *testing.T) {
-	for v, want := range map[version.Cluster]Containment{version.Witnesses: Undecided, version.Lineages: Contained} {
+	for v, want := range map[version.Cluster]trail.Containment{version.Witnesses: trail.Undecided, version.Lineages: trail.Contained} {
 		c, _ := forked(v)
 		during := c.saved()
 		during.Offsets = map[ids.TenantID]stamp.Timestamp{42: 1000 * stamp.Millisecond}
@@ -147,7 +152,7 @@ func TestLaterCommandHidesNoLossBelowVersion4(t *testing.T) {
 	}
 	original, restored := forked(version.Lineages - 1)
 	mark := original.command("advance")
-	restored.serve(4 * minTrail)
+	restored.serve(4 * trail.MinDigests)
 	restored.command("later")
 	if restored.Admits(mark) {
 		t.Error("the loss is not seen")

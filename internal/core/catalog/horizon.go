@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	// its floor. The calls that waited out the restart all draw on it at once. A later restart that knows nothing of
 	// this one makes up for the room by the time between the two; spec/horizon.pml checks that for up to half a second.
 	restartReserve = 15 * MinReserve
-	// lastReserve is the room that a group is given even at the horizon. So few values cannot outrun the clock.
-	lastReserve = 1024
 
 	// burst is how far the horizon lies beyond Lead, for a group that briefly counts faster than the clock.
 	burst = 2 * stamp.Second
@@ -77,15 +76,15 @@ func (c *Catalog) passLostCluster() {
 
 // raiseCeiling raises a group's ceiling to want, as far as the horizon allows, and always to at least Lead beyond the
 // store's time.
-func (c *Catalog) raiseCeiling(g *Group, want stamp.Timestamp) {
-	g.Ceiling = max(g.Ceiling, min(want, max(c.Horizon.Limit, c.Horizon.AfterRestart)), c.Time+Lead, g.Floor+lastReserve)
+func (c *Catalog) raiseCeiling(g *view.Group, want stamp.Timestamp) {
+	g.Ceiling = max(g.Ceiling, min(want, max(c.Horizon.Limit, c.Horizon.AfterRestart)), c.Time+Lead, g.Floor+view.LastReserve)
 }
 
 // lift raises a group's floor, and raises the ceiling above the new floor so that the group can serve at once.
-func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
+func (c *Catalog) lift(g *view.Group, floor stamp.Timestamp) {
 	g.Floor = max(g.Floor, floor)
 	if g.Primary == "" && c.Version >= version.ClosingCeilings {
-		g.Ceiling = max(g.Ceiling, g.Floor+lastReserve) // Its next primary would skip any more room.
+		g.Ceiling = max(g.Ceiling, g.Floor+view.LastReserve) // Its next primary would skip any more room.
 	} else {
 		c.raiseCeiling(g, g.Floor+MinReserve)
 	}
@@ -107,7 +106,7 @@ func (c *Catalog) restart(r *Restart) {
 		return
 	}
 	c.record(Event{Kind: FailoverEvent, What: storeRestarted, Reason: "a majority of its members had stopped"})
-	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Dismissed }) {
+	for _, s := range c.ServersWhere(func(s *view.Server) bool { return s.State != view.Dismissed }) {
 		c.dismiss(s)
 	}
 	// The horizon itself stays where it is, or restarts would add up to a jump that no clock bounds.
@@ -124,7 +123,7 @@ func (c *Catalog) restart(r *Restart) {
 	c.Horizon.AfterRestart = floor + restartReserve
 	c.Watermark = max(c.Watermark, floor)
 	//plant:announced-left-out drop
-	//plant:announced-cancelled instead for tenant := range c.announced { c.setOffset(tenant, Offset{InUse: c.Offsets[tenant].InUse}) }
+	//plant:announced-cancelled instead for tenant := range c.announced { c.setOffset(tenant, view.Offset{InUse: c.Offsets[tenant].InUse}) }
 	c.settleAnnounced()
 	c.restartWaits()
 }

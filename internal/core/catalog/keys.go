@@ -1,28 +1,12 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
-
-// KeyList holds the keys of the certificates that operators have revoked. The list is part of the view, so a server
-// knows it before it serves anyone. The shells enforce it.
-type KeyList struct {
-	_        struct{}         `cbor:",toarray"`
-	Revision ids.Revision     // The last entry that changed the list.
-	Keys     []ids.RevokedKey // Sorted by key, and never changed in place.
-}
-
-// Has reports whether the list has an entry for the same key.
-func (l KeyList) Has(entry ids.RevokedKey) bool {
-	_, found := slices.BinarySearchFunc(l.Keys, entry, byKey)
-	return found
-}
-
-func byKey(a, b ids.RevokedKey) int { return cmp.Compare(a.Key, b.Key) }
 
 // keysRevokedBy returns the keys that an operation adds to the list.
 func keysRevokedBy(op Operation) []ids.RevokedKey {
@@ -52,7 +36,7 @@ func (cmd *Command) KeysToRevoke() (keys []ids.RevokedKey) {
 // the store's time may be wrong, and be set back later.
 func (c *Catalog) withKeys(more []ids.RevokedKey) (keys []ids.RevokedKey) {
 	all := slices.Concat(c.RevokedKeys.Keys, more)
-	slices.SortFunc(all, byKey)
+	slices.SortFunc(all, view.ByKey)
 	for _, k := range all {
 		if last := len(keys) - 1; last >= 0 && keys[last].Key == k.Key {
 			keys[last] = keys[last].Union(k)
@@ -89,7 +73,7 @@ func (c *Catalog) checkKeys(op Operation) *Error {
 func (c *Catalog) revokeKeys(op Operation) {
 	keys := c.withKeys(keysRevokedBy(op))
 	if !slices.Equal(keys, c.RevokedKeys.Keys) {
-		c.RevokedKeys, c.change.forceDelta = KeyList{Revision: c.Applied.Revision, Keys: keys}, true
+		c.RevokedKeys, c.change.forceDelta = view.KeyList{Revision: c.Applied.Revision, Keys: keys}, true
 		c.change.RevokedKeys = new(c.RevokedKeys)
 	}
 }

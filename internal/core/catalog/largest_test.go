@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // The large catalog has the longest IDs and names. Its groups are numbered from firstGroup:
@@ -115,13 +116,13 @@ func Largest(t testing.TB) *Catalog {
 	}
 	advanced := forced(Operation{Kind: Advance, Tenants: span(firstTenant, MaxOffsets), To: stamp.Max / 2})
 	s.do(advanced)
-	s.do(Operation{Kind: Limit, Tenants: span(firstTenant, MaxLimits), Rates: Rates{Requests: math.MaxUint32, Values: math.MaxUint32}})
+	s.do(Operation{Kind: Limit, Tenants: span(firstTenant, MaxLimits), Rates: view.Rates{Requests: math.MaxUint32, Values: math.MaxUint32}})
 
 	s.refuses(create(0, newTenant), "20000000 tenants at most")
 	s.refuses(split(fullGroup, firstTenant), "100000 groups at most")
 	s.refuses(move(fullGroup, s.Tenants(plainGroup)[0]), "over 250000 tenants")
 	s.refuses(forced(advance(firstTenant+MaxOffsets, dawn+hour)), "100000 different tenants at most")
-	s.refuses(limit(Rates{Values: 1}, firstTenant+MaxLimits), "limit 100000 tenants at most")
+	s.refuses(limit(view.Rates{Values: 1}, firstTenant+MaxLimits), "limit 100000 tenants at most")
 	s.refuses(remove(span(firstTenant, MaxCommandTenants+1)...), "100000 tenants or 4096 groups at most")
 	s.refuses(Operation{Kind: Unpin, Groups: span(firstGroup, MaxCommandGroups+1)}, "100000 tenants or 4096 groups at most")
 	s.refuses(remove(s.scattered(span(firstGroup+20_000, MaxCommandGroups+1), MaxCommandTenants)...), "would change 4097 groups")

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Init and Restore both make a cluster's first groups, and then give them their tenants.
@@ -34,9 +35,9 @@ func (c *Catalog) initialize(initial Initial) {
 // layOut makes a cluster's first groups, which must be in order of ID. A group keeps its saved members, among the former
 // servers, if its primary is here. The other groups get their primaries round robin.
 func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
-	usable := (*Server).Available
+	usable := (*view.Server).Available
 	if len(c.ServersWhere(usable)) == 0 { // A restore has drained them all.
-		usable = func(s *Server) bool { return s != nil && s.State == Live }
+		usable = func(s *view.Server) bool { return s != nil && s.State == view.Live }
 	}
 	spread, servers := NewSpread(&c.View, usable), c.ServersWhere(usable)
 	c.makeRoom(len(groups))
@@ -61,13 +62,13 @@ func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
 // makeRoom sizes the tables of a catalog that has no groups yet. Growing them would be much of the work of making thousands.
 func (c *Catalog) makeRoom(groups int) {
 	assert.That(len(c.Groups) == 0, "laid out groups twice")
-	c.Groups, c.change.groups = make(map[ids.GroupID]*Group, groups), slices.Grow(c.change.groups, 2*groups)
+	c.Groups, c.change.groups = make(map[ids.GroupID]*view.Group, groups), slices.Grow(c.change.groups, 2*groups)
 	c.sizeIndexes(groups)
 }
 
 // sizeIndexes empties the indexes of groups, and gives them room for so many.
 func (c *Catalog) sizeIndexes(groups int) {
-	c.tenants, c.inOrder = make(map[ids.GroupID]owners.List, groups), make([]*Group, 0, groups)
+	c.tenants, c.inOrder = make(map[ids.GroupID]owners.List, groups), make([]*view.Group, 0, groups)
 	c.bySize = sizeHeap{make([]sized, 0, groups), make(map[ids.GroupID]int, groups)}
 }
 

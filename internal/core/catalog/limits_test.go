@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // refuses demands that an operation is refused at once, and that no record or transfer comes of it.
@@ -192,7 +193,7 @@ func BenchmarkLongestEntry(b *testing.B) {
 		{"merge full", do(merge(emptyGroup, fullGroup))},
 		{"handover", do(handover(longName(busyServers), most...))},
 		{"drain", do(Operation{Kind: Drain, Server: longName(0)})},
-		{"limit", do(limit(Rates{Values: 1}, scattered...))},
+		{"limit", do(limit(view.Rates{Values: 1}, scattered...))},
 		{"unpin", do(Operation{Kind: Unpin, Groups: most})},
 		{"full queue", func(s *fixture) { s.fillQueue(plainGroup); s.settle() }},
 		{"balancer beside a full queue", func(s *fixture) {
@@ -208,7 +209,7 @@ func BenchmarkLongestEntry(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			var member, server time.Duration
 			for b.Loop() {
-				s, view := base.clone(b), base.clone(b).View
+				s, followed := base.clone(b), base.clone(b).View
 				s.apply = func(at ids.Position, cmd *Command) Result {
 					entry := codec.Encode(cmd)
 					began := time.Now()
@@ -216,9 +217,9 @@ func BenchmarkLongestEntry(b *testing.B) {
 					result := s.Apply(at, cmd)
 					sent := codec.Encode(result.Delta)
 					member, began = max(member, time.Since(began)), time.Now()
-					var delta Delta
+					var delta view.Delta
 					_ = codec.Decode(sent, &delta)
-					view.Follow(&delta)
+					followed.Follow(&delta)
 					server = max(server, time.Since(began))
 					return result
 				}

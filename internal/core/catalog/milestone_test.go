@@ -6,31 +6,32 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // afterChanges returns the view of a server that has followed some changes of members. They were made in term 1 up to some
 // number, and in term 2 after it.
-func afterChanges(changes, inFirstTerm int, settled bool) *View {
-	c, view := New(), NewView()
+func afterChanges(changes, inFirstTerm int, settled bool) *view.View {
+	c, followed := New(), view.New()
 	for n := 1; n <= changes; n++ {
 		c.Applied = ids.Position{Term: 1, Revision: ids.Revision(n)}
 		if n > inFirstTerm {
 			c.Applied.Term = 2
 		}
-		next := Membership{Members: []ids.Address{"a", ids.Address(fmt.Sprint("b", n))}, Updated: c.Membership.Updated}
+		next := view.Membership{Members: []ids.Address{"a", ids.Address(fmt.Sprint("b", n))}, Updated: c.Membership.Updated}
 		if n == changes && !settled {
 			next.Unsaved = []ids.Address{"a"}
 		}
 		c.updateMembership(next)
-		view.Follow(c.finishChange().Delta)
+		followed.Follow(c.finishChange().Delta)
 	}
-	return &view
+	return &followed
 }
 
 func TestOnlyAHistoryWithASettledChangeHasPassedItsMilestone(t *testing.T) {
 	for _, c := range []struct {
 		name         string
-		known, asked *View
+		known, asked *view.View
 		want         bool
 	}{
 		{"no change", afterChanges(0, 0, true), afterChanges(0, 0, true), true},
@@ -71,7 +72,7 @@ func TestSecondStoreWithManyChangesOfItsOwnDoesNotSupersedeTheRealOne(t *testing
 func TestMembersChangeNoMoreOftenThanAMembershipCanList(t *testing.T) {
 	c := New()
 	c.View = *afterChanges(ids.MaxChanges, 0, true)
-	c.updateMembership(Membership{Members: []ids.Address{"a", "c"}, Updated: c.Membership.Updated})
+	c.updateMembership(view.Membership{Members: []ids.Address{"a", "c"}, Updated: c.Membership.Updated})
 	if m := &c.Membership; m.Changes != ids.MaxChanges || m.Verify() != nil || !m.Includes(&afterChanges(1, 0, true).Membership) {
 		t.Errorf("the membership has had %d changes, lists %d earlier ones, and is judged: %v", m.Changes, len(m.Earlier), m.Verify())
 	}
@@ -87,7 +88,7 @@ func TestMembersChangeNoMoreOftenThanAMembershipCanList(t *testing.T) {
 func TestMilestoneWithoutItsSignatureGetsNoValuesUnlessTheyBringALaterOne(t *testing.T) {
 	signed := afterChanges(3, 3, true).Membership.Milestone()
 	unsigned, unsettled := ids.Milestone{Change: signed.Change}, afterChanges(3, 3, false)
-	for _, view := range []*View{unsettled, afterChanges(3, 3, true), afterChanges(4, 4, false)} {
+	for _, view := range []*view.View{unsettled, afterChanges(3, 3, true), afterChanges(4, 4, false)} {
 		if view.Passed(unsigned) || !view.Passed(signed) {
 			t.Errorf("%+v is wrong about the third change", view.Membership)
 		}
@@ -102,7 +103,7 @@ func TestChangeIsAMilestoneBeforeItSettlesFromTheThirdVersion(t *testing.T) {
 		c := New()
 		c.View = *afterChanges(2, 2, true)
 		c.Version, c.Applied = v, ids.Position{Term: 1, Revision: 3}
-		c.updateMembership(Membership{Members: []ids.Address{"a", "c"}, Unsaved: []ids.Address{"a"}, Updated: c.Membership.Updated})
+		c.updateMembership(view.Membership{Members: []ids.Address{"a", "c"}, Unsaved: []ids.Address{"a"}, Updated: c.Membership.Updated})
 		got := c.Membership.Milestone()
 		if got.Number() != want || c.MilestoneKey.Sign(got) != got || !c.Passed(got) {
 			t.Errorf("at version %d the milestone is %+v; want change %d, signed", v, got, want)

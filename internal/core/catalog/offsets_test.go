@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const century = 100 * 365 * 24 * hour
@@ -81,7 +82,7 @@ func TestOnlyTheLeaderThatAnnouncedAnOffsetWithdrawsIt(t *testing.T) {
 		t.Errorf("an earlier term's announcement, since raised, is now %s", show(s.Offsets[1]))
 	}
 	s.allSave()
-	if s.Offsets[2] != (Offset{Withdrawn: true}) || s.Owners.Of(50) != 0 {
+	if s.Offsets[2] != (view.Offset{Withdrawn: true}) || s.Owners.Of(50) != 0 {
 		t.Errorf("after the withdrawal, tenant 2 has %s, and tenant 50 is in group %d", show(s.Offsets[2]), s.Owners.Of(50))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestImpossibleRequestSaysWhatIsWrongAndChangesNothing(t *testing.T) {
@@ -109,7 +110,7 @@ func TestRepeatingAnOperationUnderWayDoesItOnce(t *testing.T) {
 				t.Errorf("%s named group %d; want %d", show(op), got.Group, want.Group)
 			}
 		}
-		if !slices.EqualFunc(once.GroupsWhere(nil), twice.GroupsWhere(nil), func(a, b *Group) bool {
+		if !slices.EqualFunc(once.GroupsWhere(nil), twice.GroupsWhere(nil), func(a, b *view.Group) bool {
 			return a.ID == b.ID && a.Epoch == b.Epoch && a.Floor == b.Floor && slices.Equal(once.Tenants(a.ID), twice.Tenants(b.ID))
 		}) {
 			t.Errorf("%s twice gave %s; once, %s", show(op), show(twice.Groups), show(once.Groups))

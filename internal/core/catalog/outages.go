@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A cluster that serves saves ceilings every few seconds, so a long gap between two entries shows that it was stopped. The
@@ -47,9 +48,9 @@ func (c *Catalog) noteOutage(next stamp.Timestamp) {
 }
 
 // LastServers returns the servers that are running or, if none is, that ran last. Those that stopped just before them count too.
-func (c *Catalog) LastServers() []*Server {
-	ranUntil := func(s *Server) stamp.Timestamp {
-		if s.State == Dismissed {
+func (c *Catalog) LastServers() []*view.Server {
+	ranUntil := func(s *view.Server) stamp.Timestamp {
+		if s.State == view.Dismissed {
 			return min(s.Since, c.Time)
 		}
 		return c.Time
@@ -58,7 +59,7 @@ func (c *Catalog) LastServers() []*Server {
 	for _, s := range c.Servers {
 		end = max(end, ranUntil(s))
 	}
-	return c.ServersWhere(func(s *Server) bool { return end.Past(ranUntil(s)) < shortestOutage })
+	return c.ServersWhere(func(s *view.Server) bool { return end.Past(ranUntil(s)) < shortestOutage })
 }
 
 // EndsBeforeRestore reports whether the last entry may be older than a restore that began at some time, by another cluster's clocks.

@@ -7,10 +7,12 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // maxPredecessors has room for the members of the last three clusters, and so bounds the calls that each member makes.
-const maxPredecessors = 3 * MaxMembers
+const maxPredecessors = 3 * view.MaxMembers
 
 // Predecessor is a member of a cluster that this one has replaced. Its disk may still exist, so this cluster's members keep
 // calling its address: see store/witness/successors.go.
@@ -50,14 +52,14 @@ func (a Ancestry) HasAny(clusters ...ids.ClusterID) bool {
 
 // HasTenantsOf says whether b's cluster has had the same tenants as another backup's. A restore below version 4 records no founder,
 // and drops the ancestors whose addresses it takes over.
-func (b *Backup) HasTenantsOf(other *Backup) Containment {
+func (b *Backup) HasTenantsOf(other *Backup) trail.Containment {
 	if b.Ancestry().HasAny(other.Ancestry()...) {
-		return Contained
+		return trail.Contained
 	}
 	if b.founderUnknown() {
-		return Undecided
+		return trail.Undecided
 	}
-	return Lacking
+	return trail.Lacking
 }
 
 // FounderUnknown reports whether the cluster may have ancestors that its Ancestry lacks.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 func TestFounderStaysUnknownThroughLaterRestoresOnlyIfItWas(t *testing.T) {
@@ -11,7 +12,7 @@ func TestFounderStaysUnknownThroughLaterRestoresOnlyIfItWas(t *testing.T) {
 		s := small(t)
 		b := s.backup()
 		if unknown { // As after a restore below version 4.
-			b.RestoredFrom = BackupID{Cluster: 9, At: ids.Position{Term: 1}}
+			b.RestoredFrom = trail.BackupID{Cluster: 9, At: ids.Position{Term: 1}}
 		}
 		for generation := range 3 {
 			s = s.restoredAfter(b)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 var seeds = flag.Uint64("seeds", 16, "how many random logs to try")
@@ -120,7 +121,7 @@ func (a *adversary) command() Command {
 }
 
 // membership draws a step of a change of members, which may be malformed. The first three members always stay.
-func (a *adversary) membership() *Membership {
+func (a *adversary) membership() *view.Membership {
 	next, newcomers := a.Membership, []ids.Address{"", "m4", "m5"}
 	next.Members = pick(a, [][]ids.Address{{"m1", "m2", "m3"}, {"m1", "m2", "m3"}, {"m1", "m2", "m3", "m4"}, {"m1"}})
 	next.Joining, next.Leaving, next.Unsaved = pick(a, newcomers), pick(a, newcomers), next.Members[a.IntN(len(next.Members)):]
@@ -163,7 +164,7 @@ func (a *adversary) operation() Operation {
 		op.MemberBuilds = MemberBuilds{"m1": a.anyBuild(), "m2": a.anyBuild(), "m3": a.anyBuild()}
 	}
 	if op.Kind == Limit {
-		op.Rates = pick(a, []Rates{{}, {Requests: 10}, {Requests: 1000, Values: 50_000}})
+		op.Rates = pick(a, []view.Rates{{}, {Requests: 10}, {Requests: 1000, Values: 50_000}})
 	}
 	if op.Kind == Split && len(op.Tenants) > 0 {
 		op.Groups = []ids.GroupID{a.Owners.Of(op.Tenants[0])}
@@ -177,7 +178,7 @@ func (a *adversary) operation() Operation {
 // checker checks each entry from outside, knowing the rules but not how Apply keeps them.
 type checker struct {
 	*fixture
-	follower  View
+	follower  view.View
 	briefed   map[ids.Address]*briefed
 	issuers   map[ids.TenantID]issuer          // The last that any view allowed to serve.
 	past      map[ids.TenantID]stamp.Timestamp // The most that a tenant may have been given.
@@ -195,7 +196,7 @@ type issuer struct {
 }
 
 func newChecker(s *fixture) *checker {
-	w := &checker{fixture: s, follower: NewView(), briefed: map[ids.Address]*briefed{}, issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
+	w := &checker{fixture: s, follower: view.New(), briefed: map[ids.Address]*briefed{}, issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
 		confirmed: map[ids.Incarnation]ids.Revision{}, dismissed: map[ids.Incarnation]bool{}}
 	w.follower.Follow(s.Whole())
 	w.fenceThenCarry()
@@ -256,7 +257,7 @@ func (w *checker) offset(tenant ids.TenantID) stamp.Timestamp {
 	return offset
 }
 
-func (w *checker) nothingGoesBack(before *Delta) {
+func (w *checker) nothingGoesBack(before *view.Delta) {
 	for tenant, old := range before.Offsets {
 		now := w.Offsets[tenant]
 		if w.Owners.Of(tenant) == 0 { // Only a deleted tenant's may be archived.
@@ -270,9 +271,9 @@ func (w *checker) nothingGoesBack(before *Delta) {
 	}
 	w.demand(w.Version >= before.Version, "the cluster's version went back")
 	for _, s := range w.Servers {
-		w.demand(s.State == Dismissed || s.Build.Newest >= w.Version, "%s is too old for the cluster, and is not dismissed", s.Address)
-		w.demand(s.State == Dismissed || !w.dismissed[s.Incarnation], "%s came back from being dismissed", s.Address)
-		w.dismissed[s.Incarnation] = s.State == Dismissed
+		w.demand(s.State == view.Dismissed || s.Build.Newest >= w.Version, "%s is too old for the cluster, and is not dismissed", s.Address)
+		w.demand(s.State == view.Dismissed || !w.dismissed[s.Incarnation], "%s came back from being dismissed", s.Address)
+		w.dismissed[s.Incarnation] = s.State == view.Dismissed
 	}
 }
 
@@ -296,13 +297,13 @@ func (w *checker) fenceThenCarry() {
 	}
 }
 
-func (w *checker) followerAgrees(d *Delta) {
+func (w *checker) followerAgrees(d *view.Delta) {
 	if d != nil {
-		var sent Delta
+		var sent view.Delta
 		w.demand(codec.Decode(codec.Encode(d), &sent) == nil && w.follower.Follow(&sent), "the delta does not follow the last")
 		w.demand(!w.follower.Follow(&sent), "a delta was followed twice")
 	}
-	whole := NewView()
+	whole := view.New()
 	whole.Follow(w.Whole())
 	for id, g := range w.follower.Groups {
 		if current := whole.Groups[id]; current != nil && g.Floor < g.Ceiling && g.Ceiling < current.Ceiling {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A command is accepted only if its result fits the limits after every transfer in the queue has been carried. No
@@ -47,17 +48,17 @@ func (f *forecast) size(id ids.GroupID) int { return f.catalog.tenants[id].Len()
 // group that it made is used only if the others have no room.
 func (f *forecast) homesFor(tenants int) []ids.GroupID {
 	if f.catalog.Version >= version.SplitGroupsApart {
-		homes, fit := f.homesAmong(tenants, func(g *Group) bool { return g.SplitFrom == 0 })
+		homes, fit := f.homesAmong(tenants, func(g *view.Group) bool { return g.SplitFrom == 0 })
 		if fit {
 			return homes
 		}
 	}
-	homes, _ := f.homesAmong(tenants, func(*Group) bool { return true })
+	homes, _ := f.homesAmong(tenants, func(*view.Group) bool { return true })
 	return homes
 }
 
 // homesAmong leaves out the groups that could not take an equal share, as long as another is left.
-func (f *forecast) homesAmong(tenants int, eligible func(*Group) bool) (homes []ids.GroupID, fit bool) {
+func (f *forecast) homesAmong(tenants int, eligible func(*view.Group) bool) (homes []ids.GroupID, fit bool) {
 	for homes = f.smallestGroups(min(tenants, MaxCommandGroups), eligible); len(homes) > 0; homes = homes[:len(homes)-1] {
 		fit = f.size(homes[len(homes)-1])+(tenants+len(homes)-1)/len(homes) <= MaxGroupTenants
 		if fit || len(homes) == 1 {
@@ -68,7 +69,7 @@ func (f *forecast) homesAmong(tenants int, eligible func(*Group) bool) (homes []
 }
 
 // smallestGroups returns up to n eligible groups that may be given new tenants, by size and then by ID.
-func (f *forecast) smallestGroups(n int, eligible func(*Group) bool) (smallest []ids.GroupID) {
+func (f *forecast) smallestGroups(n int, eligible func(*view.Group) bool) (smallest []ids.GroupID) {
 	// Transfers only make a group larger, or rule it out. So the answer is among the n smallest that no transfer concerns, and
 	// those that are smaller still.
 	var found []sized

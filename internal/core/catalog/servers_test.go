@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestSuccessorStartsAboveTheCeilingAndOnlyAfterDismissing(t *testing.T) {
@@ -58,7 +59,7 @@ func TestLateRegistrationCannotReviveTheDismissed(t *testing.T) {
 	s.register("s5", "")
 	s.kill("s5")
 	s.unchangedBy("a repeat once its successor is dismissed", again)
-	s.wait(2 * forgetAfter)
+	s.wait(2 * view.ForgetAfter)
 	s.kill("s4")
 	if s.Servers["s5"] != nil {
 		t.Fatal("a server long gone was not forgotten")
@@ -106,7 +107,7 @@ func TestRestartFromOldDisksClearsAllThatTheyMayHaveLost(t *testing.T) {
 	s.Catalog, _ = Load(oldDisk)
 	s.newEra()
 	for _, server := range s.ServersWhere(nil) {
-		if server.State != Dismissed {
+		if server.State != view.Dismissed {
 			t.Fatalf("%s outlived the restart", server.Address)
 		}
 		s.register(server.Address, "")

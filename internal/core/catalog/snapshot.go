@@ -10,26 +10,19 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 type snapshot struct {
-	View    Delta           `cbor:"1,keyasint"`
+	View    view.Delta      `cbor:"1,keyasint"`
 	Ledger  *Ledger         `cbor:"2,keyasint"`
 	Archive *owners.Encoded `cbor:"3,keyasint,omitempty" since:"3"`
 }
 
-// These are the usual sizes in a snapshot: of a group, a server, a command or an event, of an offset or a deletion, and
-// of a tenant in a list.
-const (
-	recordBytes = 128
-	offsetBytes = 32
-	listedBytes = 5
-)
-
 // These are the most that an ID takes in a snapshot, and that a command adds for each tenant that it names.
 const (
 	idBytes            = 9
-	commandTenantBytes = 2*offsetBytes + 2*idBytes
+	commandTenantBytes = 2*view.OffsetBytes + 2*idBytes
 )
 
 // Snapshot encodes the whole catalog. Catalogs that have applied the same log give equal bytes.
@@ -43,10 +36,10 @@ func (c *Catalog) Snapshot() []byte {
 func (c *Catalog) Freeze() (encode func() []byte, size int) {
 	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen(), Archive: c.archive.encoded()}
 	l := s.Ledger
-	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + recordBytes*len(l.Accepted) + offsetBytes*len(l.Deletions) + len(l.Trail.Digests) + l.Trail.Lineage.bytes()
+	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + view.RecordBytes*len(l.Accepted) + view.OffsetBytes*len(l.Deletions) + len(l.Trail.Digests) + l.Trail.Lineage.Bytes()
 	size += l.Slowdowns.Bytes()
 	for _, events := range l.History.ByKind {
-		size += recordBytes * len(events)
+		size += view.RecordBytes * len(events)
 	}
 	return func() []byte { return codec.EncodeLarge(s, size) }, size
 }
@@ -54,7 +47,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 // frozen returns a copy that shares nothing that Apply changes in place. The lists that it leaves alone are replaced whole.
 func (l Ledger) frozen() *Ledger {
 	l.Deletions, l.Merges, l.Trail.Digests = slices.Clip(l.Deletions), slices.Clip(l.Merges), slices.Clip(l.Trail.Digests) // Only appended to.
-	l.Trail.Lineage = l.Trail.Lineage.frozen()
+	l.Trail.Lineage = l.Trail.Lineage.Frozen()
 	l.Boots, l.Creations, l.Slowdowns = maps.Clone(l.Boots), maps.Clone(l.Creations), maps.Clone(l.Slowdowns)
 	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
 	for i, t := range l.Transfers {
@@ -110,12 +103,12 @@ func Load(data []byte) (*Catalog, error) {
 }
 
 // index works out all that a snapshot leaves out, once the view has taken in these groups.
-func (c *Catalog) index(groups []Group, lists map[ids.GroupID]owners.List) {
+func (c *Catalog) index(groups []view.Group, lists map[ids.GroupID]owners.List) {
 	c.sizeIndexes(len(groups))
 	for i := range groups {
 		c.inOrder = append(c.inOrder, c.Groups[groups[i].ID])
 	}
-	slices.SortFunc(c.inOrder, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) }) // A pass, since they come in order.
+	slices.SortFunc(c.inOrder, func(a, b *view.Group) int { return cmp.Compare(a.ID, b.ID) }) // A pass, since they come in order.
 	for _, g := range c.inOrder {
 		c.setTenants(g.ID, lists[g.ID])
 		if len(g.Members) > 0 { // Verify rejects a group with no members.
@@ -136,7 +129,7 @@ func (c *Catalog) index(groups []Group, lists map[ids.GroupID]owners.List) {
 // ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths. Callers allow time by it,
 // so a tenant counts for no less than in a list: however well it is packed, a member that loads it must index it.
 func (c *Catalog) ApproximateBytes() int {
-	return max(c.Owners.Bytes(), listedBytes*c.Owners.Len()) + c.archive.Bytes() + c.Staging.bytes() + recordBytes*(len(c.Groups)+len(c.Servers))
+	return max(c.Owners.Bytes(), view.ListedBytes*c.Owners.Len()) + c.archive.Bytes() + c.Staging.bytes() + view.RecordBytes*(len(c.Groups)+len(c.Servers))
 }
 
 // SnapshotBound errs high on the size of a snapshot, once the transfers in the queue are done. Unlike ApproximateBytes it counts the
@@ -146,17 +139,17 @@ func (c *Catalog) SnapshotBound() int {
 	for _, events := range c.History.ByKind {
 		records += 2 * len(events) // An event has sentences.
 	}
-	bytes := c.Owners.Bytes() + c.archive.Bytes() + c.Staging.bytes() + len(c.Trail.Digests) + c.Trail.Lineage.bytes() + c.Slowdowns.Bytes()
+	bytes := c.Owners.Bytes() + c.archive.Bytes() + c.Staging.bytes() + len(c.Trail.Digests) + c.Trail.Lineage.Bytes() + c.Slowdowns.Bytes()
 	for _, t := range c.Transfers {
 		bytes += commandTenantBytes * len(t.Tenants)
 	}
 	tenants := len(c.Offsets) + len(c.announced) + len(c.Limits) + len(c.Deletions) + len(c.Creations)
-	return bytes + recordBytes*records + offsetBytes*tenants + 2*idBytes*c.accepted.names // A name may be among the Unchanged too.
+	return bytes + view.RecordBytes*records + view.OffsetBytes*tenants + 2*idBytes*c.accepted.names // A name may be among the Unchanged too.
 }
 
 // GrowthBound errs high on what an operation adds to a snapshot.
 func (op *Operation) GrowthBound() int {
-	return recordBytes*(4+len(op.Groups)) + commandTenantBytes*len(op.Tenants)
+	return view.RecordBytes*(4+len(op.Groups)) + commandTenantBytes*len(op.Tenants)
 }
 
 // GrowthBound is the sum for all the operations of an entry.
@@ -224,7 +217,7 @@ func (c *Catalog) verifyRecords() error {
 	return errors.Join(c.History.verify(), c.Slowdowns.Verify())
 }
 
-func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
+func (c *Catalog) verifyGroup(g *view.Group, sealed ids.Revision) error {
 	tenants, primary := c.tenants[g.ID].Len(), c.Servers[g.Primary]
 	switch {
 	case g.ID == 0 || g.ID > c.LastGroup:
@@ -233,7 +226,7 @@ func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
 		return errors.New("its floor has reached its ceiling")
 	case len(g.Members) == 0 || len(g.Members) > ids.GroupSize:
 		return fmt.Errorf("it has %d members", len(g.Members))
-	case g.Primary != "" && (primary == nil || primary.State == Dismissed || g.Members[0] != g.Primary):
+	case g.Primary != "" && (primary == nil || primary.State == view.Dismissed || g.Members[0] != g.Primary):
 		return errors.New("its primary is dismissed, or is not its first member")
 	case c.led[g.Members[0]][g.ID] != g:
 		return errors.New("its first member does not list it")

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Members take their room by these bounds, and the leader refuses commands by them. Large, scattered IDs take the most bytes.
@@ -19,7 +20,7 @@ func TestNoSnapshotOutgrowsItsBounds(t *testing.T) {
 		slices.Sort(tenants)
 		for i, op := range []Operation{
 			create(2, tenants...), create(2, tenants...), move(3, tenants...), remove(tenants[:1000]...),
-			{Kind: Advance, Tenants: tenants[1000:], To: dawn + hour}, {Kind: Limit, Tenants: tenants[1000:], Rates: Rates{Requests: 1e6, Values: 1e9}},
+			{Kind: Advance, Tenants: tenants[1000:], To: dawn + hour}, {Kind: Limit, Tenants: tenants[1000:], Rates: view.Rates{Requests: 1e6, Values: 1e9}},
 		} {
 			op.ID = 1000 + 10*round + uint64(i)
 			foreseen := s.SnapshotBound() + op.GrowthBound()

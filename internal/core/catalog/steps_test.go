@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // BenchmarkSteps times what holds up a member or a server that has 10 million tenants in 20,000 groups.
@@ -49,7 +50,7 @@ func BenchmarkSteps(b *testing.B) {
 	})
 	b.Run("first view", func(b *testing.B) {
 		for whole := s.Whole(); b.Loop(); {
-			view := NewView()
+			view := view.New()
 			view.Follow(whole)
 		}
 	})

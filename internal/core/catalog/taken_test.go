@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestTakenCoversEveryGroupAndSharesOnlyTheSecondFurthest(t *testing.T) {
@@ -19,7 +20,7 @@ func TestTakenCoversEveryGroupAndSharesOnlyTheSecondFurthest(t *testing.T) {
 			var part Taken
 			for range r.IntN(5) {
 				i, value := r.IntN(len(highest)), floorMargin+stamp.Timestamp(1+r.IntN(9))
-				part.Note(&Group{ID: ids.GroupID(i + 1)}, value)
+				part.Note(&view.Group{ID: ids.GroupID(i + 1)}, value)
 				highest[i] = max(highest[i], value)
 			}
 			all.Merge(part)

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // trailed is a catalog whose entries do nothing but extend its trail.
@@ -17,7 +18,7 @@ func newTrailed(v version.Cluster) trailed {
 	return trailed{c}
 }
 
-func (c trailed) write(entries int, cmd Command, data string) Mark {
+func (c trailed) write(entries int, cmd Command, data string) trail.Mark {
 	for range entries {
 		c.ApplyEntry(ids.Position{Term: c.Applied.Term, Revision: c.Applied.Revision + 1}, &cmd, []byte(data))
 	}
@@ -42,20 +43,20 @@ func TestMarkIsAdmittedOnlyByTheHistoryThatMadeIt(t *testing.T) {
 func TestOnlyServersEntriesPutAMarkBeyondChecking(t *testing.T) {
 	mark := newTrailed(version.Witnesses).write(1, Command{}, "lost")
 	unused, used := newTrailed(version.Witnesses), newTrailed(version.Witnesses)
-	unused.write(maxTrail, Command{}, "other")
-	used.write(maxTrail, Command{Proposal: &Proposal{}}, "other")
+	unused.write(trail.MaxDigests, Command{}, "other")
+	used.write(trail.MaxDigests, Command{Proposal: &Proposal{}}, "other")
 	if unused.Admits(mark) || !used.Admits(mark) {
 		t.Errorf("the mark is %v where no server has served, and %v where one has for long", unused.Compare(mark), used.Compare(mark))
 	}
 	unused.write(10, Command{}, "other")
-	if len(used.Trail.Digests) != minTrail*digestBytes || len(unused.Trail.Digests) != maxTrail*digestBytes {
+	if len(used.Trail.Digests) != trail.MinDigests*trail.DigestBytes || len(unused.Trail.Digests) != trail.MaxDigests*trail.DigestBytes {
 		t.Errorf("the trails take %d and %d bytes", len(used.Trail.Digests), len(unused.Trail.Digests))
 	}
 }
 
 func TestEarlierVersionKeepsNoTrailAndAdmitsNoMark(t *testing.T) {
 	earlier := newTrailed(version.Witnesses - 1)
-	if mark := earlier.write(5, Command{}, "entry"); mark != (Mark{}) || earlier.Trail.Digests != nil {
+	if mark := earlier.write(5, Command{}, "entry"); mark != (trail.Mark{}) || earlier.Trail.Digests != nil {
 		t.Errorf("it gives the mark %v", mark)
 	}
 	if earlier.Admits(newTrailed(version.Witnesses).write(3, Command{}, "entry")) {

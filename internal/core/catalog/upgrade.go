@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Every member must make the same catalog of the same log, whatever its build. So a rule depends on View.Version, and
@@ -28,7 +29,7 @@ func (c *Catalog) upgradeTarget(members MemberBuilds) version.Cluster {
 		target = max(target, build.Newest)
 	}
 	for _, s := range c.Servers {
-		if s.State != Dismissed {
+		if s.State != view.Dismissed {
 			target = max(target, s.Build.Newest)
 		}
 	}
@@ -52,7 +53,7 @@ func (c *Catalog) checkFinalize(members MemberBuilds) *Error {
 		}
 	}
 	for _, s := range c.ServersWhere(nil) {
-		if s.State != Dismissed && s.Build.Newest < target {
+		if s.State != view.Dismissed && s.Build.Newest < target {
 			return refuse(next, problem, "server", s.Address, s.Build.Name, target)
 		}
 	}

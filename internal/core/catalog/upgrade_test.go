@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func buildFor(v version.Cluster) version.Build {
@@ -75,7 +76,7 @@ func TestAnOlderBuildRegistersOnlyUntilTheVersionRises(t *testing.T) {
 	s := smallAt(t, 1)
 	s.restartAs(2, "s1", "s2", "s3", "s4")
 	s.restartAs(1, "s4")
-	if s.Servers["s4"].State != Live {
+	if s.Servers["s4"].State != view.Live {
 		t.Fatal("a server could not be rolled back")
 	}
 	s.kill("s4")

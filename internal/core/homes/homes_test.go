@@ -6,9 +6,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const unknown, here, east, west = 0, 1, 2, 3
@@ -16,13 +16,13 @@ const unknown, here, east, west = 0, 1, 2, 3
 // server leads the only group.
 type server struct {
 	*Tracker
-	view catalog.View
+	view view.View
 	now  clock.Instant
 }
 
 func newServer() *server {
-	s := &server{Tracker: &Tracker{Zone: here}, view: catalog.NewView(), now: clock.Instant(time.Hour)}
-	s.view.Groups[1], s.view.Owners = &catalog.Group{ID: 1, Primary: "self"}, owners.RoundRobin(3*generation, 1)
+	s := &server{Tracker: &Tracker{Zone: here}, view: view.New(), now: clock.Instant(time.Hour)}
+	s.view.Groups[1], s.view.Owners = &view.Group{ID: 1, Primary: "self"}, owners.RoundRobin(3*generation, 1)
 	return s
 }
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -63,7 +63,7 @@ func (l *strayList) trim() {
 
 // TakeStrays returns the busiest strays that the balancer may move, up to this server's share of msg.MaxStrays. It drops
 // the tenants that are strays no longer. The server is self, and has this view.
-func (t *Tracker) TakeStrays(now clock.Instant, view *catalog.View, self ids.Address) (strays []msg.Stray) {
+func (t *Tracker) TakeStrays(now clock.Instant, view *view.View, self ids.Address) (strays []msg.Stray) {
 	for _, l := range t.strays {
 		l.trim()
 		room := max(msg.MaxStrays/max(len(view.Servers), 1)/len(t.strays), 1)
@@ -88,4 +88,4 @@ func (t *Tracker) TakeStrays(now clock.Instant, view *catalog.View, self ids.Add
 }
 
 // Regroupable reports whether the balancer may move tenants into and out of a group. A split sets tenants apart for good.
-func Regroupable(g *catalog.Group) bool { return !g.Pinned && g.SplitFrom == 0 }
+func Regroupable(g *view.Group) bool { return !g.Pinned && g.SplitFrom == 0 }

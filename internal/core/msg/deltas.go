@@ -3,21 +3,21 @@ package msg
 import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A delta goes to every server, alone or together with others. It is encoded once, and after that only copied.
 
 // FrozenDelta returns a message of one delta, already encoded.
-func FrozenDelta(d *catalog.Delta) *Message {
-	m := &Message{Cluster: d.Cluster, Deltas: []catalog.Delta{*d}, encodedDeltas: []codec.Part{codec.EncodePart(d)}}
+func FrozenDelta(d *view.Delta) *Message {
+	m := &Message{Cluster: d.Cluster, Deltas: []view.Delta{*d}, encodedDeltas: []codec.Part{codec.EncodePart(d)}}
 	m.assemble()
 	return m
 }
 
 // JoinDeltas returns one message with the deltas of several that FrozenDelta made.
 func JoinDeltas(parts []*Message) *Message {
-	m := &Message{Cluster: parts[0].Cluster, Deltas: make([]catalog.Delta, 0, len(parts))}
+	m := &Message{Cluster: parts[0].Cluster, Deltas: make([]view.Delta, 0, len(parts))}
 	for _, part := range parts {
 		m.Deltas, m.encodedDeltas = append(m.Deltas, part.Deltas...), append(m.encodedDeltas, part.encodedDeltas...)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A round's moves start a batch at a time. All in one entry would hold each member and server for over 10 ms, and every
@@ -30,7 +31,7 @@ type standing struct {
 	pinned  bool
 }
 
-func standingOf(g *catalog.Group) standing {
+func standingOf(g *view.Group) standing {
 	if g == nil {
 		return standing{}
 	}

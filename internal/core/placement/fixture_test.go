@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/health"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // The kinds of round.
@@ -97,12 +98,12 @@ func (s *fixture) do(ops ...catalog.Operation) {
 }
 
 func (s *fixture) plan(eager bool) []catalog.Operation {
-	return s.planner.Plan(Input{Config: s.config, Catalog: s.Catalog, Now: s.now, Eager: eager, Urgent: s.urgent, ReadyFor: func(server *catalog.Server) time.Duration {
+	return s.planner.Plan(Input{Config: s.config, Catalog: s.Catalog, Now: s.now, Eager: eager, Urgent: s.urgent, ReadyFor: func(server *view.Server) time.Duration {
 		if s.unheard[server.Address] {
 			return 0
 		}
 		return time.Hour
-	}, Share: func(server *catalog.Server) float64 { return s.healthOf(server.Address).Share() }})
+	}, Share: func(server *view.Server) float64 { return s.healthOf(server.Address).Share() }})
 }
 
 // round returns the number of operations that it took.
@@ -137,7 +138,7 @@ func (s *fixture) judgeFor(d stamp.Timestamp) (ops int) {
 			rates[s.GroupOf(tenant).Primary] += rate
 		}
 		var machines []*health.Server
-		for _, server := range s.ServersWhere((*catalog.Server).Available) {
+		for _, server := range s.ServersWhere((*view.Server).Available) {
 			machine := s.healthOf(server.Address)
 			machine.Queue, machine.Busy = 0, rates[server.Address] > 3*QuietRate
 			machine.Rate = uint64(rates[server.Address])
@@ -222,7 +223,7 @@ func (s *fixture) skew() (skew float64) {
 }
 
 func (s *fixture) memberships(address ids.Address) int {
-	return len(s.GroupsWhere(func(g *catalog.Group) bool { return slices.Contains(g.Members, address) }))
+	return len(s.GroupsWhere(func(g *view.Group) bool { return slices.Contains(g.Members, address) }))
 }
 
 // wantWhole demands three live members of every group, in so many zones.

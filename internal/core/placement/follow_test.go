@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func (s *region) wantAtHome(least float64, when string) {
@@ -68,7 +69,7 @@ func TestGroupsReturnHomeWhenTheirZoneDoes(t *testing.T) {
 	s.pass(30)
 	s.kill("s1")
 	s.kill("s4")
-	if vacant := s.GroupsWhere(func(g *catalog.Group) bool { return g.Primary == "" }); len(vacant) > 0 {
+	if vacant := s.GroupsWhere(func(g *view.Group) bool { return g.Primary == "" }); len(vacant) > 0 {
 		t.Fatalf("%d groups had no standby outside the lost zone", len(vacant))
 	}
 	s.pass(30)
@@ -120,7 +121,7 @@ func TestTenantThatKeepsBeingAdvancedIsBroughtHome(t *testing.T) {
 	s.deal(zoneNames...)
 	for range 15 {
 		s.now += stamp.Millisecond
-		for _, g := range s.GroupsWhere(func(g *catalog.Group) bool { return len(s.Tenants(g.ID)) > 0 }) {
+		for _, g := range s.GroupsWhere(func(g *view.Group) bool { return len(s.Tenants(g.ID)) > 0 }) {
 			s.do(catalog.Operation{Kind: catalog.Advance, Tenants: s.Tenants(g.ID)[:1], To: s.now})
 		}
 		s.pass(1)

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestFreshClusterIsLeftAlone(t *testing.T) {
@@ -334,7 +335,7 @@ func TestServerOnProbationIsRelievedThoughItIsGivenNothing(t *testing.T) {
 }
 
 func (s *fixture) ledBy(address ids.Address) (ids []ids.GroupID) {
-	for _, g := range s.GroupsWhere(func(g *catalog.Group) bool { return g.Primary == address }) {
+	for _, g := range s.GroupsWhere(func(g *view.Group) bool { return g.Primary == address }) {
 		ids = append(ids, g.ID)
 	}
 	return ids

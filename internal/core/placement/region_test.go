@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/homes"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -56,7 +57,7 @@ func (s *region) draw(rate float64) (n uint32) {
 }
 
 // serve adds a second of a group's requests to its primary's report.
-func (s *region) serve(g *catalog.Group, report *msg.Load, tracker *homes.Tracker) {
+func (s *region) serve(g *view.Group, report *msg.Load, tracker *homes.Tracker) {
 	usage, hottest, byZone := msg.Usage{Group: g.ID}, msg.Usage{Group: g.ID}, make([]msg.ZoneRate, len(zoneNames))
 	for i, zone := range zoneNames {
 		byZone[i] = msg.ZoneRate{Group: g.ID, Zone: wire.ZoneTag(zone)}
@@ -89,7 +90,7 @@ func (s *region) report() {
 	for _, server := range s.ServersWhere(nil) {
 		tracker, report := cmp.Or(s.trackers[server.Address], &homes.Tracker{Zone: wire.ZoneTag(server.Zone)}), &msg.Load{Server: server.Address}
 		s.trackers[server.Address] = tracker
-		for _, g := range s.GroupsWhere(func(g *catalog.Group) bool { return g.Primary == server.Address }) {
+		for _, g := range s.GroupsWhere(func(g *view.Group) bool { return g.Primary == server.Address }) {
 			s.serve(g, report, tracker)
 		}
 		report.Zones.Strays = tracker.TakeStrays(s.clock, &s.View, server.Address)

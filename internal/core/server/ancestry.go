@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // The disks of a cluster that a restore has replaced can return, and nothing on them shows it. The successor's members may be
@@ -85,7 +86,7 @@ func (m Memory) wasRestored() bool { return m.Descent != nil && len(m.Descent.An
 // wasLive reports whether the cluster had tenants of its own, as far as the file shows.
 func (m Memory) wasLive() bool {
 	if m.Descent == nil {
-		return m.Mark.Command != catalog.Step{}
+		return m.Mark.Command != trail.Step{}
 	}
 	return m.Descent.Live
 }

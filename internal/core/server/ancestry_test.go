@@ -8,6 +8,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -18,7 +20,7 @@ func restoredAt(at stamp.Timestamp, ancestry ...ids.ClusterID) *catalog.Descent 
 }
 
 func (s *fixture) tellDescent(descent *catalog.Descent) {
-	next := &msg.NextMark{Shown: s.memory.Mark, Mark: catalog.Mark{Limit: s.memory.Mark.Limit + 1}}
+	next := &msg.NextMark{Shown: s.memory.Mark, Mark: trail.Mark{Limit: s.memory.Mark.Limit + 1}}
 	s.Step(s.at, "a", &msg.Message{NextMark: next, Descent: descent})
 }
 
@@ -32,7 +34,7 @@ func (s *fixture) restartWith(memories ...Memory) {
 func TestServerIsAWitnessAgainstAReplacedStoreThatCallsFromOtherAddresses(t *testing.T) {
 	s := begin(t)
 	s.tellDescent(restoredAt(100, founder))
-	s.Step(s.at, "elsewhere", &msg.Message{Cluster: founder, Membership: &catalog.Membership{}})
+	s.Step(s.at, "elsewhere", &msg.Message{Cluster: founder, Membership: &view.Membership{}})
 	told := s.sent(func(m *msg.Message) bool { return m.Replacement != nil })
 	if told == nil || told.Cluster != founder || !told.Replacement.Replaces(founder, catalog.Descent{}) {
 		t.Errorf("it sent %+v", told)
@@ -67,11 +69,11 @@ func TestRestoreThatAServerHasSeenOutlivesOneThatFastClocksDated(t *testing.T) {
 
 // releasedFile is what release 0.3.0 saves of cluster 1, which has no descent.
 func releasedFile() Memory {
-	return Memory{Cluster: 1, Mark: catalog.Mark{Limit: 50}, Membership: catalog.Membership{Members: members}}
+	return Memory{Cluster: 1, Mark: trail.Mark{Limit: 50}, Membership: view.Membership{Members: members}}
 }
 
 func laterRestore(at ...ids.Address) Memory {
-	return Memory{Cluster: sibling, Mark: catalog.Mark{Limit: 200}, Membership: catalog.Membership{Members: at}, Descent: restoredAt(100, founder)}
+	return Memory{Cluster: sibling, Mark: trail.Mark{Limit: 200}, Membership: view.Membership{Members: at}, Descent: restoredAt(100, founder)}
 }
 
 // joinsOn reports whether a server that is given cluster 1's ID has chosen it, once a member has answered with a descent.
@@ -110,7 +112,7 @@ func TestServerThatIsToldNoDescentNoLongerTakesItsClusterForEmpty(t *testing.T) 
 	s.tellDescent(&catalog.Descent{})
 	s.tellDescent(nil)
 	own := s.Memory()
-	own.Mark.Command = catalog.Step{Revision: 1}
+	own.Mark.Command = trail.Step{Revision: 1}
 	s.restartWith(own, replaced)
 	if s.whyNotJoin(founder, replaced.Descent) == nil {
 		t.Error("it would join the cluster that had these addresses before")
@@ -119,7 +121,7 @@ func TestServerThatIsToldNoDescentNoLongerTakesItsClusterForEmpty(t *testing.T) 
 
 // Release 0.3.0 saved both files, and the founder's seems the later. Either the operator returned to it, or its clocks were fast.
 func TestFileFromTheFutureReplacesNoClusterThatWasRestoredFromIt(t *testing.T) {
-	founders := Memory{Cluster: founder, Mark: catalog.Mark{Limit: 900, Command: catalog.Step{Revision: 1}}, Membership: releasedFile().Membership}
+	founders := Memory{Cluster: founder, Mark: trail.Mark{Limit: 900, Command: trail.Step{Revision: 1}}, Membership: releasedFile().Membership}
 	for wall, want := range map[stamp.Timestamp]bool{60: true, 1000: false} {
 		s := begin(t)
 		s.restartWith(founders, releasedFile())

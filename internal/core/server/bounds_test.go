@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -46,7 +47,7 @@ func TestServerThatRestartsStillRemembersAnAdvance(t *testing.T) {
 	const limit, offset = 2000 * stamp.Second, 500 * stamp.Second
 	s := begin(t)
 	s.advanceBy(offset)
-	s.Step(s.at, "a", &msg.Message{NextMark: &msg.NextMark{Mark: catalog.Mark{Limit: limit}}})
+	s.Step(s.at, "a", &msg.Message{NextMark: &msg.NextMark{Mark: trail.Mark{Limit: limit}}})
 
 	config := s.config
 	config.Memories = []Memory{s.Memory()}

@@ -6,9 +6,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A machine can be restored from a snapshot of its memory, even while its original runs, so two clones of an allocator
@@ -96,7 +96,7 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 	}
 	h.accepted = max(h.accepted, round)
 
-	accepted := make([]lease.Round, 0, catalog.MaxMembers)
+	accepted := make([]lease.Round, 0, view.MaxMembers)
 	for _, voter := range s.store.voters() {
 		accepted = append(accepted, voter.history.accepted)
 	}

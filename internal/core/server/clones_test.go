@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -81,7 +82,7 @@ func TestServerThatMissedAMembershipRegistersAnew(t *testing.T) {
 			at := ids.Position{Term: 1, Revision: s.view.Changed.Revision + 1}
 			next.Members, next.Changes, next.Since, next.Updated = to, next.Changes+1, at, at
 			s.view.Membership, s.view.Changed = next, at
-			s.applyDelta(&catalog.Delta{Membership: &next})
+			s.applyDelta(&view.Delta{Membership: &next})
 			s.renew()
 		}
 		change("a", "b", "c", "d", "e")

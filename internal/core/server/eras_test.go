@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A restart of the store may lose entries, and use their revisions again. Two rules keep a server that has not seen
@@ -24,7 +24,7 @@ func beginUnregistered(t *testing.T) *fixture {
 func (s *fixture) enterEra(era ids.Era) {
 	whole := s.catalog.Whole()
 	whole.Position = ids.Position{Term: era.FirstTerm(), Revision: s.view.Changed.Revision + 1}
-	s.Step(s.at, "a", &msg.Message{Deltas: []catalog.Delta{*whole}})
+	s.Step(s.at, "a", &msg.Message{Deltas: []view.Delta{*whole}})
 	if s.view.Changed != whole.Position {
 		s.Fatalf("the view is at %v; want %v", s.view.Changed, whole.Position)
 	}

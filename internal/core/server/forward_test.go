@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -231,7 +232,7 @@ func TestStalledPrimaryDoesNotHoldUpItsNeighbours(t *testing.T) {
 	s := begin(t)
 	s.addServer("third", "")
 	// The view is edited by hand, because a handover would need the two other servers to play their parts.
-	healthy := &catalog.Group{ID: 9, Primary: "third", Members: []ids.Address{"third"}}
+	healthy := &view.Group{ID: 9, Primary: "third", Members: []ids.Address{"third"}}
 	s.view.Groups[healthy.ID], s.view.Owners = healthy, s.view.Owners.With([]owners.Row{{Tenant: 50, Group: healthy.ID}})
 	stalled := s.addTenants(500)
 	for range 200 {

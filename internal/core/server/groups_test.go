@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func (s *fixture) routineRaise() *catalog.Proposal {
@@ -49,7 +50,7 @@ func TestPrimaryTakesNoBriefThatWasMadeForAnotherServer(t *testing.T) {
 	next := ids.Position{Term: 1, Revision: s.catalog.Applied.Revision + 1}
 	d := s.catalog.Apply(next, &catalog.Command{Time: later, Submit: &catalog.Submit{Operations: []catalog.Operation{create}}}).Delta
 	for _, to := range []ids.Address{"other", "me"} {
-		s.Step(s.at, "a", &msg.Message{Deltas: []catalog.Delta{*catalog.Brief([]*catalog.Delta{d}, to)}})
+		s.Step(s.at, "a", &msg.Message{Deltas: []view.Delta{*view.Brief([]*view.Delta{d}, to)}})
 		if took := s.view.Owners.Of(9) != 0; took != (to == "me") {
 			t.Errorf("the server took the brief for %s: %t", to, took)
 		}

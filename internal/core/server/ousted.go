@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -21,13 +21,13 @@ type oustedServers struct {
 }
 
 // follow takes in a delta that the view has just followed.
-func (o *oustedServers) follow(view *catalog.View, d *catalog.Delta) {
+func (o *oustedServers) follow(followed *view.View, d *view.Delta) {
 	if d.Whole || d.RestartFloor != 0 { // A restart dismisses every server, and then gives each its own groups back.
 		*o = oustedServers{}
 		return
 	}
 	for i := range d.Servers {
-		if d.Servers[i].State != catalog.Dismissed {
+		if d.Servers[i].State != view.Dismissed {
 			continue
 		}
 		if o.addresses == nil {
@@ -43,17 +43,17 @@ func (o *oustedServers) follow(view *catalog.View, d *catalog.Delta) {
 		delete(o.addresses, address)
 	}
 	for _, id := range d.ChangedGroups() {
-		if g := view.Groups[id]; g != nil && len(g.Members) > 0 {
+		if g := followed.Groups[id]; g != nil && len(g.Members) > 0 {
 			delete(o.addresses, g.Members[0]) // Even if the group is vacant: it has no better route.
 		}
 	}
 	if len(d.Servers) > 0 || len(o.addresses) != before {
-		o.list = o.tags(view)
+		o.list = o.tags(followed)
 	}
 }
 
 // tags leaves out a tag that a server which is not ousted has too.
-func (o *oustedServers) tags(view *catalog.View) (list wire.Ousted) {
+func (o *oustedServers) tags(view *view.View) (list wire.Ousted) {
 	tags := map[uint16]bool{}
 	for address := range o.addresses {
 		tags[wire.ZoneTag(string(address))] = true

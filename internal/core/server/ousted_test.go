@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -47,8 +48,8 @@ func TestRestartOfTheStoreOustsNobody(t *testing.T) {
 	s.registerAt("idle", 3)
 	restart := catalog.Command{Time: 1000 * stamp.Second, Restart: &catalog.Restart{Cluster: 1, Version: version.Newest}}
 	nextEra := ids.Position{Term: ids.Era(1).FirstTerm(), Revision: s.catalog.Applied.Revision + 1}
-	s.Step(s.at, "a", &msg.Message{Deltas: []catalog.Delta{*s.catalog.Apply(nextEra, &restart).Delta}})
-	if s.view.Servers["idle"].State != catalog.Dismissed {
+	s.Step(s.at, "a", &msg.Message{Deltas: []view.Delta{*s.catalog.Apply(nextEra, &restart).Delta}})
+	if s.view.Servers["idle"].State != view.Dismissed {
 		t.Fatal("the server has not followed the restart")
 	}
 	s.expectOusted()

@@ -6,8 +6,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A server's file can outlive its store, and be the only record of an advance. So the server tells each store that has no groups
@@ -15,7 +15,7 @@ import (
 
 // noteAdvances remembers the tenants that a delta advances. If there is no room for all, it keeps the latest, which a backup
 // is likeliest to lack, and of those the furthest.
-func (s *Server) noteAdvances(d *catalog.Delta) {
+func (s *Server) noteAdvances(d *view.Delta) {
 	m := &s.memory
 	m.LeastOffset = max(m.LeastOffset, s.view.LeastOffset)
 	if len(d.Offsets) == 0 {

@@ -7,21 +7,22 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestTheLatestAdvanceIsRememberedAmongAnyNumberOfGreaterOnes(t *testing.T) {
-	s, offsets := new(Server), map[ids.TenantID]catalog.Offset{}
+	s, offsets := new(Server), map[ids.TenantID]view.Offset{}
 	for tenant := range ids.TenantID(4 * msg.MaxAdvanced) {
-		offsets[100+tenant] = catalog.Offset{InUse: 9 * stamp.Second}
+		offsets[100+tenant] = view.Offset{InUse: 9 * stamp.Second}
 	}
-	s.noteOffsets(&catalog.Delta{Offsets: offsets})
+	s.noteOffsets(&view.Delta{Offsets: offsets})
 	for _, offset := range []stamp.Timestamp{stamp.Second, 2 * stamp.Second} {
-		offsets[7] = catalog.Offset{InUse: offset}
-		s.noteOffsets(&catalog.Delta{Offsets: map[ids.TenantID]catalog.Offset{7: offsets[7]}})
+		offsets[7] = view.Offset{InUse: offset}
+		s.noteOffsets(&view.Delta{Offsets: map[ids.TenantID]view.Offset{7: offsets[7]}})
 	}
-	s.noteOffsets(&catalog.Delta{Whole: true, Offsets: offsets}) // As after a restart.
+	s.noteOffsets(&view.Delta{Whole: true, Offsets: offsets}) // As after a restart.
 
 	all := s.Memory().Advanced
 	own := slices.DeleteFunc(slices.Clone(all), func(a msg.Advanced) bool { return a.Tenant != 7 })
@@ -33,7 +34,7 @@ func TestTheLatestAdvanceIsRememberedAmongAnyNumberOfGreaterOnes(t *testing.T) {
 func TestARunningServerTellsTheStoreThatHasTakenItsOwnsAddresses(t *testing.T) {
 	s := begin(t)
 	s.advanceBy(500 * stamp.Second)
-	s.Step(s.at, "a", &msg.Message{NextMark: &msg.NextMark{Mark: catalog.Mark{Limit: stamp.Second}}})
+	s.Step(s.at, "a", &msg.Message{NextMark: &msg.NextMark{Mark: trail.Mark{Limit: stamp.Second}}})
 	other := s.view.Cluster + 1
 	s.Step(s.at.Add(time.Minute), "a", &msg.Message{Cluster: other, Grant: &msg.Grant{}})
 	told := s.sent(func(m *msg.Message) bool { return m.Recollection != nil })

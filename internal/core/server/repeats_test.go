@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -28,7 +28,7 @@ func (s *fixture) issuedOf(requests ...wire.Request) (issued int) {
 
 func beginWithSavings(t *testing.T) *fixture {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 100})
+	s.limit(1, view.Rates{Values: 100})
 	s.run(time.Minute, nil)
 	return s
 }
@@ -71,7 +71,7 @@ func TestCopyThroughAStandbyIsKnownForTheSameClientsRepeat(t *testing.T) {
 
 func TestForwarderPassesOnOneOfALimitedClientsRepeatsInItsName(t *testing.T) {
 	s := begin(t)
-	s.limit(2, catalog.Rates{Values: 100})
+	s.limit(2, view.Rates{Values: 100})
 	request := s.overdue(2)
 	request.Count, request.Client, request.Repeat = 500, 7, true
 	for range 14 {

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/prefetch"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -31,9 +31,9 @@ const (
 // standing is what the view and the incarnation say of one tenant.
 type standing struct {
 	tenant  ids.TenantID
-	views   uint64         // The server's, when the entry was made.
-	group   *catalog.Group // Nil if the view lacks the tenant.
-	primary *primary       // Nil unless this server leads the group. Only then are the next three set.
+	views   uint64      // The server's, when the entry was made.
+	group   *view.Group // Nil if the view lacks the tenant.
+	primary *primary    // Nil unless this server leads the group. Only then are the next three set.
 
 	offset  stamp.Timestamp
 	held    wire.Reason // Why the tenant must not be served, or zero.

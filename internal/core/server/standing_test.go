@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -125,7 +126,7 @@ func TestNewLimitAndOffsetHoldForATenantThatHasJustBeenServed(t *testing.T) {
 	s.confirm()
 	s.expectIssued(2 * crowd)
 
-	s.submit(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{1}, Rates: catalog.Rates{Requests: 10}})
+	s.submit(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{1}, Rates: view.Rates{Requests: 10}})
 	s.askCrowd(1, 3)
 	s.confirm()
 	if got := s.takeIssued(); got[1] != 10 || got[3] != crowd {
@@ -134,8 +135,8 @@ func TestNewLimitAndOffsetHoldForATenantThatHasJustBeenServed(t *testing.T) {
 
 	const target = 5000 * stamp.Second
 	position := ids.Position{Term: 1, Revision: s.view.Changed.Revision + 1}
-	advance := catalog.Delta{Previous: s.view.Changed, Position: position, Offsets: map[ids.TenantID]catalog.Offset{3: {InUse: target}}}
-	s.Step(s.at, "a", &msg.Message{Deltas: []catalog.Delta{advance}})
+	advance := view.Delta{Previous: s.view.Changed, Position: position, Offsets: map[ids.TenantID]view.Offset{3: {InUse: target}}}
+	s.Step(s.at, "a", &msg.Message{Deltas: []view.Delta{advance}})
 	s.ask(wire.Request{Tenant: 3})
 	s.confirm()
 	if reply := s.expect(wire.Issued); reply.First <= target {

@@ -6,8 +6,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -105,11 +105,11 @@ func (s *Server) repeatsUnconfirmed(p *pending) bool {
 // mightWasteLimit reports whether a request is for a limited tenant, and its sender has heard nothing from this server lately. If
 // replies are being lost, the tenant would pay for its whole backlog at each repeat. A refusal is free, and tests the path.
 func (s *Server) mightWasteLimit(p *pending) bool {
-	return p.Unheard && s.view.Limits[p.Tenant] != catalog.Rates{}
+	return p.Unheard && s.view.Limits[p.Tenant] != view.Rates{}
 }
 
 // chargeLimit counts a request that has been served against its tenant's limit.
-func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
+func (s *Server) chargeLimit(p *pending, rates view.Rates) {
 	a, known := s.usage[p.Tenant]
 	requestsSince, valuesSince := s.now, s.now.Add(-limitCredit)
 	if s.interruptions.ended.Within(backlogLife, s.now) {
@@ -142,7 +142,7 @@ func (s *Server) discardTaken(p *pending) {
 
 // resetUsage leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
 // not say which those are, so the server begins afresh.
-func (s *Server) resetUsage(d *catalog.Delta) {
+func (s *Server) resetUsage(d *view.Delta) {
 	if d.RevokedKeys != nil && d.RevokedKeys.Revision != s.revocation.revision {
 		s.revocation = revocation{revision: d.RevokedKeys.Revision, heard: s.now, pardons: pardons}
 		s.pardonIfDue()
@@ -153,7 +153,7 @@ func (s *Server) resetUsage(d *catalog.Delta) {
 	}
 	for tenant, rates := range d.Limits {
 		s.usage[tenant] = usage{requests: rate.EmptyAt(s.now), values: rate.EmptyAt(s.now), allRequests: rate.EmptyAt(s.now), forgiven: s.now}
-		if rates == (catalog.Rates{}) {
+		if rates == (view.Rates{}) {
 			delete(s.usage, tenant)
 		}
 	}

@@ -7,11 +7,12 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-func (s *fixture) limit(tenant ids.TenantID, rates catalog.Rates) {
+func (s *fixture) limit(tenant ids.TenantID, rates view.Rates) {
 	s.submit(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{tenant}, Rates: rates})
 }
 
@@ -37,13 +38,13 @@ func (s *fixture) servedLike(requests int, each wire.Request) (served int) {
 }
 
 func TestLimitCapsOneTenantsRequestsAndValues(t *testing.T) {
-	for _, rates := range []catalog.Rates{{Requests: 10}, {Values: 50}, {Requests: 10, Values: 1000}, {Requests: 1000, Values: 50}} {
+	for _, rates := range []view.Rates{{Requests: 10}, {Values: 50}, {Requests: 10, Values: 1000}, {Requests: 1000, Values: 50}} {
 		s := begin(t)
 		s.limit(1, rates)
 		atOnce := s.servedOf(100, 1, 5)
 		s.run(time.Second/2, nil)
 		later, neighbour := s.servedOf(100, 1, 5), s.servedOf(100, 3, 5)
-		s.limit(1, catalog.Rates{})
+		s.limit(1, view.Rates{})
 		if freed := s.servedOf(100, 1, 5); atOnce != 10 || later != 5 || neighbour != 100 || freed != 100 {
 			t.Errorf("under %+v, %d were served at once, %d after half a second, %d of the neighbour's, and %d without the limit", rates, atOnce, later, neighbour, freed)
 		}
@@ -54,7 +55,7 @@ func TestLimitCapsOneTenantsRequestsAndValues(t *testing.T) {
 // make it several.
 func TestRequestsThatAnOutageHeldUpAreServedWhenItEnds(t *testing.T) {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Requests: 20})
+	s.limit(1, view.Rates{Requests: 20})
 	s.run(backlogLife, nil)
 	s.servedOf(1, 1, 1)
 	s.pass(25 * time.Second)
@@ -89,7 +90,7 @@ func TestRequestsThatAPartitionHeldUpAreServedThoughTheyDoNotSaySo(t *testing.T)
 func askAfterAPartition(t *testing.T, saysHeldUp bool, getsThrough func(second int) bool) {
 	const perSecond, cutSeconds = 10, 25
 	s := begin(t)
-	s.limit(1, catalog.Rates{Requests: 2 * perSecond})
+	s.limit(1, view.Rates{Requests: 2 * perSecond})
 	s.run(backlogLife, nil)
 	s.servedOf(1, 1, 1)
 	for second := range cutSeconds {
@@ -113,7 +114,7 @@ func askAfterAPartition(t *testing.T, saysHeldUp bool, getsThrough func(second i
 func TestIdleTenantRunsOnlyOneSecondAheadOfItsLimitOnRequests(t *testing.T) {
 	const limit = 20
 	s := begin(t)
-	s.limit(1, catalog.Rates{Requests: limit})
+	s.limit(1, view.Rates{Requests: limit})
 	s.run(time.Minute, nil)
 	for second := range 10 {
 		if served := s.servedOf(300, 1, 1); served > limit+1 {
@@ -128,7 +129,7 @@ func TestLargeRequestIsServedAgainInTimeIfItsReplyWasLost(t *testing.T) {
 		return
 	}
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 500})
+	s.limit(1, view.Rates{Values: 500})
 	s.servedOf(1, 1, 15_000)
 	s.run(10*time.Second, nil)
 	if s.servedOf(1, 1, 15_000) == 0 {
@@ -138,7 +139,7 @@ func TestLargeRequestIsServedAgainInTimeIfItsReplyWasLost(t *testing.T) {
 
 func TestLimitedTenantPaysNothingForValuesThatNoRoundConfirmed(t *testing.T) {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 500})
+	s.limit(1, view.Rates{Values: 500})
 	s.pass(time.Millisecond)
 	s.Ask(s.at, wire.Request{Tenant: 1, Count: 15_000, Mode: wire.Direct}, nil)
 	s.pass(2 * time.Second)
@@ -151,7 +152,7 @@ func TestLimitedTenantPaysNothingForValuesThatNoRoundConfirmed(t *testing.T) {
 
 func TestLimitedTenantPaysOnceForValuesThatAreTakenAgainAfterAFreeze(t *testing.T) {
 	s := beginLater(t)
-	s.limit(1, catalog.Rates{Values: 500})
+	s.limit(1, view.Rates{Values: 500})
 	s.askAt(0)
 	s.takeAnswers()
 	s.pass(time.Millisecond)
@@ -165,10 +166,10 @@ func TestLimitedTenantPaysOnceForValuesThatAreTakenAgainAfterAFreeze(t *testing.
 
 func TestDebtThatHasBeenEndedIsNotRefundedToo(t *testing.T) {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 1})
+	s.limit(1, view.Rates{Values: 1})
 	s.pass(time.Millisecond)
 	s.Ask(s.at, wire.Request{Tenant: 1, Count: 15_000, Mode: wire.Direct}, nil)
-	s.resetUsage(&catalog.Delta{Limits: s.view.Limits})
+	s.resetUsage(&view.Delta{Limits: s.view.Limits})
 	s.pass(2 * time.Second)
 	s.expect(wire.Refused)
 	s.run(time.Second, nil)
@@ -180,7 +181,7 @@ func TestDebtThatHasBeenEndedIsNotRefundedToo(t *testing.T) {
 // A client takes the first final reply to a request, and drops any other.
 func TestRefusalOfARepeatedDatagramDoesNotOvertakeItsValues(t *testing.T) {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 1000})
+	s.limit(1, view.Rates{Values: 1000})
 	request := wire.Request{ID: 7, Tenant: 1, Count: 2000, Mode: wire.Direct}
 	s.Ask(s.at, request, nil)
 	s.Ask(s.at, request, nil)
@@ -199,7 +200,7 @@ func TestCreditForHeldUpRequestsKeepsATenantWithinItsLimitOverall(t *testing.T) 
 	const limit, silent, busy = 20, 25, 15
 	s := begin(t)
 	s.run(backlogLife, nil)
-	s.limit(1, catalog.Rates{Requests: limit})
+	s.limit(1, view.Rates{Requests: limit})
 	s.run(silent*time.Second, nil)
 	total, last := 0, 0
 	for range busy {
@@ -214,8 +215,8 @@ func TestCreditForHeldUpRequestsKeepsATenantWithinItsLimitOverall(t *testing.T) 
 
 func TestLimitedTenantPaysNothingForRequestsWhoseRepliesMayBeLost(t *testing.T) {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 10})
-	s.limit(2, catalog.Rates{Values: 10})
+	s.limit(1, view.Rates{Values: 10})
+	s.limit(2, view.Rates{Values: 10})
 	for _, request := range []wire.Request{{Tenant: 1, Mode: wire.Direct}, s.overdue(2)} {
 		request.Count, request.Unheard = 1000, true
 		s.Ask(s.at, request, nil)
@@ -235,7 +236,7 @@ func TestLimitedTenantPaysNothingForRequestsWhoseRepliesMayBeLost(t *testing.T) 
 
 func TestRequestLargerThanTheLimitIsServedAndThenPaidFor(t *testing.T) {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 100})
+	s.limit(1, view.Rates{Values: 100})
 	first := s.servedOf(2, 1, 300)
 	s.run(1900*time.Millisecond, nil)
 	early := s.servedOf(1, 1, 1)
@@ -247,7 +248,7 @@ func TestRequestLargerThanTheLimitIsServedAndThenPaidFor(t *testing.T) {
 
 func TestForwardedRequestCountsForEveryRequestThatItStandsFor(t *testing.T) {
 	s := begin(t)
-	s.limit(1, catalog.Rates{Requests: 10})
+	s.limit(1, view.Rates{Requests: 10})
 	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{Tenant: 1, Count: 7, Combined: 7}}})
 	s.run(time.Millisecond, nil) // A round of renewals confirms the request.
 	if served := s.servedOf(10, 1, 1); served < 3 || served > 4 {
@@ -284,7 +285,7 @@ func limitCases() map[string]ids.TenantID {
 func issuing(t testing.TB, limited ids.TenantID) func() {
 	s := beginWithLease(t, time.Hour)
 	if limited != 0 {
-		s.limit(limited, catalog.Rates{Requests: 1 << 31})
+		s.limit(limited, view.Rates{Requests: 1 << 31})
 	}
 	request := wire.Request{Tenant: 1, Count: 1, Group: 1, Seen: s.catalog.Changed}
 	return func() {
@@ -334,7 +335,7 @@ func TestLimitHoldsAtAServerThatHasNoRecordOfTheTenant(t *testing.T) {
 		return
 	}
 	s := begin(t)
-	s.limit(1, catalog.Rates{Values: 10})
+	s.limit(1, view.Rates{Values: 10})
 	clear(s.usage)
 	if served := s.servedOf(100, 1, 10); served > 2 {
 		t.Errorf("the tenant took %d seconds' worth at once", served)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/store/detector"
 	"github.com/ledgerline/tso/internal/core/store/stats"
 	"github.com/ledgerline/tso/internal/core/store/survey"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Runner executes a function as one of the member's events. It lets a method that is called outside any event read the member.
@@ -59,7 +60,7 @@ func (m *Member) BusiestGroups(run Runner) []report.Usage {
 // handleLoad takes in a server's load report. Reports never enter the log, because a lost one is replaced in a second.
 func (m *Member) handleLoad(load *msg.Load) {
 	s := m.catalog.Servers[load.Server]
-	if s == nil || s.State == catalog.Dismissed || len(load.Groups) > m.longestList() {
+	if s == nil || s.State == view.Dismissed || len(load.Groups) > m.longestList() {
 		return
 	}
 	m.takeSlowdowns(load.Slowdowns)

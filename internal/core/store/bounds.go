@@ -3,9 +3,9 @@ package store
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/reads"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -25,7 +25,7 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 		m.refuse(request, asker, wire.Overloaded)
 		return
 	}
-	m.withFreshMark(func(mark catalog.Mark) {
+	m.withFreshMark(func(mark trail.Mark) {
 		answer := func(request wire.Request, asker msg.Asker) { m.answerBounds(request, asker, mark) }
 		//plant:bounds-without-read instead answer(request, asker)
 		m.onceCurrent(reads.Ceilings, request, asker, answer)
@@ -34,9 +34,9 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 
 // answerBounds answers from a current catalog. That has the entry of any earlier mark, unless the whole store has gone back.
 // Without a mark, that cannot be told.
-func (m *Member) answerBounds(request wire.Request, asker msg.Asker, mark catalog.Mark) {
+func (m *Member) answerBounds(request wire.Request, asker msg.Asker, mark trail.Mark) {
 	//plant:bounds-without-mark drop term2
-	if mark == (catalog.Mark{}) || !m.catalog.Admits(mark) {
+	if mark == (trail.Mark{}) || !m.catalog.Admits(mark) {
 		m.refuse(request, asker, wire.NoStore)
 		return
 	}

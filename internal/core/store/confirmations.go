@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A leader confirms a command only once most servers' files have a mark of it, so that old disks cannot undo it unnoticed. It asks
@@ -92,7 +93,7 @@ func (m *Member) askForSaves(interval time.Duration) {
 		return
 	}
 	entry := ids.Position{Term: m.catalog.Applied.Term, Revision: c.awaited}
-	for _, s := range m.catalog.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }) {
+	for _, s := range m.catalog.ServersWhere(func(s *view.Server) bool { return s.State == view.Live }) {
 		if m.duties.savedMarks.byServer[s.Address] < c.awaited {
 			m.replica.Send(s.Address, &msg.Message{SaveMark: &entry})
 		}

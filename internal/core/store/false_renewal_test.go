@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A member that is catching up does not know whose incarnation it is, when a thief says that it has stopped.
@@ -16,7 +16,7 @@ func TestWhatAThiefSaidOfAnIncarnationIsForgottenOnceItsServerIsKnown(t *testing
 	if !g.contacts.byIncarnation[incarnation].Stopped {
 		t.Fatal("the member did not take the renewal in")
 	}
-	g.expectRenewals(&catalog.Server{Address: "victim:1", Incarnation: incarnation, State: catalog.Live})
+	g.expectRenewals(&view.Server{Address: "victim:1", Incarnation: incarnation, State: view.Live})
 	if c := g.contacts.byIncarnation[incarnation]; c.Address != "victim:1" || c.Stopped {
 		t.Errorf("the member believes that the incarnation is at %s, and that it has stopped: %t", c.Address, c.Stopped)
 	}

@@ -5,10 +5,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/detector"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // Members that have all gone back to snapshots agree with each other, so a read finds them current until a server's mark halts
@@ -26,13 +26,13 @@ type markQuery struct {
 	token         uint64 // Zero if none is open. It is random, since a snapshot may hold the answer to an earlier one.
 	began         clock.Instant
 	asked         int // The place among the contacts of the server that was asked last.
-	waiting, next []func(catalog.Mark)
+	waiting, next []func(trail.Mark)
 }
 
 func (q *markQuery) full() bool { return len(q.next) >= maxMarkWaiters }
 
 // withFreshMark calls then with a mark that some server held after this call, or with the zero mark if no server answers.
-func (m *Member) withFreshMark(then func(catalog.Mark)) {
+func (m *Member) withFreshMark(then func(trail.Mark)) {
 	m.markQuery.next = append(m.markQuery.next, then)
 	m.openMarkQuery()
 }
@@ -68,7 +68,7 @@ func (m *Member) tickMarkQuery() {
 	case q.began.Within(markQueryLimit, m.now):
 		m.askForMark()
 	default:
-		m.closeMarkQuery(catalog.Mark{})
+		m.closeMarkQuery(trail.Mark{})
 	}
 }
 
@@ -82,7 +82,7 @@ func (m *Member) handleMarkAnswer(from ids.Address, answer *msg.MarkAnswer) {
 	}
 }
 
-func (m *Member) closeMarkQuery(mark catalog.Mark) {
+func (m *Member) closeMarkQuery(mark trail.Mark) {
 	waiting := m.markQuery.waiting
 	m.markQuery.token, m.markQuery.waiting = 0, nil
 	for _, then := range waiting {

@@ -5,10 +5,11 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // recordServerChanges times the failovers that a delta begins. The leader also logs each server's new state.
-func (m *Member) recordServerChanges(d *catalog.Delta) {
+func (m *Member) recordServerChanges(d *view.Delta) {
 	if len(d.Servers) == 0 || !m.Serving() {
 		return
 	}
@@ -19,14 +20,14 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 	for _, s := range d.Servers {
 		switch c := m.contacts.byIncarnation[s.Incarnation]; {
 		case c == nil:
-		case s.State == catalog.Live:
+		case s.State == view.Live:
 			log.Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
-		case s.State == catalog.Dismissing && c.lastReady == 0:
+		case s.State == view.Dismissing && c.lastReady == 0:
 			c.failure, c.lastReady = m.servers().Explain(c.Server, &s, m.peers.Distance())
 			log.Warn("failover begins: ending the server's lease", "server", s.Address, "why", c.failure, "for", m.now.Sub(c.lastReady), "groups", m.catalog.Leads(s.Address))
-		case s.State == catalog.Dismissed && c.lastReady != 0:
+		case s.State == view.Dismissed && c.lastReady != 0:
 			log.Warn("failover done: standbys have taken over", "server", s.Address, "took", m.now.Sub(c.lastReady))
-		case s.State == catalog.Dismissed:
+		case s.State == view.Dismissed:
 			log.Info("server is gone: it left, or the store restarted", "server", s.Address)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/feed"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // raiseLife is how long after a raise was asked for its ceilings can still be of use: catalog.Lead, and the lag that is promised.
@@ -18,7 +19,7 @@ const raiseLife = 4 * time.Second
 const localSpacing = lease.AdaptiveCap
 
 // publish adds a change to the feed, and sends it to the servers whose upstream this member is.
-func (m *Member) publish(d *catalog.Delta) {
+func (m *Member) publish(d *view.Delta) {
 	m.tickAt = min(m.tickAt, m.now.Add(tickInterval)) // The member is no longer idle.
 	m.feed.Publish(m.now, m.catalog, d)
 	m.servers().NoteChange(d, m.feed.Transit(m.catalog, d.Previous))
@@ -37,7 +38,7 @@ func (m *Member) publish(d *catalog.Delta) {
 }
 
 // tellPrimaries sends a Local delta to the servers that wait for it. The others get it after their next renewals.
-func (m *Member) tellPrimaries(d *catalog.Delta) {
+func (m *Member) tellPrimaries(d *view.Delta) {
 	for i := range d.Groups {
 		s := m.catalog.Servers[d.Groups[i].Primary]
 		if s == nil {
@@ -49,7 +50,7 @@ func (m *Member) tellPrimaries(d *catalog.Delta) {
 	}
 }
 
-func (m *Member) tellFollowers(d *catalog.Delta) {
+func (m *Member) tellFollowers(d *view.Delta) {
 	concerned := feed.ConcernedBy(d)
 	for _, server := range m.detector.All() {
 		c := m.contacts.byIncarnation[server.Incarnation]
@@ -61,7 +62,7 @@ func (m *Member) tellFollowers(d *catalog.Delta) {
 			m.sendNew(c)
 		}
 		// A dismissed server that is running takes a new incarnation, and would get every delta twice.
-		if s := m.catalog.Incarnation(c.Address, c.Incarnation); c.Registered != 0 && (s == nil || s.State == catalog.Dismissed) {
+		if s := m.catalog.Incarnation(c.Address, c.Incarnation); c.Registered != 0 && (s == nil || s.State == view.Dismissed) {
 			c.follower.Follows = false
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Only a server's file can stop old disks from undoing an advance after a blackout. So an announced offset is put in use only once
@@ -63,7 +64,7 @@ func (m *Member) useAnnouncedOffsets() {
 func (m *Member) savesLacking(revision ids.Revision) int {
 	live, saved := 0, 0
 	for address, s := range m.catalog.Servers {
-		if s.State != catalog.Live {
+		if s.State != view.Live {
 			continue
 		}
 		live++

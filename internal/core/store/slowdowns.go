@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/slowdown"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -42,7 +43,7 @@ func (m *Member) reviewSlowdowns() {
 	m.slowdowns.unsaved.Drop(func(r *slowdown.Record) bool {
 		return m.catalog.Slowdowns.Contains(r) || now.Apart(r.Until) > unsavedLife
 	})
-	for _, s := range m.catalog.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live && m.detector.Health(s).Sick }) {
+	for _, s := range m.catalog.ServersWhere(func(s *view.Server) bool { return s.State == view.Live && m.detector.Health(s).Sick }) {
 		r := slowdown.Record{Cause: slowdown.SickServer, Evidence: m.detector.Health(s).String()}
 		r.Extend(now, 0)
 		r.AddServer(s.Address)

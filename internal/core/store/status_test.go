@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/stats"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // fullSized returns a member that knows of 60 servers, 2,000 groups and 40,000 tenants.
@@ -121,7 +122,7 @@ func TestMemberLogsAnAdvanceThatItMissed(t *testing.T) {
 	m.config.Log = slog.New(slog.NewTextHandler(logged, &slog.HandlerOptions{Level: slog.LevelError}))
 	for range 2 {
 		later := assert.Must(catalog.Load(m.catalog.Snapshot()))
-		later.Offsets[1], later.Offsets[2] = catalog.Offset{InUse: stamp.Second}, catalog.Offset{InUse: 3600 * stamp.Second}
+		later.Offsets[1], later.Offsets[2] = view.Offset{InUse: stamp.Second}, view.Offset{InUse: 3600 * stamp.Second}
 		stateMachine{m}.CatalogReplaced(later)
 	}
 	target := fmt.Sprint("furthest=2 advanced_to=", uint64(m.catalog.Horizon.Time+3600*stamp.Second))

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/survey"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func runAtOnce(event func(clock.Instant)) { event(1) }
@@ -46,7 +47,7 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 			{Kind: catalog.Split, Groups: source, Tenants: some},
 			{Kind: catalog.Delete, Tenants: some},
 			{Kind: catalog.Create, Tenants: []ids.TenantID{tenants + some[0]}},
-			{Kind: catalog.Limit, Tenants: some, Rates: catalog.Rates{Requests: 5}},
+			{Kind: catalog.Limit, Tenants: some, Rates: view.Rates{Requests: 5}},
 		}
 		complete(m, ops[random.IntN(len(ops))])
 	}
@@ -71,8 +72,8 @@ func TestStatusIsOfOneMomentThoughEntriesAreAppliedBetweenItsEvents(t *testing.T
 
 func TestAnOutlineDescribesItsSubjectAsTheWholeStatusDoes(t *testing.T) {
 	m := fullSized(t)
-	complete(m, catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{7, 8, 9}, Rates: catalog.Rates{Requests: 5}})
-	m.catalog.Offsets[7] = catalog.Offset{InUse: stamp.Second}
+	complete(m, catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{7, 8, 9}, Rates: view.Rates{Requests: 5}})
+	m.catalog.Offsets[7] = view.Offset{InUse: stamp.Second}
 	whole := m.Status(runAtOnce)
 	whole.Groups = report.List(whole.Groups, report.Group.Unpacked)
 	for _, subject := range []report.Subject{{Tenant: 7}, {Tenant: 10}, {Tenant: 50_000}, {Group: 7}, {Group: 5000}} {

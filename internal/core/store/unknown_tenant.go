@@ -1,9 +1,9 @@
 package store
 
 import (
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/reads"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -16,13 +16,13 @@ func (m *Member) redirectOrDeny(request wire.Request, asker msg.Asker) {
 	case m.markQuery.full():
 		m.refuse(request, asker, wire.Overloaded)
 	default:
-		m.withFreshMark(func(mark catalog.Mark) { m.denyByMark(request, asker, mark) })
+		m.withFreshMark(func(mark trail.Mark) { m.denyByMark(request, asker, mark) })
 	}
 }
 
-func (m *Member) denyByMark(request wire.Request, asker msg.Asker, mark catalog.Mark) {
+func (m *Member) denyByMark(request wire.Request, asker msg.Asker, mark trail.Mark) {
 	answer := func(request wire.Request, asker msg.Asker) {
-		if mark != (catalog.Mark{}) && m.catalog.Admits(mark) {
+		if mark != (trail.Mark{}) && m.catalog.Admits(mark) {
 			m.redirect(request, asker)
 		} else {
 			m.refuse(request, asker, wire.NoStore)

@@ -7,9 +7,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/quorum"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/express"
 )
@@ -92,7 +92,7 @@ func (h *holder) takeReceipts(member int, payload []byte) {
 	if _, err := g.receipts.Decode(payload); err != nil {
 		return
 	}
-	rounds := make([]lease.Round, len(h.members), catalog.MaxMembers)
+	rounds := make([]lease.Round, len(h.members), view.MaxMembers)
 	for _, receipt := range g.receipts.List {
 		rounds[receipt.Member] = receipt.Round
 	}

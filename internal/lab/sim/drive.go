@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // drive is a store member's disk. It holds the very bytes that package disk would write.
@@ -203,14 +204,14 @@ func (m *Machine) SwapDisk(file []byte) {
 }
 
 // Membership returns the last membership in the drive's log, committed or not.
-func (d *drive) Membership() catalog.Membership { return d.View().Membership }
+func (d *drive) Membership() view.Membership { return d.View().Membership }
 
-func (d *drive) View() *catalog.View {
+func (d *drive) View() *view.View {
 	if d.loggedAt != d.Last {
 		d.logged, d.loggedAt = d.Catalog(), d.Last
 	}
 	if d.logged == nil {
-		return new(catalog.View)
+		return new(view.View)
 	}
 	return &d.logged.View
 }

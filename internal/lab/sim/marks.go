@@ -6,9 +6,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // memoryFile is where a server remembers its cluster across a restart.
@@ -21,7 +21,7 @@ type memoryFile struct {
 
 func (m *Machine) saveMemory(s *server.Server) {
 	now, due := m.World.now, m.World.now-m.file.written >= server.SaveInterval || s.SaveIsAwaited()
-	if !due || m.file.hung || s.Memory().Mark == (catalog.Mark{}) {
+	if !due || m.file.hung || s.Memory().Mark == (trail.Mark{}) {
 		return
 	}
 	if m.World.Setup.Files {
@@ -32,7 +32,7 @@ func (m *Machine) saveMemory(s *server.Server) {
 }
 
 // SavedMark returns the mark in a server's file.
-func (m *Machine) SavedMark() catalog.Mark { return m.file.saved.Mark }
+func (m *Machine) SavedMark() trail.Mark { return m.file.saved.Mark }
 
 // HangFile makes a server's saves hang for good.
 func (m *Machine) HangFile() { m.file.hung = true }

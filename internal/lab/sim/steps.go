@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -120,7 +121,7 @@ func (r *SeededRun) judgeSteps(c *catalog.Catalog) {
 				m.Member().granted[server.Incarnation] = renewalCount{remembers: true}
 			}
 		}
-		if record := s.servers[server.Incarnation]; server.State != catalog.Live && record.dismissing == 0 {
+		if record := s.servers[server.Incarnation]; server.State != view.Live && record.dismissing == 0 {
 			record.dismissing = r.now
 		}
 	}
@@ -157,14 +158,14 @@ func (r *SeededRun) noteDeleted(c *catalog.Catalog) {
 }
 
 // startOf returns the value above which a group's primary starts, or its next one will.
-func startOf(g *catalog.Group) time.Duration {
+func startOf(g *view.Group) time.Duration {
 	if g.Primary == "" {
 		return sinceOrigin(g.Ceiling)
 	}
 	return sinceOrigin(g.Floor)
 }
 
-func (r *SeededRun) judgeStep(c *catalog.Catalog, g *catalog.Group) {
+func (r *SeededRun) judgeStep(c *catalog.Catalog, g *view.Group) {
 	if before := r.steps.groups[g.ID]; before != nil && startOf(g) <= before.reached {
 		return
 	}
@@ -223,7 +224,7 @@ func (r *SeededRun) mayReach(c *catalog.Catalog, id ids.GroupID) time.Duration {
 		return taken + MaxStep
 	}
 	server := c.Servers[g.primary.machine.Address]
-	gone := server == nil || server.Incarnation != g.primary.incarnation || server.State == catalog.Dismissed
+	gone := server == nil || server.Incarnation != g.primary.incarnation || server.State == view.Dismissed
 	switch {
 	case g.primary.machine.TimeBias > 0: // It takes values just below its ceilings.
 		return max(taken+maxJump, r.now+r.Judge.WallsAhead+MaxLead)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -100,14 +101,14 @@ func (l *lineage) shared(a, b ids.Position) ids.Position {
 func (l *lineage) Holds(log, entry ids.Position) bool { return l.shared(log, entry) == entry }
 
 // lacksSettledChange reports whether a view lacks a settled change, of those that were made before a position.
-func (l *lineage) lacksSettledChange(v *catalog.View, before ids.Position) bool {
+func (l *lineage) lacksSettledChange(v *view.View, before ids.Position) bool {
 	return slices.ContainsFunc(l.settled, func(change ids.Position) bool {
 		return change.Before(before) && !l.Holds(v.Membership.Since, change)
 	})
 }
 
 // isElsewhere reports whether a view, as of a position, is that of another store, and not merely behind the real one.
-func (l *lineage) isElsewhere(v *catalog.View, at ids.Position) bool {
+func (l *lineage) isElsewhere(v *view.View, at ids.Position) bool {
 	if v.Cluster == 0 && l.newCluster && ids.EraOf(at.Term) != 0 {
 		return !l.Holds(l.settled[0], at) // A cluster has no name until its first entries are applied.
 	}
@@ -115,7 +116,7 @@ func (l *lineage) isElsewhere(v *catalog.View, at ids.Position) bool {
 }
 
 // noteMembership records the changes that the real store's next membership shows to be settled.
-func (l *lineage) noteMembership(old, next catalog.Membership) {
+func (l *lineage) noteMembership(old, next view.Membership) {
 	settle := func(change ids.Position) {
 		if !slices.Contains(l.settled, change) {
 			l.settled = append(l.settled, change)
@@ -130,7 +131,7 @@ func (l *lineage) noteMembership(old, next catalog.Membership) {
 }
 
 // judgeMemory records what a process remembers after an event, and checks that it has not gone over to another store.
-func (m *Machine) judgeMemory(v *catalog.View, committed ids.Position) {
+func (m *Machine) judgeMemory(v *view.View, committed ids.Position) {
 	w, l, mem := m.World, &m.World.Judge.Lineage, &m.Memory
 	before := mem.at(w.now)
 	now := recall{from: w.now, committed: committed, settled: before.settled}

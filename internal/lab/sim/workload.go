@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -161,7 +162,7 @@ func (r *SeededRun) moveAhead() {
 	if len(groups) == 0 {
 		return
 	}
-	furthest := slices.MaxFunc(groups, func(a, b *catalog.Group) int { return cmp.Compare(a.Ceiling, b.Ceiling) })
+	furthest := slices.MaxFunc(groups, func(a, b *view.Group) int { return cmp.Compare(a.Ceiling, b.Ceiling) })
 	op := catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{tenant}, Target: furthest.ID}
 	r.Submit(op, func(catalog.Outcome) { r.probe(tenant) })
 }

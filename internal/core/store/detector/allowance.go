@@ -5,9 +5,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/store/grant"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // An overloaded server renews late, and for the length of a short lease it looks like a dead one. To dismiss it passes its load
@@ -100,7 +100,7 @@ func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) []ids.Incarn
 
 // leaseBorne returns the length of lease by which a server's silence is judged. A far server gets at least its
 // distance, up to patientSilence, however short its lease: a needless failover would cost its tenants several such round trips.
-func (j Judge) leaseBorne(c *Server, s *catalog.Server, patient bool) time.Duration {
+func (j Judge) leaseBorne(c *Server, s *view.Server, patient bool) time.Duration {
 	if patient {
 		return max(j.LeaseOf(c, s), patientSilence)
 	}

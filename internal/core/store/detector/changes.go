@@ -6,7 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A server cannot renew while it applies a large change to the catalog. A change's transit time allows for the slowest machines and
@@ -21,7 +21,7 @@ type change struct {
 }
 
 // NoteChange takes in a change that has just been published, and its transit time.
-func (j Judge) NoteChange(d *catalog.Delta, transit time.Duration) {
+func (j Judge) NoteChange(d *view.Delta, transit time.Duration) {
 	j.forgetDeliveredChanges()
 	j.changes = append(j.changes, change{position: d.Position, first: d.Table != nil, published: j.now, deliveredBy: j.now.Add(transit)})
 }
@@ -43,7 +43,7 @@ func (j Judge) timeChanges() {
 func (j Judge) mostHave(position ids.Position) bool {
 	live, have := 0, 0
 	for _, c := range j.all {
-		if s := j.Record(c); s != nil && s.State == catalog.Live {
+		if s := j.Record(c); s != nil && s.State == view.Live {
 			live++
 			if !c.View.Before(position) {
 				have++

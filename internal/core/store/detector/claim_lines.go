@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A partition can leave several servers that each have clients waiting for one group, and cannot forward to one another. The
@@ -49,7 +50,7 @@ type claimant struct {
 // ClaimsInTurn puts a server in line for the groups that it claims, and returns the claims that need not wait. Distance is as in Suspects.
 func (j Judge) ClaimsInTurn(lines *ClaimLines, p *catalog.Proposal, distance time.Duration) (inTurn []catalog.Claim) {
 	s := j.catalog.Incarnation(p.Server, p.Incarnation)
-	if s == nil || s.State != catalog.Live {
+	if s == nil || s.State != view.Live {
 		return nil
 	}
 	if lines.byGroup == nil {
@@ -79,7 +80,7 @@ func (j Judge) ClaimsInTurn(lines *ClaimLines, p *catalog.Proposal, distance tim
 }
 
 // follow takes a group's new primary out of the line.
-func (l *claimLine) follow(now clock.Instant, g *catalog.Group) {
+func (l *claimLine) follow(now clock.Instant, g *view.Group) {
 	if l.epoch == g.Epoch {
 		return
 	}
@@ -122,7 +123,7 @@ func (c claimant) stillClaims(now clock.Instant, storeDistance time.Duration) bo
 
 // winnerHasYetToServe reports whether a claimant has just got a group, and has not completed a round of renewals since. Until
 // then it can answer nobody, so the next claim would waste its turn.
-func (j Judge) winnerHasYetToServe(line *claimLine, g *catalog.Group) bool {
+func (j Judge) winnerHasYetToServe(line *claimLine, g *view.Group) bool {
 	if !line.won.Within(turnLimit+j.distanceOf(g.Primary), j.now) || !j.Hears(g.Primary) {
 		return false
 	}

@@ -5,19 +5,20 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // HoldsBackClaims records that standbys claim a primary's groups, and reports whether to drop the claims for now. The primary may be
 // falling silent at this member too: it is then dead or paused, so its groups move when its lease ends. Or it may only be
 // overloaded. A standby repeats its claim if the silence lasts.
-func (j Judge) HoldsBackClaims(primary *catalog.Server) bool {
+func (j Judge) HoldsBackClaims(primary *view.Server) bool {
 	early := j.noteClaim(primary)
 	return early || j.fallingSilent(primary) || j.newlyOverloaded(primary)
 }
 
 // noteClaim records a claim against a primary, and returns whether it is too early to believe. A busy server that loses
 // some of its grants loses forwarded requests too, and now and then a few in a row. A real silence outlasts confirmClaim.
-func (j Judge) noteClaim(s *catalog.Server) (early bool) {
+func (j Judge) noteClaim(s *view.Server) (early bool) {
 	c := j.byIncarnation[s.Incarnation]
 	if c == nil {
 		return false
@@ -30,7 +31,7 @@ func (j Judge) noteClaim(s *catalog.Server) (early bool) {
 }
 
 // fallingSilent reports whether a server has stopped renewing, but so recently that claims against it are premature.
-func (j Judge) fallingSilent(s *catalog.Server) bool {
+func (j Judge) fallingSilent(s *view.Server) bool {
 	c := j.byIncarnation[s.Incarnation]
 	if c == nil || c.Round == 0 {
 		return false
@@ -47,7 +48,7 @@ func (j Judge) fallingSilent(s *catalog.Server) bool {
 
 // newlyOverloaded reports whether load may be why a server has lately begun to lose its grants. Its standbys then find it
 // silent too. But a claim would count as its failure, and the other servers would have to do without it.
-func (j Judge) newlyOverloaded(s *catalog.Server) bool {
+func (j Judge) newlyOverloaded(s *view.Server) bool {
 	c := j.byIncarnation[s.Incarnation]
 	if c == nil || !c.worseSince.Within(reliefTime, j.now) || c.bad <= sharedMargin || c.behind() > claimedBehindLimit {
 		return false

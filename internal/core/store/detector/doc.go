@@ -68,5 +68,5 @@
 // and claim_lines.go here.
 //
 // A wrong suspicion costs a failover and never a wrong timestamp, because no majority confirms a dismissed server's answers.
-// The catalog separately counts the dismissals at each address: see catalog.Server.Steady.
+// The catalog separately counts the dismissals at each address: see view.Server.Steady.
 package detector

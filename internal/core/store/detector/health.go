@@ -7,13 +7,13 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/store/health"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Health returns what is known of the machine that a server runs on.
-func (d *Detector) Health(s *catalog.Server) *health.Server {
+func (d *Detector) Health(s *view.Server) *health.Server {
 	if known := d.health[s.Address]; known != nil {
 		return known
 	}
@@ -34,7 +34,7 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 	}
 	for _, c := range j.all {
 		s := j.Record(c)
-		if s == nil || s.State != catalog.Live || !c.renewed || !c.Heard.Within(lease.AdaptiveCap, j.now) {
+		if s == nil || s.State != view.Live || !c.renewed || !c.Heard.Within(lease.AdaptiveCap, j.now) {
 			continue
 		}
 		machine := j.Health(s)
@@ -58,7 +58,7 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 }
 
 // describe brings the facts about a machine up to date, from its present incarnation.
-func (j Judge) describe(c *Server, s *catalog.Server, machine *health.Server) {
+func (j Judge) describe(c *Server, s *view.Server, machine *health.Server) {
 	machine.Symptoms, machine.Zone = c.symptoms, s.Zone
 	machine.Busy = j.catalog.Leads(s.Address) > 0 && max(c.recentRate(j.now), c.symptoms.Rate) > harmlessRate
 	machine.Queue = max(machine.Queue, c.path.lateness(c.Heard, lease.Interval(j.LeaseOf(c, s)))-c.roundTrip)

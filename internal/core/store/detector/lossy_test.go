@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestRepeatedRequestsOfAQuietServerDoNotExcuseItsBadLink(t *testing.T) {
@@ -15,7 +16,7 @@ func TestRepeatedRequestsOfAQuietServerDoNotExcuseItsBadLink(t *testing.T) {
 	c.NoteRate(j.now, 2*placement.QuietRate)
 	fleet := j.surveyFleet()
 	fleet.best, fleet.secondWorst = 0, c.bad
-	if !j.failing(c, &catalog.Server{}, fleet) {
+	if !j.failing(c, &view.Server{}, fleet) {
 		t.Error("a lossy server was kept, as if its load could be the cause")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // overloadedServer has lost half its grants for some time. It served a high rate until its latest report.
@@ -22,11 +23,11 @@ func TestServerWhoseRateHasCollapsedUnderLoadIsSparedForATime(t *testing.T) {
 	j := New(0).At(clock.Instant(time.Hour), catalog.New())
 	c, fleet := overloadedServer(j, 2*sharedPatience), j.surveyFleet()
 	fleet.best, fleet.secondWorst = 0, c.bad
-	if j.failing(c, &catalog.Server{}, fleet) {
+	if j.failing(c, &view.Server{}, fleet) {
 		t.Error("an overloaded server was suspected, as if its load were light")
 	}
 	j.now = j.now.Add(reliefTime)
-	if !j.failing(c, &catalog.Server{}, fleet) {
+	if !j.failing(c, &view.Server{}, fleet) {
 		t.Error("a lossy server was kept for a load that it no longer has")
 	}
 }
@@ -38,14 +39,14 @@ func TestBusyServerIsLeftToTheBalancerForATimeWhileAllServersLoseGrants(t *testi
 		c := overloadedServer(j, lasted)
 		c.bad = 0.9
 		fleet := fleetHealth{best: 1.5 * degradedMargin, secondWorst: c.bad, bearableRate: 3 * harmlessRate}
-		if got := j.failing(c, &catalog.Server{}, fleet); got != want {
+		if got := j.failing(c, &view.Server{}, fleet); got != want {
 			t.Errorf("after %v of overload, the server is suspected: %v", lasted, got)
 		}
 	}
 }
 
 func TestClaimsAgainstAnOverloadedPrimaryWaitOnlyForATime(t *testing.T) {
-	j, s := New(0).At(clock.Instant(time.Hour), catalog.New()), &catalog.Server{}
+	j, s := New(0).At(clock.Instant(time.Hour), catalog.New()), &view.Server{}
 	for lasted, want := range map[time.Duration]bool{time.Second: true, reliefTime + time.Second: false} {
 		j.byIncarnation = map[ids.Incarnation]*Server{s.Incarnation: overloadedServer(j, lasted)}
 		if got := j.newlyOverloaded(s); got != want {
@@ -59,14 +60,14 @@ func TestPatientMemberLeavesABusyServerAloneForATime(t *testing.T) {
 	j := New(0).At(clock.Instant(time.Hour), catalog.New())
 	for lasted, want := range map[time.Duration]bool{2 * sharedPatience: false, sharedMemory: true} {
 		fleet := fleetHealth{bearableRate: 3 * harmlessRate, patient: true}
-		if got := j.failing(overloadedServer(j, lasted), &catalog.Server{}, fleet); got != want {
+		if got := j.failing(overloadedServer(j, lasted), &view.Server{}, fleet); got != want {
 			t.Errorf("after %v of overload, the server is suspected: %v", lasted, got)
 		}
 	}
 }
 
 func TestClaimsAgainstABusyAndLossyPrimaryMustGoOnForASecond(t *testing.T) {
-	j, s := New(0).At(clock.Instant(time.Hour), catalog.New()), &catalog.Server{}
+	j, s := New(0).At(clock.Instant(time.Hour), catalog.New()), &view.Server{}
 	c := overloadedServer(j, time.Minute)
 	j.byIncarnation = map[ids.Incarnation]*Server{s.Incarnation: c}
 	if !j.noteClaim(s) {

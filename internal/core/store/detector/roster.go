@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // renewingWindow is how long after its last renewal a server still counts as renewing, however short its lease.
@@ -15,7 +16,7 @@ const renewingWindow = 2 * time.Second
 // ServersHeard counts the live servers whose renewals reach this member.
 func (j Judge) ServersHeard() (n int) {
 	for _, c := range j.all {
-		if s := j.Record(c); s != nil && s.State == catalog.Live && c.Round != 0 && j.renewsOnTime(c, s) {
+		if s := j.Record(c); s != nil && s.State == view.Live && c.Round != 0 && j.renewsOnTime(c, s) {
 			n++
 		}
 	}
@@ -29,7 +30,7 @@ func (j Judge) ServersToCover() int {
 	for _, c := range j.all {
 		s := j.Record(c)
 		renewing := c.Round != 0 && (c.Heard.Within(renewingWindow, j.now) || j.renewsOnTime(c, s))
-		known := renewing && s != nil && s.State == catalog.Live
+		known := renewing && s != nil && s.State == view.Live
 		if known || j.renewsUnknownTo(j.catalog, c) {
 			heard[c.Address], grants = true, grants || known
 		}
@@ -57,7 +58,7 @@ func (j Judge) FailoverPending() bool {
 	return slices.ContainsFunc(j.all, func(c *Server) bool {
 		silent := !c.Heard.Within(lease.Timeout(lease.TroubleCap), j.now) && c.Heard.Within(lease.TroublePeriod, j.now)
 		s := j.Record(c)
-		return silent && s != nil && s.State != catalog.Dismissed && j.catalog.Leads(s.Address) > 0
+		return silent && s != nil && s.State != view.Dismissed && j.catalog.Leads(s.Address) > 0
 	})
 }
 
@@ -67,7 +68,7 @@ func (j Judge) SeveralAreReturning() bool {
 	returning := map[ids.Address]bool{}
 	for _, c := range j.all {
 		s := j.catalog.Servers[c.Address]
-		absent := s != nil && s.State == catalog.Dismissed && j.catalog.Leads(c.Address) > 0
+		absent := s != nil && s.State == view.Dismissed && j.catalog.Leads(c.Address) > 0
 		if absent && !c.isolated && j.renewsOnTime(c, nil) {
 			returning[c.Address] = true
 		}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // silenceBorne is the silence after which a server is suspected: the length of its lease. But where members are far apart, a
@@ -17,7 +17,7 @@ func silenceBorne(length, distance time.Duration) time.Duration {
 }
 
 // silentAt returns when a live server counts as silent, unless it renews first.
-func (j Judge) silentAt(c *Server, s *catalog.Server, fleet fleetHealth) clock.Instant {
+func (j Judge) silentAt(c *Server, s *view.Server, fleet fleetHealth) clock.Instant {
 	silence := j.silenceOf(c, fleet)
 	if j.hasHungUp(c, s) {
 		length := j.LeaseOf(c, s)
@@ -58,7 +58,7 @@ func (d *Detector) NoteHangUp(now clock.Instant, address ids.Address) {
 
 // hasHungUp reports whether a server's connection was closed as its renewals ended. Neither a stall nor an overload does that, but
 // the death of its process does. So one missing renewal is then enough, unless an operator has fixed the silence to be borne.
-func (j Judge) hasHungUp(c *Server, s *catalog.Server) bool {
+func (j Judge) hasHungUp(c *Server, s *view.Server) bool {
 	return s.Adaptive && c.hungUp != 0 && c.Heard.Sub(c.hungUp) < lease.RetryInterval(lease.Min)
 }
 

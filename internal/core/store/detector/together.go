@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Many servers fall silent at once when their zone, rack or host is lost, and also in an overload. The two leave different evidence.
@@ -32,7 +32,7 @@ func (j Judge) overduePrimaries(doubted []*Server) (n int) {
 	shared := slices.ContainsFunc(doubted, troubled)
 	for _, c := range j.all {
 		s := j.Record(c)
-		overdue := s != nil && s.State == catalog.Live && (!j.renewsOnTime(c, s) || shared && troubled(c))
+		overdue := s != nil && s.State == view.Live && (!j.renewsOnTime(c, s) || shared && troubled(c))
 		if overdue && j.catalog.Leads(s.Address) > 0 && !slices.Contains(doubted, c) {
 			n++
 		}
@@ -47,7 +47,7 @@ func (j Judge) stoppedTogether(doubted []*Server, justDismissed int) []*Server {
 	stopped := slices.DeleteFunc(slices.Clone(doubted), func(c *Server) bool { return !j.stoppedAbruptly(c) })
 	live, calm := 0, 0
 	for _, c := range j.all {
-		if s := j.Record(c); s != nil && s.State == catalog.Live {
+		if s := j.Record(c); s != nil && s.State == view.Live {
 			live++
 			if c.lastSeenHealthy() && j.renewsOnTime(c, s) {
 				calm++

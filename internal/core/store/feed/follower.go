@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Follower is how far one incarnation of a server has followed the feed.
@@ -45,7 +46,7 @@ func (to *Follower) AllowForLink(now clock.Instant, sending func() bool) {
 }
 
 // ConcernedBy returns the servers that a delta changes, and the members of the groups that it changes.
-func ConcernedBy(d *catalog.Delta) map[ids.Address]bool {
+func ConcernedBy(d *view.Delta) map[ids.Address]bool {
 	concerned := map[ids.Address]bool{}
 	for i := range d.Servers {
 		concerned[d.Servers[i].Address] = true

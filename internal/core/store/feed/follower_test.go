@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const interval = 10 * time.Millisecond
@@ -121,7 +122,7 @@ func TestRunOfCreationsReachesAServerAsOneDelta(t *testing.T) {
 		s.commit(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}})
 	}
 	submit(catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2, Tenants: 2}})
-	view, to := catalog.NewView(), &Follower{Address: "s:2", View: s.catalog.Changed}
+	view, to := view.New(), &Follower{Address: "s:2", View: s.catalog.Changed}
 	view.Follow(s.catalog.Whole())
 	for tenant := range ids.TenantID(10) {
 		submit(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{100 + tenant}})

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // This file is the core's side of the path.
 
 // Release stops the grants to a server that is Dismissing. The member may then report that it has released it.
-func (g *Path) Release(s *catalog.Server) {
+func (g *Path) Release(s *view.Server) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	g.setServer(s)
@@ -29,13 +29,13 @@ func (g *Path) SinceGrants(current Standing) (started, grantsEnded time.Duration
 
 // UpdateServers copies the member's standing, and the servers that an entry has changed. It must do both at once: the
 // entry that opens an era lets the member grant again, but also dismisses every server.
-func (g *Path) UpdateServers(current Standing, changed []catalog.Server) {
+func (g *Path) UpdateServers(current Standing, changed []view.Server) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	g.standing = current
 	for i := range changed {
 		registers := g.isNew(&changed[i])
-		//plant:early-release instead if changed[i].State != catalog.Dismissing { $ }
+		//plant:early-release instead if changed[i].State != view.Dismissing { $ }
 		g.setServer(&changed[i])
 		if registers && current.Serving { // The entry follows the one that proved this start.
 			g.holders[changed[i].Incarnation].fromNew = true
@@ -45,13 +45,13 @@ func (g *Path) UpdateServers(current Standing, changed []catalog.Server) {
 }
 
 // isNew reports whether a server is live, and the member has had no record of it. The caller holds the lock.
-func (g *Path) isNew(s *catalog.Server) bool {
+func (g *Path) isNew(s *view.Server) bool {
 	known := g.holders[s.Incarnation]
-	return s.State == catalog.Live && (known == nil || known.server == nil)
+	return s.State == view.Live && (known == nil || known.server == nil)
 }
 
 // ReplaceServers is like UpdateServers, for a new catalog, which may lack servers that the old one had.
-func (g *Path) ReplaceServers(current Standing, all []*catalog.Server) {
+func (g *Path) ReplaceServers(current Standing, all []*view.Server) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	g.replaceServers(current, all)
@@ -60,17 +60,17 @@ func (g *Path) ReplaceServers(current Standing, all []*catalog.Server) {
 // CatchUpServers is ReplaceServers for a later catalog of the history in which the member was proven, and is serving. A server that
 // the earlier one lacked has registered since the entry that proved this start, just as if the member had applied every entry.
 // spec/registrations.pml models this.
-func (g *Path) CatchUpServers(current Standing, all []*catalog.Server) {
+func (g *Path) CatchUpServers(current Standing, all []*view.Server) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
-	registered := slices.DeleteFunc(slices.Clone(all), func(s *catalog.Server) bool { return !g.isNew(s) })
+	registered := slices.DeleteFunc(slices.Clone(all), func(s *view.Server) bool { return !g.isNew(s) })
 	g.replaceServers(current, all)
 	for _, s := range registered {
 		g.holders[s.Incarnation].fromNew = true
 	}
 }
 
-func (g *Path) replaceServers(current Standing, all []*catalog.Server) {
+func (g *Path) replaceServers(current Standing, all []*view.Server) {
 	g.standing = current
 	for _, h := range g.holders {
 		//plant:kept-servers drop
@@ -83,16 +83,16 @@ func (g *Path) replaceServers(current Standing, all []*catalog.Server) {
 }
 
 // setServer copies a server's record. The caller holds the lock.
-func (g *Path) setServer(s *catalog.Server) {
+func (g *Path) setServer(s *view.Server) {
 	h := g.holders[s.Incarnation]
-	if h == nil && s.State == catalog.Dismissed {
+	if h == nil && s.State == view.Dismissed {
 		return
 	}
 	if h == nil || h.address != s.Address {
 		h = g.addHolder(s.Address, s.Incarnation)
 	}
 	if h.server == nil {
-		h.server = new(catalog.Server)
+		h.server = new(view.Server)
 	}
 	*h.server = *s
 	delete(g.presumed, s.Incarnation)

@@ -6,23 +6,23 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // offered is member "b", which has accepted link 10 in a server's first round, and a bundle that offers link 20 in its third.
 type offered struct {
 	*Path
-	server catalog.Server
+	server view.Server
 	from   ids.Address
 	bundle msg.Offers
 }
 
 func newOffered() *offered {
 	members := []ids.Address{"a", "b", "c", "d"}
-	o := &offered{Path: NewPath(new(sync.Mutex), 1), from: "a", server: catalog.Server{Address: "s", Incarnation: 7, State: catalog.Live, Lease: lease.Max}}
-	o.UpdateServers(Standing{Cluster: 1, Serving: true, Self: "b", Members: members, KeysAt: 5}, []catalog.Server{o.server})
+	o := &offered{Path: NewPath(new(sync.Mutex), 1), from: "a", server: view.Server{Address: "s", Incarnation: 7, State: view.Live, Lease: lease.Max}}
+	o.UpdateServers(Standing{Cluster: 1, Serving: true, Self: "b", Members: members, KeysAt: 5}, []view.Server{o.server})
 	o.renew(1, lease.Links{10})
 	o.bundle = msg.Offers{Roster: msg.RosterOf(ids.Position{}, members), KeysAt: 5, List: []msg.Offer{{Incarnation: 7, Round: 3, Members: 0b1111, Link: 20}}}
 	o.bundle.List[0].Earlier[0] = 10
@@ -46,7 +46,7 @@ func TestMemberGivesAReceiptOnlyWhereItWouldGrant(t *testing.T) {
 	}
 	for name, spoil := range map[string]func(*offered){
 		"the server is released": func(o *offered) {
-			o.server.State = catalog.Dismissing
+			o.server.State = view.Dismissing
 			o.Release(&o.server)
 		},
 		"the member does not serve":        func(o *offered) { o.standing.Serving = false },

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A member that cannot save applies nothing, so its catalog lacks the servers that register later. It grants to them all the same,
@@ -39,7 +39,7 @@ func (g *Path) presumeIfLater(h *holder, renew *msg.Renew) {
 	if !g.isLater(renew.View) || later.UpTo.Before(renew.View) {
 		return
 	}
-	h.server = &catalog.Server{Address: h.address, Incarnation: renew.Incarnation, State: catalog.Live, Lease: later.Lease}
+	h.server = &view.Server{Address: h.address, Incarnation: renew.Incarnation, State: view.Live, Lease: later.Lease}
 	h.fromNew = true // The registration follows the entry that proved this start.
 	g.presumed[renew.Incarnation] = renew.View
 }

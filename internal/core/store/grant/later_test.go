@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func entry(revision ids.Revision) ids.Position { return ids.Position{Term: 1, Revision: revision} }
@@ -54,8 +54,8 @@ func TestALaterServersCloneIsRefused(t *testing.T) {
 	for name, meanwhile := range map[string]func(*renewer){
 		"a long silence":      func(r *renewer) { r.Forget(r.server.Incarnation) },
 		"an earlier snapshot": func(r *renewer) { r.ReplaceServers(r.stuckAt(15), nil) },
-		"a later snapshot":    func(r *renewer) { r.ReplaceServers(r.stuckAt(25), []*catalog.Server{&r.server}) },
-		"its registration":    func(r *renewer) { r.UpdateServers(r.stuckAt(20), []catalog.Server{r.server}) },
+		"a later snapshot":    func(r *renewer) { r.ReplaceServers(r.stuckAt(25), []*view.Server{&r.server}) },
+		"its registration":    func(r *renewer) { r.UpdateServers(r.stuckAt(20), []view.Server{r.server}) },
 	} {
 		r := newLaterRenewer()
 		r.renew(linked(1))

@@ -6,9 +6,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -24,7 +24,7 @@ var incarnation = secret.Incarnation()
 type renewer struct {
 	*Path
 	now    clock.Instant
-	server catalog.Server
+	server view.Server
 	round  lease.Round
 }
 
@@ -35,8 +35,8 @@ func (noLock) Unlock() {}
 
 func newRenewer() *renewer {
 	r := &renewer{Path: NewPath(noLock{}, 1), now: clock.Instant(time.Hour)}
-	r.server = catalog.Server{Address: address, Incarnation: incarnation, Lease: length, State: catalog.Live}
-	r.UpdateServers(r.serving(), []catalog.Server{r.server})
+	r.server = view.Server{Address: address, Incarnation: incarnation, Lease: length, State: view.Live}
+	r.UpdateServers(r.serving(), []view.Server{r.server})
 	return r
 }
 
@@ -58,7 +58,7 @@ func TestReleaseEndsAllGrants(t *testing.T) {
 	if !granted(r.renew(msg.Renew{})) {
 		t.Fatal("a live server got no grant")
 	}
-	r.server.State = catalog.Dismissing
+	r.server.State = view.Dismissing
 	r.Release(&r.server)
 	if answer := r.renew(msg.Renew{}); granted(answer) || !answer.Grant.Dismissing {
 		t.Errorf("a released server got %+v", answer)
@@ -89,7 +89,7 @@ func TestGrantIsWithheld(t *testing.T) {
 		},
 		"from a server that asks for more than its cap": func(r *renewer) Response {
 			r.server.Lease = length - 1
-			r.UpdateServers(r.serving(), []catalog.Server{r.server})
+			r.UpdateServers(r.serving(), []view.Server{r.server})
 			return r.renew(msg.Renew{})
 		},
 		"from a late copy of a renewal": func(r *renewer) Response {

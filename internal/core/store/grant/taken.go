@@ -4,6 +4,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A value leaves a server only once a majority has granted a renewal that covers it: see msg.Renew.Taken. So the members that
@@ -32,7 +33,7 @@ func (t *takenRecord) distrust() { *t = takenRecord{all: t.all} }
 
 // knowsTaken reports whether an incarnation's record can count toward its closing ceilings. The caller holds the lock.
 func (g *Path) knowsTaken(h *holder) bool {
-	stopped := h.server != nil && h.server.State != catalog.Live
+	stopped := h.server != nil && h.server.State != view.Live
 	// A member that has restarted has forgotten its grants. A later renewal makes up for them only if it comes from the clone
 	// that the others have gone on with, since any other has forgotten values too.
 	//plant:taken-from-any drop term1.term1

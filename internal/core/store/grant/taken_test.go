@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // teller is a renewer whose member has a start and a membership, and whose server says what it has taken.
@@ -35,7 +36,7 @@ func (r *teller) tell(value stamp.Timestamp, change func(*msg.Renew)) {
 func (r *teller) restart() {
 	r.Path = NewPath(noLock{}, r.now)
 	r.start++
-	r.ReplaceServers(r.current(), []*catalog.Server{&r.server})
+	r.ReplaceServers(r.current(), []*view.Server{&r.server})
 }
 
 func (r *teller) changeMembers() {
@@ -87,8 +88,8 @@ func TestMemberSaysWhatWasTakenOnlyIfItCanBeSure(t *testing.T) {
 			if said := r.Taken([]ids.Incarnation{incarnation}); len(said) > 0 {
 				t.Errorf("it says %v of a server to which it still grants", said)
 			}
-			r.server.State = catalog.Dismissing
-			r.UpdateServers(r.current(), []catalog.Server{r.server})
+			r.server.State = view.Dismissing
+			r.UpdateServers(r.current(), []view.Server{r.server})
 			if got, said := r.Taken([]ids.Incarnation{incarnation})[incarnation]; got.InFurthest != try.want || said != (try.want != unknown) {
 				t.Errorf("it says %+v (%t); want %d", got, said, try.want)
 			}
@@ -102,14 +103,14 @@ func TestOnlyARenewalWithTheSecretMakesAMemberSure(t *testing.T) {
 			r := &teller{newRenewer(), 1, ids.Position{Term: 1, Revision: 1}}
 			standing, vouched := r.current(), ids.Nonce(shown)
 			if restarted {
-				r.ReplaceServers(standing, []*catalog.Server{&r.server})
+				r.ReplaceServers(standing, []*view.Server{&r.server})
 				vouched ^= r.start
 			}
-			r.UpdateServers(standing, []catalog.Server{r.server})
+			r.UpdateServers(standing, []view.Server{r.server})
 			r.Answer(r.now, r.server.Address, standing.Cluster, &msg.Renew{
 				Incarnation: incarnation, Round: 1, Length: length, AsksLanes: true, View: r.members, Fenced: r.members, Vouched: vouched,
 			})
-			r.server.State = catalog.Dismissing
+			r.server.State = view.Dismissing
 			r.Release(&r.server)
 			if sure := len(r.Taken([]ids.Incarnation{incarnation})) > 0; sure != want {
 				t.Errorf("shown %d, restarted %t: the member is sure: %t; want %t", shown, restarted, sure, want)

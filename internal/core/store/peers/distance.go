@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // The store's timeouts suit members that are close together. With timeouts shorter than a round trip, no heartbeat would be
@@ -71,7 +71,7 @@ func (t *Table) Far() bool { return t.distance > DirectTimeout }
 
 // StreamDistance is like Distance, for messages that go by the connections alone, which may be later than datagrams.
 func (t *Table) StreamDistance() time.Duration {
-	lags := make([]time.Duration, 0, catalog.MaxMembers)
+	lags := make([]time.Duration, 0, view.MaxMembers)
 	for _, p := range t.Members {
 		if t.ProbesAreLate(p) {
 			lags = append(lags, p.probeLag)
@@ -99,7 +99,7 @@ func (t *Table) measureDistance() time.Duration {
 
 // roundTripToMajority returns the round trip to the nearest majority of members that match, if so many send heartbeats.
 func (t *Table) roundTripToMajority(match func(*Peer) bool) (length time.Duration, found bool) {
-	lengths := make([]time.Duration, 0, catalog.MaxMembers)
+	lengths := make([]time.Duration, 0, view.MaxMembers)
 	for _, p := range t.Members {
 		if (p == t.Self || p.roundTrip.sampled.Within(ReachTimeout, t.now)) && match(p) {
 			lengths = append(lengths, p.roundTrip.length)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -84,7 +84,7 @@ func (t *Table) Committing() (found []*Peer) {
 
 // VotersSyncTime returns how long a save takes the quickest majority in Raft, or zero if no such majority is reachable.
 func (t *Table) VotersSyncTime() time.Duration {
-	times := make([]time.Duration, 0, catalog.MaxMembers)
+	times := make([]time.Duration, 0, view.MaxMembers)
 	for _, p := range t.Members {
 		if t.Reachable(p) && InRaft(p) {
 			times = append(times, p.voteTime())

@@ -31,6 +31,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Spread is how far a leader has seen the last change spread. A new leader starts with the zero value.
@@ -40,7 +41,7 @@ type Spread struct {
 }
 
 // Follow takes in the members' heartbeats. It returns the membership to propose if more of them have saved the change, or nil.
-func (s *Spread) Follow(now clock.Instant, current catalog.Membership, members *peers.Table) *catalog.Membership {
+func (s *Spread) Follow(now clock.Instant, current view.Membership, members *peers.Table) *view.Membership {
 	if s.since != current.Since {
 		s.since, s.applied = current.Since, 0
 	}
@@ -71,9 +72,9 @@ type Leader struct {
 
 // Step is what a leader should do next about an operation.
 type Step struct {
-	Propose  *catalog.Membership // Nil if the operation must wait.
-	WaitsFor string              // Why it must.
-	HandOver bool                // It is the leader that is to be removed, so another member must lead first.
+	Propose  *view.Membership // Nil if the operation must wait.
+	WaitsFor string           // Why it must.
+	HandOver bool             // It is the leader that is to be removed, so another member must lead first.
 }
 
 const handingOver = "the leader is handing over to another member"
@@ -95,7 +96,7 @@ func (l *Leader) Toward(op catalog.Operation) Step {
 	return step
 }
 
-func (l *Leader) stepFrom(current catalog.Membership, op catalog.Operation) Step {
+func (l *Leader) stepFrom(current view.Membership, op catalog.Operation) Step {
 	waitsFor := ""
 	next := withoutUnsaved(current, func(address ids.Address) bool {
 		return slices.Contains(op.Members, address) && !l.Peers.HealthyVoter(address)
@@ -119,7 +120,7 @@ func (l *Leader) stepFrom(current catalog.Membership, op catalog.Operation) Step
 	return Step{Propose: &next}
 }
 
-func (l *Leader) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ catalog.Membership, waitsFor string) {
+func (l *Leader) stepToAdd(next view.Membership, newcomer ids.Address) (_ view.Membership, waitsFor string) {
 	if next.Joining != newcomer && next.Leaving != newcomer {
 		if l.Peers.ReachableAt(next.Joining) { // Two commands that took the place from each other would never finish.
 			return next, fmt.Sprintf("%s is being added. Finish that first, or call it off with `tso member remove`", next.Joining)
@@ -141,7 +142,7 @@ func (l *Leader) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ cat
 	return next, l.lacksMajority(next)
 }
 
-func (l *Leader) stepToRemove(next catalog.Membership, op catalog.Operation) (_ catalog.Membership, waitsFor string) {
+func (l *Leader) stepToRemove(next view.Membership, op catalog.Operation) (_ view.Membership, waitsFor string) {
 	if why := l.unsettled(next); why != "" {
 		return next, why
 	}
@@ -161,8 +162,8 @@ func (l *Leader) stepToRemove(next catalog.Membership, op catalog.Operation) (_ 
 }
 
 // stepToReplace takes a removal's next step while the member's replacement does not count yet.
-func (l *Leader) stepToReplace(next catalog.Membership, op catalog.Operation) (_ catalog.Membership, waitsFor string) {
-	addsFirst := l.Peers.Quorum().HasVacantSeat() || len(next.Members) < catalog.MaxMembers && l.Peers.HealthyVoter(op.Server)
+func (l *Leader) stepToReplace(next view.Membership, op catalog.Operation) (_ view.Membership, waitsFor string) {
+	addsFirst := l.Peers.Quorum().HasVacantSeat() || len(next.Members) < view.MaxMembers && l.Peers.HealthyVoter(op.Server)
 	if addsFirst || next.Joining != op.Replacement {
 		return l.stepToAdd(next, op.Replacement)
 	}
@@ -184,7 +185,7 @@ func (l *Leader) maySave(address ids.Address) bool {
 }
 
 // unsettled says why the last change does not allow another yet, or returns "".
-func (l *Leader) unsettled(current catalog.Membership) string {
+func (l *Leader) unsettled(current view.Membership) string {
 	switch {
 	//plant:change-half-saved term2 = 1
 	case len(current.Unsaved) > 0:
@@ -216,7 +217,7 @@ func (l *Leader) unfit(p *peers.Peer) string {
 }
 
 // lacksMajority says why the store would stop under a membership, or returns "".
-func (l *Leader) lacksMajority(next catalog.Membership) string {
+func (l *Leader) lacksMajority(next view.Membership) string {
 	failing := slices.DeleteFunc(slices.Clone(next.Members), l.Peers.HealthyVoter)
 	if quorum.Among(next.Members, l.Peers.HealthyVoter) {
 		return ""
@@ -227,7 +228,7 @@ func (l *Leader) lacksMajority(next catalog.Membership) string {
 // lacksDisks says why the members that stay could not save a removal by themselves, or returns "". Such an entry would wait in the
 // log, where nobody can call it off, and take effect whenever a disk was mended, though the others might be too few by then.
 // Health does not show this: where half of the disks are full, no majority is quicker, so all count as healthy.
-func (l *Leader) lacksDisks(next catalog.Membership) string {
+func (l *Leader) lacksDisks(next view.Membership) string {
 	saves := func(address ids.Address) bool {
 		if !l.Peers.HealthyVoter(address) || l.Peers.At(address).Heartbeat.SkipsSaves {
 			return false
@@ -242,7 +243,7 @@ func (l *Leader) lacksDisks(next catalog.Membership) string {
 }
 
 // withoutUnsaved returns a membership that no longer waits for the addresses that match.
-func withoutUnsaved(membership catalog.Membership, match func(ids.Address) bool) catalog.Membership {
+func withoutUnsaved(membership view.Membership, match func(ids.Address) bool) view.Membership {
 	membership.Unsaved = slices.DeleteFunc(slices.Clone(membership.Unsaved), match)
 	if !slices.Contains(membership.Unsaved, membership.Leaving) {
 		membership.Leaving = ""

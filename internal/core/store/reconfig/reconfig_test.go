@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // store is the leader "a" of four healthy members. It commits whatever it proposes at once.
@@ -24,7 +25,7 @@ type store struct {
 func newStore() *store {
 	s := &store{Leader: Leader{Now: clock.Instant(time.Hour), Catalog: catalog.New(), Peers: new(peers.Table), LongestLease: time.Second}}
 	s.Hears = func(address ids.Address) bool { return !slices.Contains(s.down, address) }
-	s.Catalog.Membership = catalog.Membership{Members: []ids.Address{"a", "b", "c", "d"}, Since: ids.Position{Term: 1, Revision: 1}}
+	s.Catalog.Membership = view.Membership{Members: []ids.Address{"a", "b", "c", "d"}, Since: ids.Position{Term: 1, Revision: 1}}
 	s.pass(0)
 	s.pass(time.Minute)
 	return s
@@ -46,7 +47,7 @@ func (s *store) pass(d time.Duration) {
 	s.commit(s.Spread.Follow(s.Now, *current, s.Peers))
 }
 
-func (s *store) commit(next *catalog.Membership) {
+func (s *store) commit(next *view.Membership) {
 	if next == nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A replacement is two changes, and between them both of its addresses count, or neither does. The members alone do not show
@@ -15,12 +16,12 @@ import (
 // first half for its own, and leave a seat vacant.
 
 // is reports whether op is the replacement r, and no later command has called that off.
-func is(r catalog.Replacement, op catalog.Operation) bool {
+func is(r view.Replacement, op catalog.Operation) bool {
 	return r.Old == op.Server && r.New == op.Replacement && !r.CalledOff
 }
 
-func recordOf(op catalog.Operation, current *catalog.Membership) catalog.Replacement {
-	r := catalog.Replacement{Old: op.Server, New: op.Replacement}
+func recordOf(op catalog.Operation, current *view.Membership) view.Replacement {
+	r := view.Replacement{Old: op.Server, New: op.Replacement}
 	for i, member := range current.Members {
 		if member != r.Old && slices.Contains(op.Members, member) {
 			r.Destroyed[i] = member
@@ -31,7 +32,7 @@ func recordOf(op catalog.Operation, current *catalog.Membership) catalog.Replace
 
 // callsOff reports whether a change of members would undo a part of the latest replacement, or asks for only one half of it
 // before either is done.
-func callsOff(op catalog.Operation, current *catalog.Membership) bool {
+func callsOff(op catalog.Operation, current *view.Membership) bool {
 	r := current.Replacing
 	undoes := op.Newcomer() == r.Old || op.Kind == catalog.RemoveMember && op.Server == r.New
 	halves := op.Replacement == "" && (op.Server == r.Old || op.Server == r.New) && current.Has(r.Old) && !current.Has(r.New)
@@ -39,7 +40,7 @@ func callsOff(op catalog.Operation, current *catalog.Membership) bool {
 }
 
 // RestOf returns the change that finishes the latest replacement, if that is half done.
-func RestOf(current *catalog.Membership) (rest catalog.Operation, halfDone bool) {
+func RestOf(current *view.Membership) (rest catalog.Operation, halfDone bool) {
 	r := current.Replacing
 	destroyed := append(slices.DeleteFunc(r.Destroyed[:], func(a ids.Address) bool { return a == "" }), r.Old)
 	switch {
@@ -54,14 +55,14 @@ func RestOf(current *catalog.Membership) (rest catalog.Operation, halfDone bool)
 
 // waitsForAnother reports whether a replacement must wait until another has removed its old member. One that has yet to add
 // its newcomer holds the place of Joining.
-func waitsForAnother(op catalog.Operation, current *catalog.Membership) bool {
+func waitsForAnother(op catalog.Operation, current *view.Membership) bool {
 	rest, halfDone := RestOf(current)
 	return halfDone && rest.Kind == catalog.RemoveMember && !is(current.Replacing, op)
 }
 
 // CheckReplacement refuses a replacement that would not leave the store at its size. It lets one finish
 // what an operator has begun with an addition or a removal.
-func CheckReplacement(op catalog.Operation, current *catalog.Membership, members *peers.Table) *catalog.Error {
+func CheckReplacement(op catalog.Operation, current *view.Membership, members *peers.Table) *catalog.Error {
 	old, newcomer, latest := op.Server, op.Replacement, current.Replacing
 	refuse := func(next, problem string, args ...any) *catalog.Error {
 		return &catalog.Error{Problem: "nothing was replaced: " + fmt.Sprintf(problem, args...), Next: next}
@@ -81,7 +82,7 @@ func CheckReplacement(op catalog.Operation, current *catalog.Membership, members
 }
 
 // CheckAddition refuses to confirm a member that the leader is about to remove, to finish a replacement.
-func CheckAddition(op catalog.Operation, current *catalog.Membership) *catalog.Error {
+func CheckAddition(op catalog.Operation, current *view.Membership) *catalog.Error {
 	latest := current.Replacing
 	if _, halfDone := RestOf(current); !halfDone || op.Server != latest.Old || !current.Has(op.Server) {
 		return nil

@@ -2,9 +2,9 @@ package replica
 
 import (
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store/grant"
 	"github.com/ledgerline/tso/internal/core/store/walltime"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // standing returns what the grant path must know of this member.
@@ -22,7 +22,7 @@ func (r *Replica) updateGrantPath() { r.config.Grants.UpdateServers(r.standing()
 
 // Published gives the grant path the servers that an applied entry has changed, and the time by which that change should have
 // reached every server.
-func (r *Replica) Published(changed []catalog.Server, deliveredBy clock.Instant) {
+func (r *Replica) Published(changed []view.Server, deliveredBy clock.Instant) {
 	r.deliveredBy = deliveredBy
 	//plant:era-before-dismissal before r.updateGrantPath()
 	r.config.Grants.UpdateServers(r.standing(), changed)

@@ -2,18 +2,18 @@ package replica
 
 import (
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/life"
 	"github.com/ledgerline/tso/internal/core/store/reads"
 	"github.com/ledgerline/tso/internal/core/store/witness"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // A running store halts when it has good evidence that its log is no longer the cluster's history. Each member that has the
 // evidence leaves Raft, and counts as having started with a disk that may be old. So the store can go on only by a restart,
 // which elects no log while there is a witness against it: see package witness. The usual evidence is a server's mark
-// (see catalog.Mark). A member that halts by mistake joins again, and then finds the entry.
+// (see trail.Mark). A member that halts by mistake joins again, and then finds the entry.
 
 // SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of a restart's wait
 // for the call to connect and arrive.
@@ -76,7 +76,7 @@ func (r *Replica) tickHalt() {
 }
 
 // HandleMark answers a server's mark with a later one, if this member's history has it. Otherwise it keeps the mark as a proof.
-func (r *Replica) HandleMark(from ids.Address, mark catalog.Mark) {
+func (r *Replica) HandleMark(from ids.Address, mark trail.Mark) {
 	r.countMarkForCopies(from, mark)
 	switch {
 	case !r.catalog.Admits(mark):

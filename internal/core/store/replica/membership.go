@@ -8,10 +8,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/witness"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -21,7 +21,7 @@ import (
 //
 //   - A cluster's name comes first. A membership counts only if it comes from this member's cluster, and a member with
 //     an empty disk takes a cluster's name only from members that list it.
-//   - A membership replaces another only if it supersedes it, which a later era alone does not: see catalog.Membership.
+//   - A membership replaces another only if it supersedes it, which a later era alone does not: see view.Membership.
 //   - Only a member is believed. What a server remembers can make the store wait, and no more: see witnesses.go.
 //
 // A process that the latest membership does not list is an outsider: a newcomer that has not been added, or a member
@@ -60,7 +60,7 @@ func (r *Replica) stale() bool {
 func (r *Replica) HasLatestMembership() bool { return r.latest.Updated == r.catalog.Membership.Updated }
 
 // learnMembership takes in a committed membership of this member's cluster, if it supersedes the latest.
-func (r *Replica) learnMembership(cluster ids.ClusterID, heard catalog.Membership) {
+func (r *Replica) learnMembership(cluster ids.ClusterID, heard view.Membership) {
 	//plant:configured-members cond = $ && (r.life.IsProven() || heard.Changes == 0 || heard.Joining == r.config.Self)
 	if heard.Supersedes(&r.latest) {
 		if r.cluster != 0 && r.latest.Since != heard.Since {
@@ -85,7 +85,7 @@ func (r *Replica) updatePeers() {
 }
 
 // handleMembership takes in the membership that another store process knows of.
-func (r *Replica) handleMembership(from ids.Address, cluster ids.ClusterID, heard *catalog.Membership) {
+func (r *Replica) handleMembership(from ids.Address, cluster ids.ClusterID, heard *view.Membership) {
 	if cluster == 0 || heard.Verify() != nil || r.disowns(from, heard) {
 		return
 	}
@@ -105,7 +105,7 @@ func (r *Replica) handleMembership(from ids.Address, cluster ids.ClusterID, hear
 // ofLostEra reports whether a membership is of a later era than the one in which the store works. That era is lost, though
 // a wrong clock gave it a higher number. To believe in it would stop every leader of this one. A change of members is lost
 // with it, unless that change has settled.
-func (r *Replica) ofLostEra(membership *catalog.Membership) bool {
+func (r *Replica) ofLostEra(membership *view.Membership) bool {
 	//plant:higher-lost-era value = false
 	//plant:changed-lost-era term2 = r.catalog.Membership.Since == membership.Since
 	return r.beginsEra(membership.Updated.Term) && r.catalog.Membership.Includes(membership) && r.worksWithoutLaterEra()
@@ -161,7 +161,7 @@ func (r *Replica) TellSilentServers() {
 		// A contact counts as heard when it is made, and a member that has just started must not wait for that to wear off.
 		heard[c.Address] = heard[c.Address] || c.Round != 0 && c.Heard.Within(time.Second, r.now)
 	}
-	for _, s := range r.catalog.ServersWhere(func(s *catalog.Server) bool { return !heard[s.Address] }) {
+	for _, s := range r.catalog.ServersWhere(func(s *view.Server) bool { return !heard[s.Address] }) {
 		r.tellMembership(s.Address)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // When most members go back to old disks, the log of one that did not is the only copy of some commands. The others' logs soon
@@ -26,7 +27,7 @@ type wholeLog struct {
 
 // keptLog is a refusal to give up this member's log.
 type keptLog struct {
-	mark catalog.Mark // Of that log.
+	mark trail.Mark   // Of that log.
 	from ids.Position // Where the log ended that would have replaced it.
 }
 
@@ -143,13 +144,13 @@ func (r *Replica) losesCommands(c *catalog.Catalog, entries []*pb.Entry) raftlog
 	if w := r.hearsay.whole; w.from == own && r.hearsay.ProvesCommandsOf(w.catalog) {
 		own = w.catalog
 	}
-	if c.Contains(own) == catalog.Contained {
+	if c.Contains(own) == trail.Contained {
 		return raftlog.NotKept
 	}
 	switch replayWhole(c, entries).Contains(own) {
-	case catalog.Contained:
+	case trail.Contained:
 		return raftlog.NotKept
-	case catalog.Undecided:
+	case trail.Undecided:
 		return raftlog.KeptWhileRoom
 	}
 	return raftlog.KeptForGood

@@ -34,6 +34,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/store/storage"
 	"github.com/ledgerline/tso/internal/core/store/walltime"
 	"github.com/ledgerline/tso/internal/core/store/witness"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -88,9 +89,9 @@ type Replica struct {
 	leaderHungUp clock.Instant // When a leader last closed its connection to this member.
 
 	// See membership.go.
-	cluster         ids.ClusterID      // From the disk, or from members that list this one. Zero until then.
-	latest          catalog.Membership // The latest committed membership that this member has heard of, or else its --peers.
-	savedMembership ids.Position       // Since, of the membership that the disk knows to be committed.
+	cluster         ids.ClusterID   // From the disk, or from members that list this one. Zero until then.
+	latest          view.Membership // The latest committed membership that this member has heard of, or else its --peers.
+	savedMembership ids.Position    // Since, of the membership that the disk knows to be committed.
 	peers           peers.Table
 	outsiders       map[ids.Address]clock.Instant // When each process that is not a peer last sent a heartbeat.
 
@@ -113,7 +114,7 @@ func New(config Config, now clock.Instant) *Replica {
 }
 
 // Open loads whatever the member's disk holds. It returns the deltas since the disk's snapshot, which some servers may lack.
-func (r *Replica) Open(image raftlog.Image) (recent []*catalog.Delta, _ error) {
+func (r *Replica) Open(image raftlog.Image) (recent []*view.Delta, _ error) {
 	if image.Snapshot == nil {
 		image = r.emptyImage()
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // This file has what a replica's owner may ask of it. None of the results may be changed.
@@ -44,7 +45,7 @@ func (r *Replica) ClusterHeardOf() ids.ClusterID { return r.cluster }
 func (r *Replica) Installing() bool { return r.life.Installing() }
 
 // Latest returns the latest committed membership that this member has heard of, or else its --peers.
-func (r *Replica) Latest() *catalog.Membership { return &r.latest }
+func (r *Replica) Latest() *view.Membership { return &r.latest }
 
 // Peers returns what this member knows of the others.
 func (r *Replica) Peers() *peers.Table { return &r.peers }

@@ -11,12 +11,13 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // This file keeps Raft's voters in step with the membership in the catalog, and finds changes of it in the log.
 
 // applyMembership acts on an entry that has updated the catalog's membership, which was old before.
-func (r *Replica) applyMembership(old catalog.Membership) {
+func (r *Replica) applyMembership(old view.Membership) {
 	current := r.catalog.Membership
 	r.learnMembership(r.catalog.Cluster, current)
 	//plant:first-voters drop
@@ -37,7 +38,7 @@ func (r *Replica) applyMembership(old catalog.Membership) {
 
 // reconfigureRaft tells Raft how the membership has changed. The entries are ordinary ones, so Raft does not check that
 // only one change is under way; the leader's own rules in package store are stricter.
-func (r *Replica) reconfigureRaft(old, current catalog.Membership) {
+func (r *Replica) reconfigureRaft(old, current view.Membership) {
 	change := func(kind pb.ConfChangeType, address ids.Address) {
 		r.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(peers.RaftID(address))})
 	}

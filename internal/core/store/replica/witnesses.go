@@ -6,10 +6,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/store/witness"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // hearsay is what this member has been told by witnesses, and the timers of its own inquiries.
@@ -125,7 +125,7 @@ func (r *Replica) Overrule(addresses []ids.Address) {
 	holdsIt := func(p *peers.Peer) bool { return r.hasDisk(p) && !p.Heartbeat.Last.Before(r.latest.Updated) }
 	if namesMember && r.bestLog().Before(r.latest.Updated) && r.peers.Count(holdsIt) == 0 && !r.life.Installing() {
 		r.hearsay.Disown(r.now, &r.latest)
-		r.cluster, r.latest = 0, catalog.Membership{Members: r.config.Peers}
+		r.cluster, r.latest = 0, view.Membership{Members: r.config.Peers}
 		r.learnMembership(r.catalog.Cluster, r.catalog.Membership)
 	}
 }
@@ -140,7 +140,7 @@ func (r *Replica) servesUnopposed(address ids.Address) bool {
 
 // disowns reports whether this member disregards a membership that it is told of. It takes the membership back from a
 // member whose log holds it, since that log may only have been out of reach when the operator spoke.
-func (r *Replica) disowns(from ids.Address, heard *catalog.Membership) bool {
+func (r *Replica) disowns(from ids.Address, heard *view.Membership) bool {
 	if !r.hearsay.Disowned(r.now, heard) {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // LastOf returns where an image's log ends.
@@ -33,7 +34,7 @@ func Replay(image raftlog.Image) (*catalog.Catalog, error) {
 
 // ReplayWithDeltas is Replay, and also returns the deltas since the snapshot, which some servers may not have received.
 // It is for the image that is to become this log, since the entries are Timed.
-func (l *Log) ReplayWithDeltas(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
+func (l *Log) ReplayWithDeltas(image raftlog.Image) (_ *catalog.Catalog, recent []*view.Delta, _ error) {
 	c, err := catalog.Load(raftlog.Write(image).WithData().Snapshot.Data)
 	if err != nil {
 		return nil, nil, err
@@ -51,7 +52,7 @@ func ReplayFrom(earlier *catalog.Catalog, image raftlog.Image) (*catalog.Catalog
 	return c, err
 }
 
-func replayOn(c *catalog.Catalog, image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
+func replayOn(c *catalog.Catalog, image raftlog.Image) (_ *catalog.Catalog, recent []*view.Delta, _ error) {
 	for _, e := range image.Entries {
 		if e.GetIndex() > image.HardState.GetCommit() {
 			break

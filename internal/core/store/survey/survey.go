@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // RowsPerEvent is how many rows of a table one event of a survey reads. That takes about a tenth of a millisecond.
@@ -26,8 +27,8 @@ type Runner = func(event func(now clock.Instant))
 // Survey is one such copy.
 type Survey struct {
 	catalog *catalog.Catalog
-	reached ids.Position     // The catalog's last change, as far as the survey has been told.
-	deltas  []*catalog.Delta // Since the survey began.
+	reached ids.Position  // The catalog's last change, as far as the survey has been told.
+	deltas  []*view.Delta // Since the survey began.
 
 	groups  tableCopy[ids.GroupID, report.Group]
 	offsets tableCopy[ids.TenantID, report.Offset]
@@ -38,7 +39,7 @@ type Survey struct {
 type Surveys []*Survey
 
 // Note tells the surveys of a change to the catalog.
-func (all Surveys) Note(d *catalog.Delta) {
+func (all Surveys) Note(d *view.Delta) {
 	for _, s := range all {
 		if d.Previous == s.reached && d.RestartFloor == 0 { // A restart changes every group, and names none.
 			s.reached, s.deltas = d.Position, append(s.deltas, d)

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func fullSized() *catalog.Catalog {
@@ -19,12 +20,12 @@ func fullSized() *catalog.Catalog {
 	return c
 }
 
-func apply(c *catalog.Catalog, command catalog.Command) *catalog.Delta {
+func apply(c *catalog.Catalog, command catalog.Command) *view.Delta {
 	command.Time = stamp.Second
 	return c.Apply(ids.Position{Term: 1, Revision: c.Applied.Revision + 1}, &command).Delta
 }
 
-func submit(c *catalog.Catalog, op catalog.Operation) *catalog.Delta {
+func submit(c *catalog.Catalog, op catalog.Operation) *view.Delta {
 	return apply(c, catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}})
 }
 
@@ -48,7 +49,7 @@ func TestSurveyHasAChangeThatItWasToldOfAndFailsForAnyOther(t *testing.T) {
 		c := fullSized()
 		s := New(c, func(ids.GroupID) uint64 { return 0 })
 		s.CopyTables(func(event func(clock.Instant)) { event(1) })
-		d := submit(c, catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{7}, Rates: catalog.Rates{Requests: 5}})
+		d := submit(c, catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{7}, Rates: view.Rates{Requests: 5}})
 		if told {
 			Surveys{s}.Note(d)
 		}

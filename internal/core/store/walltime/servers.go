@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // bounds are the least and the most that a clock, or a median of clocks, can read.
@@ -40,7 +40,7 @@ func (c *Clocks) ForgetServer(incarnation ids.Incarnation) { delete(c.servers, i
 // Tally brings the servers' median up to date. Each address has one vote, however many incarnations answer from
 // it. The majority is of every server that the catalog lists or that is heard, so the first few to start, or to answer,
 // cannot decide.
-func (c *Clocks) Tally(now clock.Instant, known iter.Seq[Server], listed map[ids.Address]*catalog.Server) {
+func (c *Clocks) Tally(now clock.Instant, known iter.Seq[Server], listed map[ids.Address]*view.Server) {
 	if !c.Disagree(now) {
 		c.serverMedian = bounds{}
 		return

@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -61,8 +62,8 @@ func New() *Evidence {
 // Store is what a member holds itself, against which the evidence is weighed.
 type Store struct {
 	Self    ids.Address
-	Cluster ids.ClusterID       // Zero if the member knows of none.
-	Latest  *catalog.Membership // The latest that the member has heard of.
+	Cluster ids.ClusterID    // Zero if the member knows of none.
+	Latest  *view.Membership // The latest that the member has heard of.
 	Catalog *catalog.Catalog
 	Serving bool
 	// Remembers is the member's last applied entry, if the log in question is known to lack one of its commands.
@@ -147,11 +148,11 @@ func (e *Evidence) Overruled(now clock.Instant, address ids.Address) bool {
 }
 
 // Disown disregards a membership for OverruleTime.
-func (e *Evidence) Disown(now clock.Instant, membership *catalog.Membership) {
+func (e *Evidence) Disown(now clock.Instant, membership *view.Membership) {
 	e.disowned, e.disownedAt = membership.Updated, now
 }
 
 // Disowned reports whether a membership has lately been disowned.
-func (e *Evidence) Disowned(now clock.Instant, membership *catalog.Membership) bool {
+func (e *Evidence) Disowned(now clock.Instant, membership *view.Membership) bool {
 	return membership.Updated == e.disowned && e.disownedAt.Within(OverruleTime, now)
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const now = clock.Instant(time.Hour)
@@ -16,7 +18,7 @@ const now = clock.Instant(time.Hour)
 func at(revision ids.Revision) ids.Position { return ids.Position{Term: 1, Revision: revision} }
 
 func storeOf(cluster ids.ClusterID) Store {
-	return Store{Self: "a", Cluster: cluster, Latest: new(catalog.Membership), Catalog: catalog.New()}
+	return Store{Self: "a", Cluster: cluster, Latest: new(view.Membership), Catalog: catalog.New()}
 }
 
 func addresses(witnesses []Witness) (found []ids.Address) {
@@ -28,7 +30,7 @@ func addresses(witnesses []Witness) (found []ids.Address) {
 
 func TestServerThatRemembersAClusterKeepsEmptyDisksFromFormingUntilItFallsSilent(t *testing.T) {
 	e := New()
-	e.Hear(now, "s", Testimony{Cluster: 7, Membership: catalog.Membership{Updated: at(5)}}, 0)
+	e.Hear(now, "s", Testimony{Cluster: 7, Membership: view.Membership{Updated: at(5)}}, 0)
 	for _, test := range []struct {
 		silence time.Duration
 		want    int
@@ -69,13 +71,13 @@ func TestOneWitnessIsCheckedOnlyNowAndThenAndOnlyForTheOwnCluster(t *testing.T) 
 // A mark alone may show only that this member lags.
 func TestMarkHaltsTheStoreOnlyOnceItsEntryIsKnownToBeLost(t *testing.T) {
 	e, s := New(), storeOf(7)
-	mark := catalog.Mark{Position: at(20), Command: catalog.Step{Revision: 15, Digest: 1}}
+	mark := trail.Mark{Position: at(20), Command: trail.Step{Revision: 15, Digest: 1}}
 	e.NoteMark(now, "s", mark)
 	if e.Halts(s.Catalog) || len(e.Against(now, at(10), s, nil, nil)) != 1 {
 		t.Fatal("a mark halted the store, or did not stand against a restart that lacks its command")
 	}
 	e.NoteLoss(now, msg.Loss{Witness: "s", Mark: mark})
-	e.NoteMark(now, "s", catalog.Mark{Position: at(2)})
+	e.NoteMark(now, "s", trail.Mark{Position: at(2)})
 	e.Expire(now.Add(time.Hour), true)
 	if loss := e.Loss(s.Catalog); !e.Halts(s.Catalog) || loss.Mark != mark {
 		t.Fatalf("a loss was forgotten, or replaced by %+v", loss)

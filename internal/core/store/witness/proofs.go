@@ -9,12 +9,14 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // proof is a mark that a server has shown, and that the member's catalog does not admit. A mark is signed, so one is enough, and it
 // counts though its server has fallen silent. Nearly all of them only show that the member lags, and go when it has caught up.
 type proof struct {
-	mark   catalog.Mark
+	mark   trail.Mark
 	lost   bool // The store lacks the entry, and not just this member.
 	waived bool // An operator has accepted that.
 }
@@ -54,7 +56,7 @@ func (e *Evidence) Loss(c *catalog.Catalog) (found *msg.Loss) {
 }
 
 // Waiver returns what the next restart must record.
-func (e *Evidence) Waiver(c *catalog.Catalog) (w catalog.Waiver) {
+func (e *Evidence) Waiver(c *catalog.Catalog) (w trail.Waiver) {
 	for _, witness := range slices.Sorted(maps.Keys(e.proofs)) {
 		if shown := e.proofs[witness]; !shown.needsOperator(c) {
 			w.Add(shown.mark)
@@ -107,7 +109,7 @@ func (e *Evidence) anyProof(is func(proof) bool) bool {
 }
 
 // NoteMark keeps a mark that the catalog does not admit.
-func (e *Evidence) NoteMark(now clock.Instant, from ids.Address, mark catalog.Mark) {
+func (e *Evidence) NoteMark(now clock.Instant, from ids.Address, mark trail.Mark) {
 	e.addProof(from, proof{mark: mark, waived: e.Overruled(now, from)})
 }
 
@@ -117,9 +119,9 @@ func (e *Evidence) NoteLoss(now clock.Instant, loss msg.Loss) {
 }
 
 // DropAdmitted drops the marks that the catalog has come to admit, or that the latest membership shows to be a second store's.
-func (e *Evidence) DropAdmitted(c *catalog.Catalog, latest *catalog.Membership) {
+func (e *Evidence) DropAdmitted(c *catalog.Catalog, latest *view.Membership) {
 	maps.DeleteFunc(e.proofs, func(_ ids.Address, shown proof) bool {
-		return shown.mark.IsSecondStores(latest) || c.Compare(shown.mark) == catalog.Admitted
+		return catalog.IsOfSecondStore(shown.mark, latest) || c.Compare(shown.mark) == catalog.Admitted
 	})
 }
 
@@ -127,8 +129,8 @@ func (e *Evidence) DropAdmitted(c *catalog.Catalog, latest *catalog.Membership) 
 func (e *Evidence) HasMarks() bool { return len(e.proofs) > 0 }
 
 // Marks returns a copy of the marks that are kept, by witness.
-func (e *Evidence) Marks() map[ids.Address]catalog.Mark {
-	marks := make(map[ids.Address]catalog.Mark, len(e.proofs))
+func (e *Evidence) Marks() map[ids.Address]trail.Mark {
+	marks := make(map[ids.Address]trail.Mark, len(e.proofs))
 	for witness, shown := range e.proofs {
 		marks[witness] = shown.mark
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // checkInterval is the least time between two checks of one witness's word.
@@ -15,7 +15,7 @@ const checkInterval = 500 * time.Millisecond
 // Testimony is the cluster that a process remembers and, if it has said so, that cluster's membership.
 type Testimony struct {
 	Cluster    ids.ClusterID
-	Membership catalog.Membership
+	Membership view.Membership
 	FromMember bool
 
 	heard   clock.Instant
@@ -36,7 +36,7 @@ func (e *Evidence) Hear(now clock.Instant, from ids.Address, t Testimony, own id
 }
 
 // hasUnknownChange reports whether a testimony has a settled change of a cluster's members that latest lacks.
-func (t Testimony) hasUnknownChange(cluster ids.ClusterID, latest *catalog.Membership) bool {
+func (t Testimony) hasUnknownChange(cluster ids.ClusterID, latest *view.Membership) bool {
 	return t.Cluster == cluster && !latest.Includes(&t.Membership)
 }
 
@@ -60,7 +60,7 @@ func (t Testimony) against(last ids.Position, s Store, marksDecide bool) (rememb
 
 // HasRival reports whether a member of a second store is heard that neither store can yield to, because each
 // has changed its members since they parted. Both then stop granting, since they would issue the same timestamps.
-func (e *Evidence) HasRival(cluster ids.ClusterID, latest *catalog.Membership) bool {
+func (e *Evidence) HasRival(cluster ids.ClusterID, latest *view.Membership) bool {
 	for _, t := range e.testimony {
 		if t.FromMember && t.hasUnknownChange(cluster, latest) {
 			return true

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -23,7 +23,7 @@ func TestServerRestoredBeforeItRegisteredCatchesUp(t *testing.T) {
 	restore()
 	heal()
 	s.Until("it serves", func() bool { return m.Process.(*sim.TimestampServer).Ready(m.Clock()) == nil })
-	s.Expect(s.Catalog().Servers[m.Address].State == catalog.Live, "it is not live")
+	s.Expect(s.Catalog().Servers[m.Address].State == view.Live, "it is not live")
 }
 
 // The original begins rounds and completes none, so the members take the copy's renewals for late ones. No other server

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -308,7 +309,7 @@ func TestLeaderThatIsRestoredToBeforeEveryServerWasDismissedStopsNoService(t *te
 	scene.Each(s.Servers, (*sim.Machine).Kill)
 	scene.Each(s.Servers, (*sim.Machine).Start)
 	s.Until("every server is dismissed", func() bool {
-		return len(s.Catalog().ServersWhere(func(r *catalog.Server) bool { return r.State != catalog.Dismissed })) == 0
+		return len(s.Catalog().ServersWhere(func(r *view.Server) bool { return r.State != view.Dismissed })) == 0
 	})
 	s.Run(10 * sim.Milli)
 	snapshot.Restore(false)

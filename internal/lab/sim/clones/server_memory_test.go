@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -71,7 +72,7 @@ func TestServerRestoredWithinTheReplyWindowRepeatsNothing(t *testing.T) {
 	process.taken = old.Clock()
 	getMany(s, first)
 	old.Perform(process.Leave)
-	s.Until("it is dismissed", func() bool { return s.Catalog().Servers[old.Address].State == catalog.Dismissed })
+	s.Until("it is dismissed", func() bool { return s.Catalog().Servers[old.Address].State == view.Dismissed })
 	s.Until("the original has heard so", process.Left) // Otherwise the news could reach the restored copy.
 	s.After(time.Second, s.CutOff(old, second))
 	process.restore(true)

@@ -9,10 +9,10 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -120,7 +120,7 @@ func TestServerRestoredLongAfterItsLeaseRepeatsNothingToAnUnreadRequest(t *testi
 	defer s.Cut(side, s.Others(second, old))()
 	old.Pause()
 	s.Run(taken + time.Second - s.Now())
-	s.Expect(s.Catalog().Servers[old.Address].State == catalog.Dismissed, "it has not been dismissed")
+	s.Expect(s.Catalog().Servers[old.Address].State == view.Dismissed, "it has not been dismissed")
 
 	old.Backlog = nil
 	old.Resume()

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -77,7 +78,7 @@ func (w *shiftWatch) expectNoShift() {
 func stopInOrder(s scene.Scenario, servers ...*sim.Machine) {
 	scene.Each(servers, (*sim.Machine).Terminate)
 	for _, m := range servers {
-		s.Until("the server has left", func() bool { return s.Catalog().Servers[m.Address].State == catalog.Dismissed })
+		s.Until("the server has left", func() bool { return s.Catalog().Servers[m.Address].State == view.Dismissed })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sequential"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -102,7 +103,7 @@ func seenIn(c *catalog.Catalog, server ids.Address) (seen sequential.Seen) {
 }
 
 func operationOf(c sequential.Command, server ids.Address) catalog.Operation {
-	op := catalog.Operation{Kind: c.Kind, Tenants: c.Tenants, Target: c.Target, Rates: catalog.Rates{Requests: c.Limit}, MustChange: c.MustChange, Force: true}
+	op := catalog.Operation{Kind: c.Kind, Tenants: c.Tenants, Target: c.Target, Rates: view.Rates{Requests: c.Limit}, MustChange: c.MustChange, Force: true}
 	if c.Group != 0 {
 		op.Groups = []ids.GroupID{c.Group}
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -17,7 +17,7 @@ func TestLateMessagesDoNotKeepADeadLeaderOrServerAlive(t *testing.T) {
 	leader.PowerOff()
 	primary.PowerOff()
 	s.Run(2 * time.Second)
-	s.Expect(s.Catalog().Servers[primary.Address].State == catalog.Dismissed, "it has not been dismissed")
+	s.Expect(s.Catalog().Servers[primary.Address].State == view.Dismissed, "it has not been dismissed")
 	s.Served()
 }
 

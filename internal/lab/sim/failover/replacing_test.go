@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -46,7 +47,7 @@ func TestSuccessorThatCannotGetALeaseIsNotWaitedOut(t *testing.T) {
 	successor.Terminate()
 	s.Until("it has gone", func() bool { return !successor.Running() })
 	successor.Start()
-	s.Until("it has registered", func() bool { return s.Catalog().Servers[successor.Address].State == catalog.Live })
+	s.Until("it has registered", func() bool { return s.Catalog().Servers[successor.Address].State == view.Live })
 	s.Perform(scene.Handover(1, successor))
 	began := s.Now()
 	s.Get(s.Clients[0], 1)
@@ -100,7 +101,7 @@ func TestServerIsNotBlamedForTheTimeBeforeItRegistered(t *testing.T) {
 		return m.Renew != nil && m.Renew.Round == 1 // It would have said that it has caught up.
 	}})
 	heal()
-	s.Until("it has registered", func() bool { return s.Catalog().Servers[late.Address].State == catalog.Live })
+	s.Until("it has registered", func() bool { return s.Catalog().Servers[late.Address].State == view.Live })
 	s.Undisturbed(time.Second, 100*sim.Milli)
 }
 
@@ -108,7 +109,7 @@ func TestServerThatLearnsOfItsDismissalDoesNotMakeItsSuccessorWaitOutItsLease(t 
 	s := scene.NewScenario(t, scene.WithLease(3*time.Second))
 	primary := s.Primary(1)
 	s.AddNoise(primary, sim.Noise{Loss: 1, Only: sim.Connections})
-	s.Until("it is suspected", func() bool { return s.Catalog().Servers[primary.Address].State == catalog.Dismissing })
+	s.Until("it is suspected", func() bool { return s.Catalog().Servers[primary.Address].State == view.Dismissing })
 	s.Run(time.Second)
 	s.Expect(s.Primary(1) != primary, "its successor is still waiting")
 	s.Served()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -40,7 +41,7 @@ func TestFailoversSecondsApartEachCostWhatOneDoes(t *testing.T) {
 	}
 	s.Run(2 * time.Second)
 	var groups []ids.GroupID
-	for _, g := range s.Catalog().GroupsWhere(func(g *catalog.Group) bool { return g.Members[0] == s.Servers[0].Address }) {
+	for _, g := range s.Catalog().GroupsWhere(func(g *view.Group) bool { return g.Members[0] == s.Servers[0].Address }) {
 		groups = append(groups, g.ID)
 	}
 	for i, victim := range s.Servers[:6] {

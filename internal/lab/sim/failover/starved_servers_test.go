@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -16,7 +16,7 @@ func TestServerThatKeepsFailingInheritsNoGroupsThoughTheOthersAreFull(t *testing
 	stall := func(m *sim.Machine) {
 		incarnation := s.Catalog().Servers[m.Address].Incarnation
 		m.Pause()
-		s.Until("it is dismissed", func() bool { return s.Catalog().Servers[m.Address].State == catalog.Dismissed })
+		s.Until("it is dismissed", func() bool { return s.Catalog().Servers[m.Address].State == view.Dismissed })
 		m.Resume()
 		s.Until("it registers again", func() bool { return s.Catalog().Servers[m.Address].Incarnation != incarnation })
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -79,7 +80,7 @@ func TestBacklogOfAnOutageIsNoDebtAgainstATenantsLimit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := scene.NewScenario(t, scene.WithLease(scene.Adaptive))
 			scene.Each(s.Clients, (*sim.Machine).Kill)
-			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Values: 100}})
+			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: view.Rates{Values: 100}})
 			for range 5 {
 				client := s.NewClient()
 				var ask func()
@@ -116,7 +117,7 @@ func TestServerThatKnowsOnlyFormerMembersIsFound(t *testing.T) {
 				s.AddNoise(server, sim.Noise{Loss: 1, Only: sim.Datagrams})
 			}
 			server.Start()
-			s.Until("the server has registered", func() bool { return s.Catalog().Servers[server.Address].State == catalog.Live })
+			s.Until("the server has registered", func() bool { return s.Catalog().Servers[server.Address].State == view.Live })
 		})
 	}
 }
@@ -139,7 +140,7 @@ func TestTwoPrimariesThatDieInTurnDoNotEachCostALongLease(t *testing.T) {
 	s.Disturb(s.Members, []*sim.Machine{first}, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return !m.AboutLease() || m.Grant.Dismissing }})
 	scene.Each(s.Members, func(m *sim.Machine) { m.SlowDisk(250 * sim.Milli) })
 	call := client.Call(2, 1, sim.RecoveryLimit)
-	s.Until("the dismissal begins", func() bool { return s.Catalog().Servers[first.Address].State == catalog.Dismissing })
+	s.Until("the dismissal begins", func() bool { return s.Catalog().Servers[first.Address].State == view.Dismissing })
 	first.Kill()
 	s.FailOver(2, first)
 	s.Primary(2).Kill()

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -68,7 +68,7 @@ func TestNewLeaderOfMembersThatAreFarApartBeginsADismissalAtOnce(t *testing.T) {
 	dead.PowerOff()
 	old.PowerOff()
 	s.Until("there is a new leader", func() bool { return s.Leader() != nil && s.Leader() != old })
-	begun := s.Await(5*roundTrip/2, func() bool { return s.Catalog().Servers[dead.Address].State != catalog.Live })
+	begun := s.Await(5*roundTrip/2, func() bool { return s.Catalog().Servers[dead.Address].State != view.Live })
 	s.Expect(begun, "the dismissal is slow to begin")
 }
 

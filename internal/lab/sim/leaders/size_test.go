@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -43,8 +44,8 @@ func TestAServerThatIsSlowToTakeUpTheFirstGroupsKeepsThem(t *testing.T) {
 	s.Perform(s.InitOperation())
 	slow.Pause()
 	s.Run(500 * sim.Milli)
-	s.Expect(s.Catalog().Servers[slow.Address].State == catalog.Live, "%v was dismissed while it read the first view", slow)
-	s.Until("it is dismissed after all", func() bool { return s.Catalog().Servers[slow.Address].State == catalog.Dismissed })
+	s.Expect(s.Catalog().Servers[slow.Address].State == view.Live, "%v was dismissed while it read the first view", slow)
+	s.Until("it is dismissed after all", func() bool { return s.Catalog().Servers[slow.Address].State == view.Dismissed })
 }
 
 func TestAServerKeepsToAnUpstreamWhoseGrantsWaitBehindALargeDelta(t *testing.T) {

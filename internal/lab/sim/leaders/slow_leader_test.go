@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -57,7 +58,7 @@ func TestBalancerWaitsForAFailover(t *testing.T) {
 	dead.PowerOff()
 	s.Run(time.Second)
 	s.Perform(catalog.Operation{Kind: catalog.Resume})
-	s.Until("the failover has begun", func() bool { return s.Catalog().Servers[dead.Address].State != catalog.Live })
+	s.Until("the failover has begun", func() bool { return s.Catalog().Servers[dead.Address].State != view.Live })
 	s.Expect(s.Catalog().Leads(idle.Address) == 0, "the balancer has moved groups ahead of the failover")
 	s.Until("the balancer has evened the load", func() bool { return s.Catalog().Leads(idle.Address) >= 10 })
 }

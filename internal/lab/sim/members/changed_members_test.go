@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -26,7 +26,7 @@ func TestStandbyThatWasDownForADayFindsAStoreWhoseMembersHaveAllChanged(t *testi
 	standby.Start()
 	s.Until("the standby has registered", func() bool {
 		record := s.Catalog().Servers[standby.Address]
-		return record != nil && record.State == catalog.Live
+		return record != nil && record.State == view.Live
 	})
 }
 

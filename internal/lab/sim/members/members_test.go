@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -65,7 +66,7 @@ func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
 	heal()
 	stopped.Start()
 	s.Until("both servers are live", func() bool {
-		return s.Catalog().Servers[cut.Address].State == catalog.Live && s.Catalog().Servers[stopped.Address].State == catalog.Live
+		return s.Catalog().Servers[cut.Address].State == view.Live && s.Catalog().Servers[stopped.Address].State == view.Live
 	})
 
 	idle.Resume()
@@ -237,7 +238,7 @@ func TestForgottenServerLeavesItsGroupsAndMayRegisterAgain(t *testing.T) {
 	s.Expect(!s.Try(2*time.Second, forget), "a running server was forgotten")
 	server.Kill()
 	s.Perform(forget)
-	listed := s.Catalog().GroupsWhere(func(g *catalog.Group) bool { return slices.Contains(g.Members, server.Address) })
+	listed := s.Catalog().GroupsWhere(func(g *view.Group) bool { return slices.Contains(g.Members, server.Address) })
 	s.Expect(s.Catalog().Servers[server.Address] == nil && listed == nil, "the server is still in the catalog")
 	server.Start()
 	s.Until("the server has registered", func() bool { return s.Catalog().Servers[server.Address] != nil })

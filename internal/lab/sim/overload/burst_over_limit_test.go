@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -17,7 +18,7 @@ const limitedTenant = 100
 
 func createLimited(s scene.Scenario, values uint32) {
 	s.Perform(scene.Create(limitedTenant))
-	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{limitedTenant}, Rates: catalog.Rates{Values: values}})
+	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{limitedTenant}, Rates: view.Rates{Values: values}})
 }
 
 // The client asks for its whole backlog in one request. Each debt makes a larger backlog, and so a longer debt.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -34,7 +35,7 @@ func TestTenantAtHalfOfItsLimitIsServedSoonAfterAOneWayCut(t *testing.T) {
 
 func askThroughAOneWayCut(t *testing.T, count uint32) {
 	s := scene.NewGreedScenario(t, 2)
-	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{1}, Rates: catalog.Rates{Values: 20 * count}})
+	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{1}, Rates: view.Rates{Values: 20 * count}})
 	client := s.Clients[0]
 	s.Get(client, 1)
 	s.After(40*time.Second, s.Disturb(s.Others(client), []*sim.Machine{client}, sim.Noise{Loss: 1}))

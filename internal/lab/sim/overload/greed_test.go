@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -85,7 +86,7 @@ func TestGroupThatIsAheadServesTheNeighbourAndReturnsToRealTimeDespiteGreed(t *t
 func TestLimitedTenantGetsItsRateAndItsClientsAskNobodyElse(t *testing.T) {
 	const perSecond, seconds = 1000, 10
 	s := scene.NewGreedScenario(t, 2)
-	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{scene.Greedy}, Rates: catalog.Rates{Values: perSecond}})
+	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{scene.Greedy}, Rates: view.Rates{Values: perSecond}})
 	changed, served := s.Catalog().Changed, 0
 	var callAgain func(m *sim.Machine)
 	callAgain = func(m *sim.Machine) {

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -113,7 +114,7 @@ func TestFileOfADrillOrOfAnUnrelatedClusterHoldsUpNoRestart(t *testing.T) {
 		"another cluster's restore": func(m *server.Memory) {
 			m.Descent = &catalog.Descent{Live: true, Ancestry: catalog.Ancestry{55}, Restored: m.Mark.Limit}
 		},
-		"an empty store of 0.3.0":   func(m *server.Memory) { m.Mark.Command = catalog.Step{} },
+		"an empty store of 0.3.0":   func(m *server.Memory) { m.Mark.Command = trail.Step{} },
 		"an earlier store of 0.3.0": func(m *server.Memory) { m.Mark.Limit = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {

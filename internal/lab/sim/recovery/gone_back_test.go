@@ -11,6 +11,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -82,7 +84,7 @@ func TestStoreRestoredFromSnapshotsHaltsAndThenSendsNothingBack(t *testing.T) {
 
 		// A server that nobody has overruled brings a mark of the same lost entries.
 		absent.Start()
-		s.Until("it registers", func() bool { return s.Catalog().Servers[absent.Address].State == catalog.Live })
+		s.Until("it registers", func() bool { return s.Catalog().Servers[absent.Address].State == view.Live })
 		s.ExpectStillAbove(before, s.NewClient())
 	})
 }
@@ -186,12 +188,12 @@ func TestRestoredMajorityGoesOnFromTheOthersLogs(t *testing.T) {
 func TestThiefWithAServersKeyHaltsNoStore(t *testing.T) {
 	s := scene.NewScenario(t, func(s *sim.Setup) { s.Servers = 5 })
 	thief := sim.Where(s.Servers, func(m *sim.Machine) bool { return s.Catalog().Leads(m.Address) == 0 })[0]
-	for _, forge := range []func(*catalog.Mark){
-		func(m *catalog.Mark) {}, // By now an old one.
-		func(m *catalog.Mark) { m.Position.Revision += 1000 },
-		func(m *catalog.Mark) { m.Position.Term++ },
-		func(m *catalog.Mark) { m.Digest++ },
-		func(m *catalog.Mark) { m.Settled++ },
+	for _, forge := range []func(*trail.Mark){
+		func(m *trail.Mark) {}, // By now an old one.
+		func(m *trail.Mark) { m.Position.Revision += 1000 },
+		func(m *trail.Mark) { m.Position.Term++ },
+		func(m *trail.Mark) { m.Digest++ },
+		func(m *trail.Mark) { m.Settled++ },
 	} {
 		mark := s.Catalog().Mark()
 		forge(&mark)
@@ -288,7 +290,7 @@ func TestRestartedServerKeepsOldDisksFromStartingASecondStore(t *testing.T) {
 
 	scene.Each(old, (*sim.Machine).PowerOff)
 	reconnect()
-	s.Until("the server registers with the real store", func() bool { return s.Catalog().Servers[server.Address].State == catalog.Live })
+	s.Until("the server registers with the real store", func() bool { return s.Catalog().Servers[server.Address].State == view.Live })
 }
 
 // The old primary, one member and the client are cut off. The two restored members then go over to their side. No process there

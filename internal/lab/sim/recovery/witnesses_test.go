@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -329,7 +330,7 @@ func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
 	heal()
 	s.Until("the old disk has been replaced", func() bool { return members[1].Drive.Catalog().Owners.Of(99) != 0 })
 	server.Resume()
-	s.Until("the server registers with the real store", func() bool { return s.Catalog().Servers[server.Address].State == catalog.Live })
+	s.Until("the server registers with the real store", func() bool { return s.Catalog().Servers[server.Address].State == view.Live })
 	s.Expect(members[0].Member().Outsider(), "the removed member still counts itself a member")
 
 	// Nothing that the second store committed may keep the real one from restarting.
@@ -393,7 +394,7 @@ func TestDeafServerOfASecondStoreIsNoWitnessAgainstTheRealOne(t *testing.T) {
 func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T) {
 	s := scene.NewScenario(t)
 	thief, endOfTime := s.Servers[3], ids.Position{Term: math.MaxUint64}
-	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}, Changes: 1, Since: endOfTime, Updated: endOfTime}}
+	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &view.Membership{Members: []ids.Address{"x", "y"}, Changes: 1, Since: endOfTime, Updated: endOfTime}}
 	var keepLying func()
 	keepLying = func() {
 		scene.Each(s.Members, func(m *sim.Machine) { thief.Send(m, lie) })
@@ -497,7 +498,7 @@ func TestRivalStoresBothStopUntilOneIsSwitchedOff(t *testing.T) {
 func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
 	s := scene.NewScenario(t)
 	old, thief := replaceAllMembers(s)[0], s.Servers[3]
-	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}}}
+	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &view.Membership{Members: []ids.Address{"x", "y"}}}
 	old.Start()
 	for end := s.Now() + sim.RecoveryLimit; s.Now() < end && !old.Member().Outsider(); s.Run(sim.Milli / 50) {
 		thief.Send(old, lie)
@@ -568,7 +569,7 @@ func TestLyingServerCannotCrowdOutOthersWithMadeUpIncarnations(t *testing.T) {
 	before := s.Catalog().Applied.Revision
 	scene.Each(honest, (*sim.Machine).Kill)
 	scene.Each(honest, (*sim.Machine).Start)
-	back := func(r *catalog.Server) bool { return r.State == catalog.Live && r.Revision > before }
+	back := func(r *view.Server) bool { return r.State == view.Live && r.Revision > before }
 	s.Expect(s.Await(sim.RecoveryLimit/2, func() bool { return len(s.Catalog().ServersWhere(back)) == len(honest) }), "a server cannot register")
 }
 

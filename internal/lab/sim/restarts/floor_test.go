@@ -10,9 +10,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/version"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -24,7 +24,7 @@ func diskAt(m *sim.Machine, v version.Cluster) []byte {
 	last := image.Entries[len(image.Entries)-1]
 	image.HardState.Commit = last.Index
 	c := assert.Must(store.Replay(image))
-	c.Version, c.Trail = v, catalog.Trail{}
+	c.Version, c.Trail = v, trail.Trail{}
 	c.Applied.Revision += 100 // The judge knows what the catalog was at every entry that any member has written.
 	image.HardState.Commit = new(uint64(c.Applied.Revision))
 	metadata := &pb.SnapshotMetadata{ConfState: image.Snapshot.Metadata.ConfState, Term: last.Term, Index: image.HardState.Commit}

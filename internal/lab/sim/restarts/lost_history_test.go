@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -61,7 +61,7 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 	s.Until("the store has restarted", func() bool { return s.Catalog().Era != era })
 	s.Run(time.Second)
 	survivor.Resume()
-	s.Until("it has registered again", func() bool { return s.Catalog().Servers[survivor.Address].State == catalog.Live })
+	s.Until("it has registered again", func() bool { return s.Catalog().Servers[survivor.Address].State == view.Live })
 }
 
 // The store restarts from A and the pair under fast clocks, and then from C and old disks of the pair under right ones. The only

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
@@ -26,7 +27,7 @@ func startInTurn(s scene.Scenario, members ...*sim.Machine) {
 }
 
 // grantsTo reports whether a member grants a renewal, or has granted one since it started.
-func grantsTo(s scene.Scenario, m *sim.Machine, server catalog.Server) (granted bool) {
+func grantsTo(s scene.Scenario, m *sim.Machine, server view.Server) (granted bool) {
 	renew := &msg.Renew{Incarnation: server.Incarnation, Round: 1 << 30, Completed: 1 << 30, View: s.Catalog().Changed, Length: server.Lease}
 	m.Perform(func(now clock.Instant) {
 		answer := m.Member().Grants.Answer(now, server.Address, s.Catalog().Cluster, renew).Grant
@@ -142,7 +143,7 @@ func TestStuckDismissalThatReachesAHungDiskStopsNoService(t *testing.T) {
 
 func stallUntilDismissalIsSaved(s scene.Scenario, server, member *sim.Machine) {
 	server.Pause()
-	s.Until("the dismissal is saved", func() bool { return member.Drive.View().Servers[server.Address].State == catalog.Dismissing })
+	s.Until("the dismissal is saved", func() bool { return member.Drive.View().Servers[server.Address].State == view.Dismissing })
 	server.Resume()
 }
 
@@ -153,7 +154,7 @@ func TestProvisionalMemberWithAnOldDiskGrantsToNoDismissedServer(t *testing.T) {
 	dismissed, live := *s.Catalog().Servers[s.Servers[0].Address], *s.Catalog().Servers[s.Servers[1].Address]
 	behind.HangDisk()
 	s.Servers[0].PowerOff()
-	s.Until("the server is dismissed", func() bool { return s.Catalog().Servers[dismissed.Address].State == catalog.Dismissed })
+	s.Until("the server is dismissed", func() bool { return s.Catalog().Servers[dismissed.Address].State == view.Dismissed })
 	for _, m := range []*sim.Machine{s.B, s.C} {
 		m.SwapDisk(old[m])
 		m.HangDisk()

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/quorum"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -131,7 +132,7 @@ func (s *storeStorm) changeMembers() {
 	var op catalog.Operation
 	outsiders := sim.Where(s.Stores, func(m *sim.Machine) bool { return !slices.Contains(s.Members, m) })
 	switch {
-	case len(s.Members) > quorum.FewestMembers && (len(s.Members) == catalog.MaxMembers || s.Chance(0.5)):
+	case len(s.Members) > quorum.FewestMembers && (len(s.Members) == view.MaxMembers || s.Chance(0.5)):
 		op = scene.RemoveMember(sim.Pick(s.Rand, s.Followers()...))
 	case len(outsiders) > 0 && (len(s.Stores) >= 8 || s.Chance(0.5)):
 		op = scene.AddMember(sim.Pick(s.Rand, outsiders...))

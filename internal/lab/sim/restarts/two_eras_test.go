@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -48,7 +48,7 @@ func (e eras) restart(survivor *sim.Machine, others ...*sim.Machine) {
 	scene.Each(e.reverted.And(append(others, e.laggard)...), (*sim.Machine).Start)
 	e.Until("the store has restarted", func() bool { return e.Catalog().Era > era })
 	heal()
-	e.Until("the server has registered", func() bool { return e.Catalog().Servers[survivor.Address].State == catalog.Live })
+	e.Until("the server has registered", func() bool { return e.Catalog().Servers[survivor.Address].State == view.Live })
 }
 
 func TestFenceFromBeforeARestartConfirmsNoLaterSeal(t *testing.T) {
@@ -107,9 +107,9 @@ func TestServerThatStoppedBeforeARestartServesAfterIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			e := newEras(t)
 			server := e.Primary(2)
-			record := func() *catalog.Server { return e.Catalog().Servers[server.Address] }
+			record := func() *view.Server { return e.Catalog().Servers[server.Address] }
 			server.Kill()
-			e.Until("it is dismissed", func() bool { return record().State == catalog.Dismissed })
+			e.Until("it is dismissed", func() bool { return record().State == view.Dismissed })
 			old := record().Incarnation
 
 			// The new process gets a view, and no later delta.
@@ -120,7 +120,7 @@ func TestServerThatStoppedBeforeARestartServesAfterIt(t *testing.T) {
 			if stops {
 				e.holder.SlowDisk(100 * sim.Milli) // So the server renews between the two steps of its revocation.
 				send()
-				e.Until("it is dismissed again", func() bool { return record().Incarnation != old && record().State == catalog.Dismissed })
+				e.Until("it is dismissed again", func() bool { return record().Incarnation != old && record().State == view.Dismissed })
 			}
 			send()
 			resume()

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 )
@@ -161,12 +162,12 @@ func (s Scenario) Undisturbed(d, longestWait time.Duration) {
 // AllRegister waits until every server has registered after a revision. One that leads no group may do so just after service is back.
 func (s Scenario) AllRegister(after ids.Revision) {
 	s.T.Helper()
-	anew := func(r *catalog.Server) bool { return r.State == catalog.Live && r.Revision > after }
+	anew := func(r *view.Server) bool { return r.State == view.Live && r.Revision > after }
 	all := func() bool { return len(s.Catalog().ServersWhere(anew)) == len(s.Servers) }
 	s.Expect(s.Await(500*sim.Milli, all), "a server has still not registered")
 }
 
-func (s Scenario) Group(tenant ids.TenantID) *catalog.Group { return s.Catalog().GroupOf(tenant) }
+func (s Scenario) Group(tenant ids.TenantID) *view.Group { return s.Catalog().GroupOf(tenant) }
 
 func (s Scenario) Standby(tenant ids.TenantID) *sim.Machine { return s.At[s.Group(tenant).Members[1]] }
 

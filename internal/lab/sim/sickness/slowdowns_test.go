@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/stats"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -34,7 +35,7 @@ func TestEachSlowdownLeavesItsCauseAndNoOtherThroughARestart(t *testing.T) {
 	const tenant = 2
 	for kind, slowDown := range map[string]func(s scene.Scenario){
 		"throttled": func(s scene.Scenario) {
-			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{tenant}, Rates: catalog.Rates{Requests: 20}})
+			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{tenant}, Rates: view.Rates{Requests: 20}})
 			s.Run(3 * time.Second)
 			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{tenant}})
 		},
@@ -93,7 +94,7 @@ func TestThrottledTenantsAddNoEntryToTheLog(t *testing.T) {
 	for id := range ids.TenantID(tenants - 6) {
 		all = append(all, id+7)
 	}
-	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: all, Rates: catalog.Rates{Requests: 1}})
+	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: all, Rates: view.Rates{Requests: 1}})
 	usual := entries()
 	for at := time.Duration(0); at < during; at += 400 * sim.Milli {
 		s.After(at, func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
 )
 
@@ -132,13 +133,13 @@ func toAll(machines []*sim.Machine, act func(*sim.Machine)) func() {
 	}
 }
 
-func (c *costs) allLive() bool { return c.all(c.Servers, catalog.Live) }
+func (c *costs) allLive() bool { return c.all(c.Servers, view.Live) }
 
 func (c *costs) dismissed(servers []*sim.Machine) func() bool {
-	return func() bool { return c.all(servers, catalog.Dismissed) }
+	return func() bool { return c.all(servers, view.Dismissed) }
 }
 
-func (c *costs) all(servers []*sim.Machine, state catalog.ServerState) bool {
+func (c *costs) all(servers []*sim.Machine, state view.ServerState) bool {
 	return !slices.ContainsFunc(servers, func(m *sim.Machine) bool {
 		s := c.Catalog().Servers[m.Address]
 		return s == nil || s.State != state

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -31,7 +32,7 @@ type liar struct {
 func (l liar) fill(v reflect.Value) {
 	c, r := l.Catalog(), l.random
 	own := ids.Incarnation(3)
-	if s := c.Servers[l.self.Address]; s != nil && s.State != catalog.Dismissed {
+	if s := c.Servers[l.self.Address]; s != nil && s.State != view.Dismissed {
 		own = s.Incarnation
 	}
 	set := func(x any) { v.Set(reflect.ValueOf(x)) }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -21,7 +21,7 @@ func TestThiefWithAMembersDiskAndAServersKeyHaltsNoStore(t *testing.T) {
 		thief := sim.Where(s.Servers, func(m *sim.Machine) bool { return s.Catalog().Leads(m.Address) == 0 })[0]
 		stolen := *s.Catalog()
 		stolen.Applied.Revision += 1000
-		stolen.Trail.Command = catalog.Step{Revision: stolen.Applied.Revision}
+		stolen.Trail.Command = trail.Step{Revision: stolen.Applied.Revision}
 		if !fault { // The control has no disk, and so must make the key up.
 			stolen.MilestoneKey[0]++
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
@@ -20,7 +21,7 @@ func TestAServerCannotUseUpATenantsLimitForGood(t *testing.T) {
 	for name, combined := range map[string]uint32{"control": 1, "4 billion": math.MaxUint32} {
 		t.Run(name, func(t *testing.T) {
 			s := scene.NewScenario(t, func(s *sim.Setup) { s.Clients = 0 })
-			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Requests: 1000}})
+			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: view.Rates{Requests: 1000}})
 			s.Run(time.Second)
 			primary := s.Primary(2)
 			thief := sim.Where(s.Servers, func(m *sim.Machine) bool { return m != primary })[0]
@@ -37,7 +38,7 @@ func TestAServerCannotUseUpATenantsLimitForGood(t *testing.T) {
 // A request that overflows a limit is served all the same, and its tenant is then in debt. This one's debt is of two hours.
 func TestRevocationEndsTheDebtThatAThiefRanUp(t *testing.T) {
 	s := scene.NewScenario(t, func(s *sim.Setup) { s.Clients = 0 })
-	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Requests: 10}})
+	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: view.Rates{Requests: 10}})
 	s.Run(time.Second)
 	primary := s.Primary(2)
 	thief := sim.Where(s.Servers, func(m *sim.Machine) bool { return m != primary })[0]
@@ -55,7 +56,7 @@ func TestRevocationEndsTheDebtOfARequestThatWasUnderWay(t *testing.T) {
 	for late, servedBy := range map[time.Duration]time.Duration{0: 3 * time.Second, 8 * time.Second: sim.RecoveryLimit} {
 		t.Run(late.String(), func(t *testing.T) {
 			s := scene.NewScenario(t, func(s *sim.Setup) { s.Clients = 0 })
-			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Values: 100}})
+			s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: view.Rates{Values: 100}})
 			s.Run(time.Second)
 			primary, honest := s.Primary(2), s.NewClient()
 			forwarder := sim.Where(s.Servers, func(m *sim.Machine) bool { return m != primary })[0]

@@ -1,76 +1,13 @@
-package catalog
+package view
 
 import (
-	"cmp"
 	"maps"
-	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/owners"
 )
-
-// View is the part of the catalog that says which group owns each tenant and which server leads each group. Every
-// server keeps a view by applying deltas. A view's ceilings may be out of date, which is safe because an old ceiling
-// is lower. So may the floors and seals of the groups that other servers lead: see brief.go.
-type View struct {
-	Cluster ids.ClusterID
-	Version version.Cluster // The rules and formats that are in force; see upgrade.go.
-	Changed ids.Position    // The last entry that changed the view.
-	Servers map[ids.Address]*Server
-	Groups  map[ids.GroupID]*Group
-	Owners  owners.Table
-
-	Membership Membership // The store's members.
-	Drill      bool       // See Catalog.IsDrill.
-
-	Offsets     map[ids.TenantID]Offset // The tenants that have been advanced; see offsets.go.
-	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
-	// HighestArchived is the highest of the offsets that have left Offsets; see archive.go.
-	HighestArchived stamp.Timestamp
-
-	RevokedKeys KeyList
-	Limits      map[ids.TenantID]Rates // The tenants that an operator has limited; see tenant_limits.go.
-}
-
-// NewView returns an empty view.
-func NewView() View {
-	return View{
-		Servers: map[ids.Address]*Server{},
-		Groups:  map[ids.GroupID]*Group{},
-		Offsets: map[ids.TenantID]Offset{},
-		Limits:  map[ids.TenantID]Rates{},
-	}
-}
-
-// GroupOf returns the group that owns a tenant, or nil.
-func (v *View) GroupOf(tenant ids.TenantID) *Group { return v.Groups[v.Owners.Of(tenant)] }
-
-// Incarnation returns the record of one incarnation, or nil if the address has no record or another incarnation's.
-func (v *View) Incarnation(address ids.Address, incarnation ids.Incarnation) *Server {
-	if s := v.Servers[address]; s != nil && s.Incarnation == incarnation {
-		return s
-	}
-	return nil
-}
-
-// ServersWhere returns the servers that match, by address. A nil match takes all.
-func (v *View) ServersWhere(match func(*Server) bool) []*Server {
-	return sortedWhere(v.Servers, match, func(a, b *Server) int { return cmp.Compare(a.Address, b.Address) })
-}
-
-// sortedWhere returns a map's matching values in order, so that no decision depends on Go's random map order.
-func sortedWhere[K comparable, V any](all map[K]V, match func(V) bool, order func(a, b V) int) []V {
-	var found []V
-	for _, v := range all {
-		if match == nil || match(v) {
-			found = append(found, v)
-		}
-	}
-	slices.SortFunc(found, order)
-	return found
-}
 
 // Delta is everything that one entry changed in the view. Applying deltas gives the same result as loading a whole
 // view. A delta carries complete records, except for what a failover or a restart of the store does to many groups.
@@ -117,14 +54,14 @@ type Delta struct {
 
 // ApproximateBytes is about the size of the delta's encoding, if IDs and names are of usual lengths.
 func (d *Delta) ApproximateBytes() int {
-	bytes := d.Table.Table().Bytes() + recordBytes*(len(d.Groups)+len(d.Servers)) + offsetBytes*(len(d.Offsets)+len(d.Limits))
+	bytes := d.Table.Table().Bytes() + RecordBytes*(len(d.Groups)+len(d.Servers)) + OffsetBytes*(len(d.Offsets)+len(d.Limits))
 	for _, owned := range d.Owners {
-		bytes += listedBytes * len(owned.Tenants)
+		bytes += ListedBytes * len(owned.Tenants)
 	}
 	for _, s := range d.Successions {
-		bytes += recordBytes/2 + 2*listedBytes*len(s.Groups)
+		bytes += RecordBytes/2 + 2*ListedBytes*len(s.Groups)
 	}
-	return bytes + listedBytes*len(d.Archived)
+	return bytes + ListedBytes*len(d.Archived)
 }
 
 // ChangedGroups lists the groups that a delta names, other than those that it removes. A group may appear twice.
@@ -156,7 +93,7 @@ type Owned struct {
 func (v *View) Follow(d *Delta) bool {
 	switch {
 	case d.Whole && v.Changed.Before(d.Position):
-		*v = NewView()
+		*v = New()
 		v.Groups = make(map[ids.GroupID]*Group, len(d.Groups))
 	case d.Whole || d.Previous != v.Changed && !d.passesThrough(v.Changed):
 		return false
@@ -176,13 +113,13 @@ func (v *View) Follow(d *Delta) bool {
 	if d.Table != nil {
 		v.Owners = d.Table.Table()
 	}
-	v.own(d.Owners)
+	v.Own(d.Owners)
 	maps.Copy(v.Offsets, d.Offsets)
 	for _, tenant := range d.Archived {
 		delete(v.Offsets, tenant)
 	}
 	for tenant, rates := range d.Limits {
-		v.setLimit(tenant, rates)
+		v.SetLimit(tenant, rates)
 	}
 	for _, address := range d.RemovedServers {
 		delete(v.Servers, address)
@@ -198,7 +135,7 @@ func (v *View) followGroups(d *Delta) {
 	if d.RestartFloor != 0 {
 		for _, g := range v.Groups {
 			g.Primary, g.Revision = "", revision
-			g.Floor, g.Ceiling = d.RestartFloor, d.RestartFloor+lastReserve
+			g.Floor, g.Ceiling = d.RestartFloor, d.RestartFloor+LastReserve
 		}
 	}
 	v.followResumed(d.Resumed, nil)
@@ -210,7 +147,8 @@ func (v *View) followGroups(d *Delta) {
 	}
 }
 
-func (v *View) own(changes []Owned) {
+// Own gives tenants to groups, in order.
+func (v *View) Own(changes []Owned) {
 	count := 0
 	for _, owned := range changes {
 		count += len(owned.Tenants)
@@ -223,3 +161,11 @@ func (v *View) own(changes []Owned) {
 	}
 	v.Owners = v.Owners.With(rows)
 }
+
+// These are the usual sizes in a delta or a snapshot: of a group, a server, a command or an event, of an offset or a deletion, and
+// of a tenant in a list.
+const (
+	RecordBytes = 128
+	OffsetBytes = 32
+	ListedBytes = 5
+)

@@ -1,4 +1,4 @@
-package catalog
+package view
 
 import (
 	"slices"
@@ -26,8 +26,8 @@ type Resumed struct {
 	Floor, Ceiling stamp.Timestamp
 }
 
-// resumed describes some groups that have just been given primaries.
-func resumed(groups []*Group) (list []Resumed) {
+// ResumedOf describes some groups that have just been given primaries.
+func ResumedOf(groups []*Group) (list []Resumed) {
 	list = slices.Grow(list, len(groups))
 	for i, g := range groups {
 		r := Resumed{Group: g.ID, Epoch: g.Epoch}
@@ -37,29 +37,6 @@ func resumed(groups []*Group) (list []Resumed) {
 		list = append(list, r)
 	}
 	return list
-}
-
-// noteSuccessions puts in the delta some groups that have lost their primaries. Those that are still vacant go as complete records.
-func (c *Catalog) noteSuccessions(orphans []*Group) {
-	var alike [][]*Group
-	places := map[[ids.GroupSize]ids.Address]int{}
-	for _, g := range orphans {
-		if g.Primary == "" {
-			c.changedGroup(g)
-			continue
-		}
-		var members [ids.GroupSize]ids.Address
-		copy(members[:], g.Members)
-		at, found := places[members]
-		if !found {
-			at, alike = len(alike), append(alike, nil)
-			places[members] = at
-		}
-		alike[at] = append(alike[at], g)
-	}
-	for _, groups := range alike {
-		c.change.Successions = append(c.change.Successions, Succession{Members: groups[0].Members, Groups: resumed(groups)})
-	}
 }
 
 // followResumed applies a list that resumed has made. With no members, each group keeps its own.

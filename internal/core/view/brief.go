@@ -1,4 +1,4 @@
-package catalog
+package view
 
 import (
 	"slices"
@@ -16,8 +16,11 @@ import (
 // Local reports whether d may be made brief. Only the catalog that made d knows.
 func (d *Delta) Local() bool { return d.local }
 
-// hasOnlyGroupsAndOwners reports whether Brief would keep all of d, apart from the records that it omits.
-func (d *Delta) hasOnlyGroupsAndOwners() bool {
+// MarkLocal says that d names no primary and moves no standby.
+func (d *Delta) MarkLocal() { d.local = true }
+
+// HasOnlyGroupsAndOwners reports whether Brief would keep all of d, apart from the records that it omits.
+func (d *Delta) HasOnlyGroupsAndOwners() bool {
 	others := len(d.Servers) + len(d.RemovedServers) + len(d.RemovedGroups) + len(d.Offsets) + len(d.Limits) + len(d.Archived)
 	return others == 0 && d.Membership == nil && d.RevokedKeys == nil && d.Table == nil
 }
@@ -38,7 +41,8 @@ func Brief(run []*Delta, server ids.Address) *Delta {
 			}
 		}
 	}
-	brief.Omitted = sortedSet(brief.Omitted)
+	slices.Sort(brief.Omitted)
+	brief.Omitted = slices.Compact(brief.Omitted)
 	return &brief
 }
 
