@@ -192,6 +192,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What limits a backlog at the peak](decisions/backlog.md) †
 - [The peak, with leased forwarding](decisions/peak-again.md) †
 - [The peak and the target, on many machines](decisions/target.md)
+- [Where the time goes, at the peak](decisions/where-the-time-goes.md)
 - [Watching a cluster without slowing it](decisions/observing.md) †
 - [Who is busy, and who did what](decisions/activity.md) †
 - [Why a tenant was slow, days later](decisions/slowdowns.md)

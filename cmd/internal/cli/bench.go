@@ -81,6 +81,9 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	addressesFlag(flags, &options.Rivals.EchoAt, "echo-at", address.NoPort, "afterwards put the same load on these running tso echo servers, and compare")
 	addressesFlag(flags, &options.ThinEcho.Addresses, "thin-echo", address.NoPort, "meanwhile put a light load on these running tso echo servers, and give its waits too")
 	flags.Float64Var(&options.ThinEcho.Rate, "thin-rate", 0, "the thin echo's requests a second, from all clients together (default: 2% of --rate)")
+	// --log-slow names the server and the cause of each wait of over 100 ms. It is off because a fault then buries the
+	// progress under a line for each client. Turn it on to trace a long wait. See journal/decisions/where-the-time-goes.md.
+	flags.BoolVar(&options.LogSlow, "log-slow", false, "have the library's clients log their slow calls to stderr, with the server and the cause")
 	flags.IntVar(&options.Busiest, "busiest", 0, "also give the waits of this many most popular tenants, and of the rest")
 	wordsFlag(flags, &options.clientZones, "client-zones", "zones to put the clients in, by turns; with --share, each generator may name its own")
 	// --home-zones and --zone-rtt gain nothing: they measure a region. They are off because every packet then passes a

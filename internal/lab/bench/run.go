@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -37,6 +39,7 @@ type Config struct {
 	Settle   bool          // In a network with zones, the warm-up instead lasts until primaries have followed their clients.
 	Duration time.Duration
 	Progress io.Writer // Gets a line a second.
+	LogSlow  bool      // Progress also gets the clients' logs, which say what held up each slow call.
 	Rivals   Rivals
 	ThinEcho ThinEcho
 	Busiest  int    // How many of the most popular tenants have their waits reported separately.
@@ -167,6 +170,9 @@ func (c Config) OracleDialer() Dialer {
 	if c.Raw {
 		wholeCore := c.Fault.Name != "" && c.Workload.Rate <= rawFaultRate*float64(c.Workload.RawThreads)
 		return rawDialer(raw.Config{Store: c.Store, Credentials: c.Credentials, WholeCore: wholeCore})
+	}
+	if c.LogSlow {
+		return Oracle(c.Store, c.Credentials, tso.WithLogger(slog.New(slog.NewTextHandler(c.Progress, nil))))
 	}
 	return Oracle(c.Store, c.Credentials)
 }

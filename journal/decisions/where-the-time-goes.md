@@ -1,0 +1,21 @@
+# Where the time goes, at the peak
+
+Date: 2027-01-10
+
+- **Problem.** [The last run at the peak](target.md) had waits of seconds with no fault. It could not say where they
+  came from, and its generators were themselves short of CPU.
+
+---
+
+## The questions, written before the runs
+
+One machine of 32 cores offers a third of the peak's rate with raw clients, and a thirtieth with whole ones. Its
+loopback neither loses nor delays, and no host starves some of its processes and spares the rest. That leaves these open.
+
+1. **How many generators keep each under half busy, and does the method work?** Each machine's load matters, and not
+   their number. So use a fifth of the peak: 12 servers, and 24 generators of four cores at the most.
+2. **At the whole peak, are the long waits gone, and where does the time go?** A call's wait depends on the slowest of
+   60 servers, and a failover's on 8,000 clients, so this takes the full size. Run this build and release 0.3.0 in turn,
+   three times each. Record every machine's CPU, stolen time, pauses and dropped datagrams.
+3. **At what rate does it break, and why?** Raise the rate on the same machines. If the peak's aims hold, run the target's
+   counts and rate once.
