@@ -118,6 +118,9 @@ const (
 
 	// Slowdowns makes the catalog record what has held tenants up, and keeps creations and deletions from filling its history.
 	Slowdowns = Fifth
+
+	// Cells lets tenants move between clusters, and makes the catalog and its backups keep where they went.
+	Cells = Fifth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

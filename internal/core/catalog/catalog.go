@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/slowdown"
 	"github.com/ledgerline/tso/internal/core/trail"
@@ -99,6 +100,9 @@ type Ledger struct {
 	History History `cbor:"50,keyasint"` // See events.go.
 	// Slowdowns is like the history: no decision rests on it, and a backup leaves it out.
 	Slowdowns slowdown.Log `cbor:"162,keyasint,omitempty" since:"5"`
+
+	// Cells holds the other cells, and where the tenants that have moved are. Its Find says what to tell their callers.
+	Cells cells.State `cbor:"170,keyasint,omitzero" since:"5"`
 }
 
 // New returns the catalog of a cluster that has not formed.

@@ -37,7 +37,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen(), Archive: c.archive.encoded()}
 	l := s.Ledger
 	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + view.RecordBytes*len(l.Accepted) + view.OffsetBytes*len(l.Deletions) + len(l.Trail.Digests) + l.Trail.Lineage.Bytes()
-	size += l.Slowdowns.Bytes()
+	size += l.Slowdowns.Bytes() + l.Cells.Bytes()
 	for _, events := range l.History.ByKind {
 		size += view.RecordBytes * len(events)
 	}
@@ -47,7 +47,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 // frozen returns a copy that shares nothing that Apply changes in place. The lists that it leaves alone are replaced whole.
 func (l Ledger) frozen() *Ledger {
 	l.Deletions, l.Merges, l.Trail.Digests = slices.Clip(l.Deletions), slices.Clip(l.Merges), slices.Clip(l.Trail.Digests) // Only appended to.
-	l.Trail.Lineage = l.Trail.Lineage.Frozen()
+	l.Trail.Lineage, l.Cells = l.Trail.Lineage.Frozen(), l.Cells.Frozen()
 	l.Boots, l.Creations, l.Slowdowns = maps.Clone(l.Boots), maps.Clone(l.Creations), maps.Clone(l.Slowdowns)
 	l.Accepted, l.Transfers = slices.Clone(l.Accepted), slices.Clone(l.Transfers)
 	for i, t := range l.Transfers {
@@ -129,7 +129,7 @@ func (c *Catalog) index(groups []view.Group, lists map[ids.GroupID]owners.List) 
 // ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths. Callers allow time by it,
 // so a tenant counts for no less than in a list: however well it is packed, a member that loads it must index it.
 func (c *Catalog) ApproximateBytes() int {
-	return max(c.Owners.Bytes(), view.ListedBytes*c.Owners.Len()) + c.archive.Bytes() + c.Staging.bytes() + view.RecordBytes*(len(c.Groups)+len(c.Servers))
+	return max(c.Owners.Bytes(), view.ListedBytes*c.Owners.Len()) + c.archive.Bytes() + c.Staging.bytes() + c.Cells.Bytes() + view.RecordBytes*(len(c.Groups)+len(c.Servers))
 }
 
 // SnapshotBound errs high on the size of a snapshot, once the transfers in the queue are done. Unlike ApproximateBytes it counts the
@@ -139,7 +139,7 @@ func (c *Catalog) SnapshotBound() int {
 	for _, events := range c.History.ByKind {
 		records += 2 * len(events) // An event has sentences.
 	}
-	bytes := c.Owners.Bytes() + c.archive.Bytes() + c.Staging.bytes() + len(c.Trail.Digests) + c.Trail.Lineage.Bytes() + c.Slowdowns.Bytes()
+	bytes := c.Owners.Bytes() + c.archive.Bytes() + c.Staging.bytes() + len(c.Trail.Digests) + c.Trail.Lineage.Bytes() + c.Slowdowns.Bytes() + c.Cells.Bytes()
 	for _, t := range c.Transfers {
 		bytes += commandTenantBytes * len(t.Tenants)
 	}
@@ -214,7 +214,7 @@ func (c *Catalog) verifyRecords() error {
 	if listed != c.Owners.Len() {
 		return errors.New("a tenant is in no group, or in two")
 	}
-	return errors.Join(c.History.verify(), c.Slowdowns.Verify())
+	return errors.Join(c.History.verify(), c.Slowdowns.Verify(), c.Cells.Verify())
 }
 
 func (c *Catalog) verifyGroup(g *view.Group, sealed ids.Revision) error {
