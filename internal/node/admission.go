@@ -54,7 +54,7 @@ func (a *admission) laneOf(party share.Party) chan struct{} {
 }
 
 // admit blocks a client's connection until it may use the bytes that it has just read.
-func (s *shell) admit(party share.Party) {
+func (s *Shell) admit(party share.Party) {
 	arrived, lane := clock.Now(), s.admission.laneOf(party)
 	lane <- struct{}{}
 	s.admission.slots <- struct{}{}
@@ -64,25 +64,25 @@ func (s *shell) admit(party share.Party) {
 	<-lane
 }
 
-func (s *shell) doForClient(event func(now clock.Instant)) {
+func (s *Shell) doForClient(event func(now clock.Instant)) {
 	s.admission.clientMu.Lock()
 	defer s.admission.clientMu.Unlock()
-	s.do(event)
+	s.Do(event)
 }
 
 // Ask implements api.Oracle. Under overload, a request that would be dropped if it were a datagram is refused
 // instead, because every request on a connection must have a reply.
-func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
+func (s *Shell) Ask(request wire.Request, reply func(wire.Reply)) {
 	if request.Mode == wire.Resolve {
-		reply(s.endpoint.Resolve(&request))
+		reply(s.Endpoint.Resolve(&request))
 		return
 	}
 	s.doForClient(func(now clock.Instant) {
 		if s.admission.shedder.Admit(request.Tenant) {
-			s.core.Ask(now, request, reply)
+			s.Core.Ask(now, request, reply)
 			return
 		}
 		s.counts.shed++
-		s.outbox.Answer(reply, wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded})
+		s.Outbox.Answer(reply, wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded})
 	})
 }

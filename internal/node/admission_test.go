@@ -20,7 +20,7 @@ func TestOverloadRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &shell{core: core, outbox: &core.Outbox, after: func() {}}
+	s := &Shell{Core: core, Outbox: &core.Outbox, AfterEvent: func() {}}
 	// The requests have a count of zero, which the core answers at once even though it has not reached the store.
 	refused := func(tenant ids.TenantID, times int) (n int) {
 		replies := make(chan wire.Reply, 1)
@@ -62,7 +62,7 @@ func TestAPartyWithManyConnectionsTakesNoMoreTurnsThanAnother(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s := &shell{core: core, outbox: &core.Outbox, after: func() {}}
+		s := &Shell{Core: core, Outbox: &core.Outbox, AfterEvent: func() {}}
 		s.admission.init(1)
 		greedy, modest := share.Party("greedy"), share.Party("modest")
 		for s.admission.laneOf(modest) == s.admission.laneOf(greedy) {
@@ -70,7 +70,7 @@ func TestAPartyWithManyConnectionsTakesNoMoreTurnsThanAnother(t *testing.T) {
 		}
 		// Each turn stops in the core until the test has seen whose turn came before it.
 		proceed, admitted := make(chan struct{}), make(chan share.Party, 101)
-		s.after = func() { <-proceed }
+		s.AfterEvent = func() { <-proceed }
 		for _, party := range append(slices.Repeat([]share.Party{greedy}, 100), modest) {
 			go func() {
 				s.admit(party)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"math"
 	"net"
 	"slices"
@@ -25,14 +26,20 @@ import (
 // testPatience is how long a test waits for a packet on loopback.
 const testPatience = 10 * time.Second
 
+var (
+	quiet = slog.New(slog.DiscardHandler)
+	// anyPort suits a process that only sends: nothing needs to reach it at its advertised address.
+	anyPort = Network{Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
+)
+
 // newTestReader returns a reader for a server that has not reached the store. Such a server answers a malformed
 // request at once, and parks any other until it expires.
 func newTestReader(t *testing.T) (*reader, *server.Server) {
 	core := assert.Must(server.New(server.Config{Store: []ids.Address{"127.0.0.1:1"}, Rand: entropy.NewRand(), Log: quiet}))
-	s := &shell{core: core, outbox: &core.Outbox, after: func() {}, log: quiet}
-	s.endpoint = assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet}))
+	s := &Shell{Core: core, Outbox: &core.Outbox, AfterEvent: func() {}, Log: quiet}
+	s.Endpoint = assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet}))
 	r := s.newReader(assert.Must(udp.Open()), nil).(*reader)
-	t.Cleanup(func() { s.endpoint.Close(); r.replier.socket.Close() })
+	t.Cleanup(func() { s.Endpoint.Close(); r.replier.socket.Close() })
 	return r, core
 }
 
@@ -96,7 +103,7 @@ func TestRepliesThatAreReadyTogetherShareADatagramAndFindTheirOwnClient(t *testi
 	second.expect(verdicts{5: wire.Malformed})
 	second.expect(verdicts{6: wire.Parked})
 
-	r.shell.do(func(now clock.Instant) { core.Tick(now.Add(time.Minute), 0) })
+	r.shell.Do(func(now clock.Instant) { core.Tick(now.Add(time.Minute), 0) })
 	first.expect(verdicts{1: wire.Refused, 3: wire.Refused})
 	first.expect(verdicts{4: wire.Refused})
 	second.expect(verdicts{6: wire.Refused})
@@ -205,7 +212,7 @@ func TestTheLargestBatchesTravelAsDatagrams(t *testing.T) {
 			if !a.Datagram || len(a.Payload) > transport.MaxPostBytes {
 				t.Errorf("a message of %d bytes came, as a datagram: %t; want datagrams of %d at most", len(a.Payload), a.Datagram, transport.MaxPostBytes)
 			}
-			message := assert.Must(readMessage(trust.Unchecked.Role, a.Payload))
+			message := assert.Must(ReadMessage(trust.Unchecked.Role, a.Payload))
 			if message.Replies != nil && message.Descent == nil {
 				t.Error("some replies came without the cluster's descent")
 			}

@@ -6,12 +6,12 @@ import (
 )
 
 // watchKernel logs the kernel's losses for as long as the process runs.
-func (s *shell) watchKernel() {
-	if bytes, short := s.endpoint.ShortBuffer(); short {
-		s.log.Warn("the kernel limits the sockets' buffers, and will drop more of a burst; raise net.core.rmem_max and net.core.wmem_max",
+func (s *Shell) watchKernel() {
+	if bytes, short := s.Endpoint.ShortBuffer(); short {
+		s.Log.Warn("the kernel limits the sockets' buffers, and will drop more of a burst; raise net.core.rmem_max and net.core.wmem_max",
 			"bytes", bytes, "wanted", udp.BufferBytes)
 	}
-	kernel.Meter(s.endpoint.Overflows).Watch(s.running, s.log)
+	kernel.Meter(s.Endpoint.Overflows).Watch(s.Running, s.Log)
 }
 
 // countUnsent returns how many datagrams the kernel has refused to send, for any reason.

@@ -15,7 +15,7 @@ import (
 
 func TestKernelsLossesAreAmongTheMetrics(t *testing.T) {
 	r, _ := newTestReader(t)
-	r.shell.measure = func(*scrape) {}
+	r.shell.Measure = func(*Scrape) {}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(r.shell)
 	var names []string
@@ -31,7 +31,7 @@ func TestStatusNamesAKernelOnlyWhileItKeepsLosingDatagrams(t *testing.T) {
 	var s shortages
 	var listed []bool
 	for i, count := range []uint64{0, 900, 900, 901, 902, 903, 904, 904, 904} {
-		now := clock.Instant(1 + i*int(warnInterval))
+		now := clock.Instant(1 + i*int(WarnInterval))
 		if s.check(now, ids.SendsRefused, count) {
 			s.note(now, "server:1", ids.SendsRefused)
 		}

@@ -25,9 +25,9 @@ type Network struct {
 	TicketLife  time.Duration // How long the tickets that a store member issues are valid.
 }
 
-// checkedAddress reads and checks the settings for a process with the given role and store, and returns the process's
+// CheckedAddress reads and checks the settings for a process with the given role and store, and returns the process's
 // address. That is spelled as in the list of members, or else as in the certificate, since that is how others know it.
-func (n *Network) checkedAddress(role trust.Role, members []ids.Address) (self ids.Address, err error) {
+func (n *Network) CheckedAddress(role trust.Role, members []ids.Address) (self ids.Address, err error) {
 	port := address.ServerPort
 	if role == trust.Store {
 		port = address.StorePort
@@ -89,8 +89,8 @@ func (n Network) checkExposure() error {
 		"make certificates with `tso cert` and pass --tls, or pass --insecure if you trust the whole network", n.Listen)
 }
 
-// checkSpelling refuses to start a member under another spelling of its address, which the others would take for a stranger's.
-func checkSpelling(self ids.Address, members []ids.Address) error {
+// CheckSpelling refuses to start a member under another spelling of its address, which the others would take for a stranger's.
+func CheckSpelling(self ids.Address, members []ids.Address) error {
 	if known := address.AsIn(members, self); known != self {
 		return fmt.Errorf("the store knows this member as %s, and not as %s; spell it so in --peers", known, self)
 	}

@@ -27,7 +27,7 @@ func TestAProcessWorksAtItsAddressOrIsRefusedAtTheStart(t *testing.T) {
 		{"LOCALHOST:7001", "", near, "localhost:7001"},
 	} {
 		network := Network{Listen: c.listen, Advertise: c.advertise, Insecure: true}
-		self, err := network.checkedAddress(trust.Store, c.members)
+		self, err := network.CheckedAddress(trust.Store, c.members)
 		if string(self) != c.want && (err == nil || !strings.Contains(err.Error(), c.want)) {
 			t.Errorf("--listen %q --advertise %q: %q, %v; want %q", c.listen, c.advertise, self, err, c.want)
 		}
@@ -37,7 +37,7 @@ func TestAProcessWorksAtItsAddressOrIsRefusedAtTheStart(t *testing.T) {
 func TestAMemberIsRefusedUnderAnotherSpellingThanItsDiskHas(t *testing.T) {
 	members := []ids.Address{"db1:7001", "db2:7001"}
 	for self, refused := range map[ids.Address]bool{"DB1:7001": true, "db1:7001": false, "DB5:7001": false} {
-		if err := checkSpelling(self, members); (err != nil) != refused {
+		if err := CheckSpelling(self, members); (err != nil) != refused {
 			t.Errorf("%s: %v", self, err)
 		}
 	}

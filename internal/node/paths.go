@@ -23,23 +23,23 @@ type paths struct {
 }
 
 // postAll sends messages to peers as datagrams, in one system call.
-func (s *shell) postAll(now clock.Instant, messages []msg.Addressed) {
+func (s *Shell) postAll(now clock.Instant, messages []msg.Addressed) {
 	if len(messages) == 0 {
 		return
 	}
-	batch := s.endpoint.NewBatch()
+	batch := s.Endpoint.NewBatch()
 	defer batch.Finish()
 	for _, m := range messages {
-		s.paths.noteExchange(now, m.To, m.Message)
+		s.Paths.NoteExchange(now, m.To, m.Message)
 		if m.Message.AboutLease() {
-			s.post(now, batch, m.To, m.Message.AppendLease(batch.Scratch()), true)
+			s.Post(now, batch, m.To, m.Message.AppendLease(batch.Scratch()), true)
 		} else if m.Hedge {
-			s.endpoint.PostHedge(string(m.To), m.Message.Encode())
+			s.Endpoint.PostHedge(string(m.To), m.Message.Encode())
 		} else {
 			s.postInParts(now, batch, m.To, m.Message)
 		}
 		if asksForCluster(m.Message) { // The address may be a proxy that passes only TCP, and its silence would count against the cluster.
-			s.endpoint.Send(string(m.To), m.Message.Encode())
+			s.Endpoint.Send(string(m.To), m.Message.Encode())
 		}
 	}
 }
@@ -51,8 +51,8 @@ func asksForCluster(m *msg.Message) bool {
 
 // hedges reports whether a message goes in datagrams too if its link is stuck. Those do without which a server that has a lease
 // soon cannot use it. A member's core hedges those to other members itself.
-func (s *shell) hedges(m *msg.Message) bool {
-	switch s.core.(type) {
+func (s *Shell) hedges(m *msg.Message) bool {
+	switch s.Core.(type) {
 	case *server.Server:
 		return m.Proposal != nil
 	case *store.Member:
@@ -62,12 +62,12 @@ func (s *shell) hedges(m *msg.Message) bool {
 }
 
 // postInParts posts a message. A list of replies whose routes make it too large is posted in halves.
-func (s *shell) postInParts(now clock.Instant, batch *transport.Batch, to ids.Address, message *msg.Message) {
+func (s *Shell) postInParts(now clock.Instant, batch *transport.Batch, to ids.Address, message *msg.Message) {
 	payload, half := message.Encode(), len(message.Replies)/2
 	if len(payload) <= transport.MaxPostBytes || half == 0 {
-		s.post(now, batch, to, payload, false)
+		s.Post(now, batch, to, payload, false)
 		if needsCopy(message, len(payload)) {
-			s.endpoint.Send(string(to), payload)
+			s.Endpoint.Send(string(to), payload)
 		}
 		return
 	}
@@ -85,24 +85,25 @@ func needsCopy(m *msg.Message, bytes int) bool {
 	return m.Proposal != nil && bytes > smallPayloadBytes && bytes < udp.MaxPacketBytes
 }
 
-// post adds a datagram for a peer to a batch. If the peer has reported that our datagrams do not arrive, a copy goes on
+// Post adds a datagram for a peer to a batch. If the peer has reported that our datagrams do not arrive, a copy goes on
 // the TCP link. If the peer's datagrams do not arrive here, the peer is told so.
-func (s *shell) post(now clock.Instant, batch *transport.Batch, to ids.Address, payload []byte, express bool) {
-	s.paths.mu.Lock()
-	copied, notice := s.paths.state.NoteSent(now, to)
-	port := s.paths.state.Port(to)
-	s.paths.mu.Unlock()
+func (s *Shell) Post(now clock.Instant, batch *transport.Batch, to ids.Address, payload []byte, express bool) {
+	s.Paths.mu.Lock()
+	copied, notice := s.Paths.state.NoteSent(now, to)
+	port := s.Paths.state.Port(to)
+	s.Paths.mu.Unlock()
 	batch.PostFrom(port, string(to), payload, express)
 	if notice != nil {
-		s.endpoint.Doubt(string(to))
+		s.Endpoint.Doubt(string(to))
 		s.send(to, notice)
 	}
 	if copied {
-		s.endpoint.Send(string(to), slices.Clone(payload))
+		s.Endpoint.Send(string(to), slices.Clone(payload))
 	}
 }
 
-func (p *paths) noteArrival(now clock.Instant, a *transport.Arrival) {
+// NoteArrival records by which way a peer has been heard.
+func (p *paths) NoteArrival(now clock.Instant, a *transport.Arrival) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if a.Datagram {
@@ -112,7 +113,8 @@ func (p *paths) noteArrival(now clock.Instant, a *transport.Arrival) {
 	}
 }
 
-func (p *paths) noteExchange(now clock.Instant, peer ids.Address, m *msg.Message) {
+// NoteExchange shows a peer's message to the fallback.
+func (p *paths) NoteExchange(now clock.Instant, peer ids.Address, m *msg.Message) {
 	if m.Renew == nil && m.Requests == nil { // Most messages need no lock.
 		return
 	}

@@ -25,7 +25,7 @@ func (r *reader) reportSojourn(now clock.Instant) {
 	if r.queue.sojourn == 0 {
 		return
 	}
-	if meter, ok := r.shell.core.(queueMeter); ok {
+	if meter, ok := r.shell.Core.(queueMeter); ok {
 		meter.NoteSojourn(min(r.queue.sojourn, now.Sub(r.queue.emptiedAfter)))
 	}
 }

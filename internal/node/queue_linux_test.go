@@ -34,7 +34,7 @@ func TestCoreIsToldHowLongAFullBatchLayInTheSocket(t *testing.T) {
 	const lay = 20 * time.Millisecond
 	r, core := newTestReader(t)
 	meter, self, batch := &meteredServer{Server: core}, readOwnPort(t, r), new(udp.Batch)
-	r.shell.core = meter
+	r.shell.Core = meter
 	for began := time.Now(); meter.sojourn < lay/2; { // The kernel takes a moment to begin stamping packets.
 		if time.Since(began) > testPatience {
 			t.Fatalf("a batch lay for %v, and the core was told %v", lay, meter.sojourn)
@@ -51,7 +51,7 @@ func TestCoreIsToldHowLongAFullBatchLayInTheSocket(t *testing.T) {
 func TestStepOfTheWallClockDoesNotPassForALongQueue(t *testing.T) {
 	r, core := newTestReader(t)
 	meter, now := &meteredServer{Server: core}, clock.Instant(time.Minute)
-	r.shell.core = meter
+	r.shell.Core = meter
 	r.noteTurn(now, false)
 	r.queue.sojourn = time.Hour
 	r.reportSojourn(now.Add(time.Millisecond))

@@ -13,7 +13,7 @@ import (
 // newCyclingReader returns a reader whose loop the test plays, and a count of its wake-ups.
 func newCyclingReader(t *testing.T) (r *reader, wakes *int) {
 	r, core := newTestReader(t)
-	r.shell.tick = func(now clock.Instant) { core.Tick(now, 0) }
+	r.shell.OnTick = func(now clock.Instant) { core.Tick(now, 0) }
 	wakes = new(int)
 	r.replier.wake = func() { *wakes++ }
 	return r, wakes
@@ -38,7 +38,7 @@ func TestReaderIsWokenForLateAnswersAndReadsNothingUntilAllAreSent(t *testing.T)
 	}
 	r.handle([]udp.Packet{last.packet(parking(1))}, true)
 	last.expect(verdicts{1: wire.Parked})
-	r.shell.do(func(now clock.Instant) { r.shell.tick(now.Add(time.Minute)) })
+	r.shell.Do(func(now clock.Instant) { r.shell.OnTick(now.Add(time.Minute)) })
 	if *wakes != 1 || r.Rest() <= 0 || *wakes != 2 {
 		t.Fatalf("after %d wake-ups, the reader would read on while replies wait", *wakes)
 	}

@@ -37,7 +37,7 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 		"a ceiling hidden among requests": {msg.Message{Requests: []wire.Request{{}}, Raised: &msg.Raised{}}, 0},
 	} {
 		for _, role := range []trust.Role{trust.Unauthenticated, trust.Store, trust.Server, trust.Client, trust.Operator} {
-			if _, err := readMessage(role, try.message.Encode()); (err == nil) != role.In(try.senders) {
+			if _, err := ReadMessage(role, try.message.Encode()); (err == nil) != role.In(try.senders) {
 				t.Errorf("%s from a %v: %v", name, role, err)
 			}
 		}
@@ -52,7 +52,7 @@ func TestLongestMembershipFitsAServersMessage(t *testing.T) {
 		Since:   last, Updated: last, Signature: math.MaxUint64, Digest: math.MaxUint64,
 		Changes: ids.MaxChanges, Earlier: slices.Repeat([]ids.Position{last}, ids.MaxChanges-1),
 	}
-	if _, err := readMessage(trust.Server, (&msg.Message{Testimony: &testimony}).Encode()); err != nil {
+	if _, err := ReadMessage(trust.Server, (&msg.Message{Testimony: &testimony}).Encode()); err != nil {
 		t.Error(err)
 	}
 }
@@ -63,7 +63,7 @@ func BenchmarkReadForwardedRequest(b *testing.B) {
 	payload := (&msg.Message{Cluster: 1 << 60, Requests: []wire.Request{request}}).Encode()
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := readMessage(trust.Server, payload); err != nil {
+		if _, err := ReadMessage(trust.Server, payload); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	// Any stall can overflow a socket. So the kernel's losses are listed only once lastingChecks in a row have found more, and
 	// only while that goes on.
 	lastingChecks  = 3
-	kernelLossLife = 2 * warnInterval
+	kernelLossLife = 2 * WarnInterval
 )
 
 // shortages lets `tso status` say which processes close connections or lose datagrams, and why. No core has a part in that:
@@ -31,30 +31,30 @@ type shortages struct {
 	}
 }
 
-// reportShortages tells the members what has been dropped since the last report. It runs under the core's lock at every tick.
-func (s *shell) reportShortages(now clock.Instant, members func() []ids.Address) {
-	if !s.shortages.checked.TryReset(warnInterval, now) {
+// ReportShortages tells the members what has been dropped since the last report. It runs under the core's lock at every tick.
+func (s *Shell) ReportShortages(now clock.Instant, members func() []ids.Address) {
+	if !s.shortages.checked.TryReset(WarnInterval, now) {
 		return
 	}
 	for kind := range ids.Shortcomings {
 		if !s.shortages.check(now, kind, s.countDropped(kind)) {
 			continue
 		}
-		s.shortages.note(now, ids.Address(s.endpoint.Address()), kind)
+		s.shortages.note(now, ids.Address(s.Endpoint.Address()), kind)
 		for _, member := range members() {
 			s.send(member, &msg.Message{Shortage: &kind})
 		}
 	}
 }
 
-func (s *shell) countDropped(kind ids.Shortage) uint64 {
+func (s *Shell) countDropped(kind ids.Shortage) uint64 {
 	switch kind {
 	case ids.SocketsOverflow:
-		return s.endpoint.Overflows()
+		return s.Endpoint.Overflows()
 	case ids.SendsRefused:
 		return countUnsent()
 	}
-	return s.endpoint.Dropped(kind)
+	return s.Endpoint.Dropped(kind)
 }
 
 // check forgets old reports, takes in this process's count, and returns whether that should be reported.
@@ -83,17 +83,13 @@ func (s *shortages) note(now clock.Instant, from ids.Address, kind ids.Shortage)
 	k.reported[from] = now
 }
 
+// AddShortages adds the processes' reports to a status. It runs under the core's lock.
+func (s *Shell) AddShortages(status *report.Status) { s.shortages.addTo(status) }
+
 func (s *shortages) addTo(status *report.Status) {
 	at := func(kind ids.Shortage) []ids.Address { return slices.Sorted(maps.Keys(s.kinds[kind].reported)) }
 	for kind := range ids.Shortages {
 		status.AddShortage(kind, at(kind))
 	}
 	status.AddKernelLosses(at(ids.SocketsOverflow), at(ids.SendsRefused))
-}
-
-// survey returns the member's whole status, with the shortages among its problems.
-func (n *memberNode) survey() report.Status {
-	status := n.member.Status(n.do)
-	n.do(func(clock.Instant) { n.shortages.addTo(&status) })
-	return status
 }

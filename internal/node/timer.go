@@ -40,10 +40,10 @@ func (t *coreTimer) stop() {
 	t.timer.Stop()
 }
 
-func (s *shell) onTimer() {
-	s.do(func(now clock.Instant) {
+func (s *Shell) onTimer() {
+	s.Do(func(now clock.Instant) {
 		s.timer.armed = clock.Never
-		s.tick(now)
+		s.OnTick(now)
 	})
 }
 
@@ -56,7 +56,7 @@ func (r *reader) RunTimers() time.Duration {
 	s := r.shell
 	if !r.isTimer {
 		r.isTimer = true
-		s.do(func(clock.Instant) {
+		s.Do(func(clock.Instant) {
 			s.timer.stop()
 			s.timer.wakeReader = r.replier.wake
 		})
@@ -66,7 +66,7 @@ func (r *reader) RunTimers() time.Duration {
 		return wait
 	}
 	lockSoon(&s.mu)
-	r.answers = s.step(r.answers[:0], s.tick)
+	r.answers = s.step(r.answers[:0], s.OnTick)
 	deliver(r.answers, &r.replier)
 	return left()
 }

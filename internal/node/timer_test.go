@@ -18,9 +18,9 @@ func (a *alarm) Deadline() clock.Instant { return a.due }
 func TestReaderThatIsTheTimerTicksWhenDueAndIsWokenOnlyForAnEarlierDeadline(t *testing.T) {
 	r, _ := newTestReader(t)
 	s, wakes, ticks := r.shell, 0, 0
-	a := &alarm{s.core, clock.Now().Add(time.Hour)}
-	s.core, s.timer.timer, r.replier.wake = a, time.AfterFunc(time.Hour, s.onTimer), func() { wakes++ }
-	s.tick = func(now clock.Instant) { a.due, ticks = now.Add(time.Hour), ticks+1 }
+	a := &alarm{s.Core, clock.Now().Add(time.Hour)}
+	s.Core, s.timer.timer, r.replier.wake = a, time.AfterFunc(time.Hour, s.onTimer), func() { wakes++ }
+	s.OnTick = func(now clock.Instant) { a.due, ticks = now.Add(time.Hour), ticks+1 }
 
 	for _, c := range []struct {
 		due, wait    time.Duration
@@ -31,7 +31,7 @@ func TestReaderThatIsTheTimerTicksWhenDueAndIsWokenOnlyForAnEarlierDeadline(t *t
 		{30 * time.Minute, 30 * time.Minute, 1, 0},
 		{0, time.Hour, 2, 1},
 	} {
-		s.do(func(now clock.Instant) { a.due = now.Add(c.due) })
+		s.Do(func(now clock.Instant) { a.due = now.Add(c.due) })
 		if wait := r.RunTimers(); wait.Round(10*time.Minute) != c.wait || wakes != c.wakes || ticks != c.ticks {
 			t.Fatalf("would wait %v, after %d wakes and %d ticks; want %+v", wait, wakes, ticks, c)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/node"
+	"github.com/ledgerline/tso/internal/node/serve"
 )
 
 func init() {
@@ -25,9 +26,9 @@ back to old disks. It serves all the same if that file is lost, or cannot be rea
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dirs := []string{dir}
 			if dir == "" {
-				dirs = node.StateDirs()
+				dirs = serve.StateDirs()
 			}
-			return node.RunServer(cmd.Context(), network, config, dirs)
+			return serve.Run(cmd.Context(), network, config, dirs)
 		},
 	}
 	networkFlags(cmd, &network)

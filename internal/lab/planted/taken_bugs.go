@@ -40,7 +40,7 @@ var takenBugs = []bug{
 	plant("taken-not-awaited", "a failover waits for no member that knows what was taken").
 		caughtBy(simulator+"commands", failoverShifts),
 	plant("revoked-taken", "a revoked key's word for what was taken still counts").
-		caughtBy("internal/node", "TestRevocationVoidsWhatRenewalsHaveSaid"),
+		caughtBy("internal/node/member", "TestRevocationVoidsWhatRenewalsHaveSaid"),
 }
 
 // boundsBugs break the bounds of all tenants' timestamps: see bounds.go in package catalog.

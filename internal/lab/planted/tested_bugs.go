@@ -38,7 +38,7 @@ var testedBugs = []bug{
 	plant("unsynced-backup-name", "a backup's name is not synced").
 		caughtBy("internal/api/backup", backupSyncs),
 	plant("early-saved", "a member's shell reports a save before it makes it").
-		caughtBy("internal/node", "TestCoreHearsOfASaveOnlyOnceItIsInTheLog"),
+		caughtBy("internal/node/member", "TestCoreHearsOfASaveOnlyOnceItIsInTheLog"),
 
 	// Leases and clocks.
 	plant("restart-slower-clock", "a restart of a bare majority takes the slower clock").
@@ -101,9 +101,9 @@ var testedBugs = []bug{
 	plant("kept-servers", "the grant path keeps servers that a new catalog lacks").
 		caughtBy("internal/core/store", "TestAServerThatANewCatalogLacksGetsNoGrant"),
 	plant("grant-takes-core-lock", "the grant path waits for the core's lock").
-		caughtBy("internal/node", "TestARenewalIsAnsweredWhileTheCoreIsBusy"),
+		caughtBy("internal/node/member", "TestARenewalIsAnsweredWhileTheCoreIsBusy"),
 	plant("grant-dated-by-tick", "a member dates its grants by its core's last tick").
-		caughtBy("internal/node", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
+		caughtBy("internal/node/member", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
 	plant("grant-dated-by-step", "the grant path dates its grants by its core's last step").
 		caughtBy("internal/core/store/grant", "TestGrantIsDatedByItsRenewalThoughTheCoreIsStalled"),
 	// Raises and deltas that leave groups out.
@@ -253,7 +253,7 @@ var testedBugs = []bug{
 	plant("deposed-confirms", "a deposed leader confirms the commands that it holds").
 		caughtBy("test/clocks", "TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone"),
 	plant("pid-incarnation", "incarnations are drawn from the process ID").
-		caughtBy("internal/node", "TestEveryRunOfAProcessHasANewIdentity"),
+		caughtBy("internal/node/member", "TestEveryRunOfAProcessHasANewIdentity"),
 	plant("backup-dated-now", "a backup of an old disk is dated now").
 		caughtBy("test/recovery", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
 	plant("short-backup", "a backup that was cut short replaces the last").

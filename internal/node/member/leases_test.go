@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"net"
@@ -23,15 +23,15 @@ import (
 
 // newTestMember returns a member of cluster 1 that is listening, but is not proven. It answers a renewal from another
 // cluster, by the same path as any other.
-func newTestMember(t *testing.T) *memberNode {
+func newTestMember(t *testing.T) *Node {
 	peers := []ids.Address{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
 	config := store.Config{Self: peers[0], Peers: peers, GrantLock: new(sync.Mutex), Rand: entropy.NewRand(), Log: quiet}
-	n := &memberNode{member: assert.Must(store.New(config, clock.Now(), raftlog.Image{}))}
+	n := &Node{member: assert.Must(store.New(config, clock.Now(), raftlog.Image{}))}
 	n.member.Catalog().Apply(ids.Position{Term: 1, Revision: 2}, &catalog.Command{Time: stamp.Second, Restart: &catalog.Restart{Cluster: 1, Peers: peers}})
 	n.member.TakeRenewals(clock.Now())
-	n.endpoint = assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: n.receiveAtMember}))
-	n.endpoint.Start()
-	t.Cleanup(func() { n.endpoint.Close() })
+	n.Endpoint = assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: n.receiveAtMember}))
+	n.Endpoint.Start()
+	t.Cleanup(func() { n.Endpoint.Close() })
 	return n
 }
 
@@ -39,12 +39,12 @@ var foreignRenewal = &msg.Message{Cluster: 2, Renew: &msg.Renew{Incarnation: 1, 
 
 func TestARenewalIsAnsweredWhileTheCoreIsBusy(t *testing.T) {
 	n := newTestMember(t)
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.Lock()
+	defer n.Unlock()
 
 	conn := assert.Must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer conn.Close()
-	member := assert.Must(net.ResolveUDPAddr("udp4", n.endpoint.Address()))
+	member := assert.Must(net.ResolveUDPAddr("udp4", n.Endpoint.Address()))
 	assert.Must(conn.WriteTo(express.Append(nil, conn.LocalAddr().String(), foreignRenewal.Encode()), member))
 	assert.NoError(conn.SetReadDeadline(time.Now().Add(testPatience)))
 	datagram := make([]byte, udp.MaxPacketBytes)
@@ -60,7 +60,7 @@ func TestARenewalIsAnsweredWhileTheCoreIsBusy(t *testing.T) {
 func TestAnsweringARenewalAllocatesNothing(t *testing.T) {
 	n := newTestMember(t)
 	arrival := &transport.Arrival{From: "127.0.0.1:9", Role: trust.Server, Datagram: true, Payload: foreignRenewal.Encode()}
-	batch := n.endpoint.NewBatch()
+	batch := n.Endpoint.NewBatch()
 	defer batch.Finish()
 	if allocations := testing.AllocsPerRun(200, func() { n.answerRenewal(1, batch, arrival) }); allocations > 0 {
 		t.Errorf("%v allocations for each renewal", allocations)
@@ -69,7 +69,7 @@ func TestAnsweringARenewalAllocatesNothing(t *testing.T) {
 
 func TestOnlyAServersRenewalIsAnswered(t *testing.T) {
 	n := newTestMember(t)
-	batch := n.endpoint.NewBatch()
+	batch := n.Endpoint.NewBatch()
 	defer batch.Finish()
 	for _, role := range []trust.Role{trust.Unauthenticated, trust.Store, trust.Server, trust.Client, trust.Operator} {
 		answered := n.answerRenewal(1, batch, &transport.Arrival{From: "127.0.0.1:9", Role: role, Payload: foreignRenewal.Encode()})

@@ -1,6 +1,7 @@
-package node
+package serve
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 )
+
+var quiet = slog.New(slog.DiscardHandler)
 
 func expectClusters(t *testing.T, f memoryFiles, want ...ids.ClusterID) {
 	t.Helper()

@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"context"
@@ -13,18 +13,19 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/stream"
+	"github.com/ledgerline/tso/internal/node"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-func (n *memberNode) hearSuccessor(call store.Succession) {
-	n.do(func(now clock.Instant) { n.member.Supersede(now, call) })
+func (n *Node) hearSuccessor(call store.Succession) {
+	n.Do(func(now clock.Instant) { n.member.Supersede(now, call) })
 }
 
 // callPredecessors tells the members of the clusters that this one has replaced of that, until ctx ends.
 //
 // Each call dials afresh, and none waits for the last: a dial that began while a machine was off is not answered when it starts.
 // The calls avoid the links between peers, along which this member would take the old cluster's secrets and revocations.
-func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Credentials) {
+func (n *Node) callPredecessors(ctx context.Context, credentials *trust.Credentials) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var warnedAt clock.Instant // Guarded by the core's lock.
@@ -33,7 +34,7 @@ func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Cr
 		var predecessors []catalog.Predecessor
 		var restored uint64
 		var ancestry []uint64
-		n.do(func(clock.Instant) {
+		n.Do(func(clock.Instant) {
 			c := n.member.Catalog()
 			own, restored = n.member.Cluster(), uint64(c.Horizon.RestoredAt)
 			predecessors = slices.DeleteFunc(slices.Clone(c.Predecessors), func(p catalog.Predecessor) bool { return c.Membership.Has(p.Member) })
@@ -48,9 +49,9 @@ func (n *memberNode) callPredecessors(ctx context.Context, credentials *trust.Cr
 				if found != p.Cluster {
 					return
 				}
-				n.do(func(now clock.Instant) {
-					if warnedAt.TryReset(warnInterval, now) {
-						n.log.Warn("a cluster that this one has replaced is running, and has been told to halt; stop it for good",
+				n.Do(func(now clock.Instant) {
+					if warnedAt.TryReset(node.WarnInterval, now) {
+						n.Log.Warn("a cluster that this one has replaced is running, and has been told to halt; stop it for good",
 							"cluster", found.Hex(), "member", p.Member)
 					}
 				})

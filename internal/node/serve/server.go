@@ -1,4 +1,5 @@
-package node
+// Package serve runs a timestamp server as a real process: its core in a node.Shell, and the file in which it remembers its cluster.
+package serve
 
 import (
 	"context"
@@ -15,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/trail"
+	"github.com/ledgerline/tso/internal/node"
 )
 
 const (
@@ -32,9 +34,9 @@ const (
 	fileCheckInterval = 2 * time.Second
 )
 
-// serverNode is a timestamp server's core with its shell.
-type serverNode struct {
-	shell
+// Node is a timestamp server's core with its shell.
+type Node struct {
+	node.Shell
 	server *server.Server
 	waits  *waitHistogram
 
@@ -42,10 +44,10 @@ type serverNode struct {
 	saveNow, saveSoon dial.Signal
 }
 
-// RunServer runs a timestamp server until ctx ends, and then hands its groups over. It remembers its cluster in the first of
-// some directories that it can write. See serve for started.
-func RunServer(ctx context.Context, network Network, config server.Config, dirs []string, started ...func(api.Oracle)) (err error) {
-	config.Self, err = network.checkedAddress(trust.Server, config.Store)
+// Run runs a timestamp server until ctx ends, and then hands its groups over. It remembers its cluster in the first of
+// some directories that it can write. See node.Shell.Serve for started.
+func Run(ctx context.Context, network node.Network, config server.Config, dirs []string, started ...func(api.Oracle)) (err error) {
+	config.Self, err = network.CheckedAddress(trust.Server, config.Store)
 	if err != nil {
 		return err
 	}
@@ -58,32 +60,32 @@ func RunServer(ctx context.Context, network Network, config server.Config, dirs 
 	if err != nil {
 		return err
 	}
-	n := &serverNode{server: core, waits: waits, saveNow: dial.NewSignal(), saveSoon: dial.NewSignal()}
-	n.shell = shell{core: core, batcher: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, measure: n.measureServer, log: config.Log}
-	if err := n.listen(network, config.Self, trust.Server, n.receive); err != nil {
+	n := &Node{server: core, waits: waits, saveNow: dial.NewSignal(), saveSoon: dial.NewSignal()}
+	n.Shell = node.Shell{Core: core, Outbox: &core.Outbox, OnTick: n.tickServer, AfterEvent: n.takeEffects, Measure: n.measureServer, Log: config.Log}
+	if err := n.Listen(network, config.Self, trust.Server, n.Receive); err != nil {
 		return err
 	}
-	n.outbox.Links = n.endpoint
-	if n.keyring != nil {
-		n.keyring.FollowRevokedFile(network.Credentials)
+	n.Outbox.Links = n.Endpoint
+	if n.Keyring != nil {
+		n.Keyring.FollowRevokedFile(network.Credentials)
 		for _, memory := range config.Memories {
-			n.keyring.Refuse(time.Now(), memory.RevokedKeys)
+			n.Keyring.Refuse(time.Now(), memory.RevokedKeys)
 		}
 	}
-	go files.keep(n.running, n.nextMemory)
+	go files.keep(n.Running, n.nextMemory)
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	n.log.Info("timestamp server started", "address", config.Self)
-	return n.serve(ctx, api.Config{Oracle: n, Cluster: n.ownCluster, Passes: n.keyring}, n.handOver, started)
+	n.Log.Info("timestamp server started", "address", config.Self)
+	return n.Serve(ctx, api.Config{Oracle: n, Cluster: n.ownCluster, Passes: n.Keyring}, n.handOver, started)
 }
 
-func (n *serverNode) ownCluster() (cluster ids.ClusterID) {
-	n.do(func(clock.Instant) { cluster = n.server.View().Cluster })
+func (n *Node) ownCluster() (cluster ids.ClusterID) {
+	n.Do(func(clock.Instant) { cluster = n.server.View().Cluster })
 	return cluster
 }
 
-func (n *serverNode) nextMemory(tried trail.Mark, inFile bool) server.Memory {
+func (n *Node) nextMemory(tried trail.Mark, inFile bool) server.Memory {
 	if tried != (trail.Mark{}) {
-		n.do(func(clock.Instant) { n.server.NoteSave(tried, inFile) })
+		n.Do(func(clock.Instant) { n.server.NoteSave(tried, inFile) })
 	}
 	earliest := time.Now().Add(server.SaveInterval)
 	select {
@@ -95,36 +97,36 @@ func (n *serverNode) nextMemory(tried trail.Mark, inFile bool) server.Memory {
 		}
 	case <-time.After(fileCheckInterval):
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.Lock()
+	defer n.Unlock()
 	n.saveSoon.Clear()
 	return n.server.Memory()
 }
 
-func (n *serverNode) handOver() {
-	n.do(n.server.Leave)
-	if n.await(leaveTimeout, func(clock.Instant) bool { return n.server.Left() }) {
-		n.log.Info("handed every group over")
+func (n *Node) handOver() {
+	n.Do(n.server.Leave)
+	if n.Await(leaveTimeout, func(clock.Instant) bool { return n.server.Left() }) {
+		n.Log.Info("handed every group over")
 		time.Sleep(linger)
 	} else {
-		n.log.Warn("could not reach the store to hand over; standbys will take over when the lease runs out")
+		n.Log.Warn("could not reach the store to hand over; standbys will take over when the lease runs out")
 	}
 }
 
-func (n *serverNode) tickServer(now clock.Instant) {
+func (n *Node) tickServer(now clock.Instant) {
 	n.server.Tick(now, stamp.At(time.Now()))
-	n.hearStore(now, n.server.Store)
-	n.followStore(now, n.server.Store)
-	if n.keyring != nil && n.server.ViewIsCurrent(now) {
-		n.keyring.NoteCurrent(n.server.ViewAsOf())
+	n.HearStore(now, n.server.Store)
+	n.FollowStore(now, n.server.Store)
+	if n.Keyring != nil && n.server.ViewIsCurrent(now) {
+		n.Keyring.NoteCurrent(n.server.ViewAsOf())
 	}
-	n.reportShortages(now, n.server.Store)
+	n.ReportShortages(now, n.server.Store)
 }
 
 // takeEffects runs after every event.
-func (n *serverNode) takeEffects() {
-	n.refuseKeys(n.server.RevokedKeys())
-	n.nextRound.Store(int64(n.server.NextRound()))
+func (n *Node) takeEffects() {
+	n.RefuseKeys(n.server.RevokedKeys())
+	n.SetPace(n.server.NextRound(), n.server.Idle())
 	if n.server.SaveIsAwaited() {
 		n.saveNow.Raise()
 	}
@@ -132,13 +134,10 @@ func (n *serverNode) takeEffects() {
 		n.edition = edition
 		n.saveSoon.Raise()
 	}
-	if idle := n.server.Idle(); idle != n.timer.idle.Load() { // A store would take the line from every reader's cache.
-		n.timer.idle.Store(idle)
-	}
 }
 
 // Ready implements api.Oracle.
-func (n *serverNode) Ready() (err error) {
-	n.do(func(now clock.Instant) { err = n.server.Ready(now) })
+func (n *Node) Ready() (err error) {
+	n.Do(func(now clock.Instant) { err = n.server.Ready(now) })
 	return err
 }

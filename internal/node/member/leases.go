@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"context"
@@ -15,9 +15,9 @@ import (
 
 // receiveAtMember answers the renewals and gathered rounds among peers' messages, and only then passes the
 // other messages to the core.
-func (n *memberNode) receiveAtMember(arrivals []transport.Arrival) {
+func (n *Node) receiveAtMember(arrivals []transport.Arrival) {
 	//plant:grant-dated-by-tick value1 = n.ticked
-	now, batch, others := clock.Now(), n.endpoint.NewBatch(), arrivals[:0]
+	now, batch, others := clock.Now(), n.Endpoint.NewBatch(), arrivals[:0]
 	gathering := n.beginGathering(now)
 	for i := range arrivals {
 		answered := n.answerRenewal(now, batch, &arrivals[i]) || gathering.take(&arrivals[i])
@@ -28,13 +28,13 @@ func (n *memberNode) receiveAtMember(arrivals []transport.Arrival) {
 	gathering.finish(batch)
 	batch.Finish()
 	if len(others) > 0 {
-		n.receive(others)
+		n.Receive(others)
 	}
 }
 
 // answerRenewal adds the answer to a renewal to a batch. It returns false for any other message, and also for a renewal
-// that is malformed or whose sender may not renew, which shell.receive then refuses and logs.
-func (n *memberNode) answerRenewal(now clock.Instant, batch *transport.Batch, a *transport.Arrival) bool {
+// that is malformed or whose sender may not renew, which Shell.Receive then refuses and logs.
+func (n *Node) answerRenewal(now clock.Instant, batch *transport.Batch, a *transport.Arrival) bool {
 	if !msg.IsRenew(a.Payload) || !a.Role.In(trust.Server) {
 		return false
 	}
@@ -44,16 +44,16 @@ func (n *memberNode) answerRenewal(now clock.Instant, batch *transport.Batch, a 
 		return false
 	}
 	from := ids.Address(a.From)
-	n.paths.noteArrival(now, a)
-	n.paths.noteExchange(now, from, &msg.Message{Renew: &renew})
-	//plant:grant-takes-core-lock before n.mu.Lock(); n.mu.Unlock()
+	n.Paths.NoteArrival(now, a)
+	n.Paths.NoteExchange(now, from, &msg.Message{Renew: &renew})
+	//plant:grant-takes-core-lock before n.Lock(); n.Unlock()
 	response := n.member.Grants.Answer(now, from, cluster, &renew)
 	if renew.AsksLanes {
-		response.Grant.Lanes = uint64(n.endpoint.Lanes())
+		response.Grant.Lanes = uint64(n.Endpoint.Lanes())
 	}
 	if response.Send {
 		grant := msg.Message{Cluster: response.Cluster, Grant: &response.Grant}
-		n.post(now, batch, from, grant.AppendLease(batch.Scratch()), true)
+		n.Post(now, batch, from, grant.AppendLease(batch.Scratch()), true)
 	}
 	if response.Wake {
 		n.renewalWaits.Raise()
@@ -62,13 +62,13 @@ func (n *memberNode) answerRenewal(now clock.Instant, batch *transport.Batch, a 
 }
 
 // passRenewals has the core take renewals whenever the grant path asks for that, until ctx ends.
-func (n *memberNode) passRenewals(ctx context.Context) {
+func (n *Node) passRenewals(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.renewalWaits:
-			n.do(n.member.TakeRenewals)
+			n.Do(n.member.TakeRenewals)
 		}
 	}
 }

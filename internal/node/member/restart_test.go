@@ -1,9 +1,10 @@
-package node
+package member
 
 import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
@@ -13,12 +14,16 @@ import (
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/node"
+	"github.com/ledgerline/tso/internal/node/serve"
 )
+
+const testPatience = 10 * time.Second
 
 var quiet = slog.New(slog.DiscardHandler)
 
 // anyPort suits a process that only sends: nothing needs to reach it at its advertised address.
-var anyPort = Network{Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
+var anyPort = node.Network{Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
 
 // firstMessage runs a process until it has sent a wanted message to its peer.
 func firstMessage(t *testing.T, wanted func(*msg.Message) bool, run func(context.Context, ids.Address) error) *msg.Message {
@@ -28,7 +33,7 @@ func firstMessage(t *testing.T, wanted func(*msg.Message) bool, run func(context
 	first := make(chan *msg.Message, 1)
 	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(arrivals []transport.Arrival) {
 		for _, a := range arrivals {
-			if message := assert.Must(readMessage(trust.Unchecked.Role, a.Payload)); wanted(message) {
+			if message := assert.Must(node.ReadMessage(trust.Unchecked.Role, a.Payload)); wanted(message) {
 				select {
 				case first <- message:
 				default:
@@ -51,14 +56,14 @@ func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
 	incarnation := func() ids.Incarnation {
 		isRenewal := func(m *msg.Message) bool { return m.Renew != nil }
 		return firstMessage(t, isRenewal, func(ctx context.Context, peer ids.Address) error {
-			return RunServer(ctx, anyPort, server.Config{Store: []ids.Address{peer}, Cluster: 1, Log: quiet}, nil)
+			return serve.Run(ctx, anyPort, server.Config{Store: []ids.Address{peer}, Cluster: 1, Log: quiet}, nil)
 		}).Renew.Incarnation
 	}
 	nonce := func() ids.Nonce {
 		isHeartbeat := func(m *msg.Message) bool { return m.Heartbeat != nil }
 		return firstMessage(t, isHeartbeat, func(ctx context.Context, peer ids.Address) error {
 			peers := []ids.Address{ids.Address(anyPort.Advertise), "127.0.0.1:2", peer}
-			return RunMember(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.AdaptiveCap, Log: quiet})
+			return Run(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.AdaptiveCap, Log: quiet})
 		}).Heartbeat.Origin.Nonce
 	}
 	if first, second := incarnation(), incarnation(); first == second {

@@ -1,4 +1,7 @@
-package node
+// Package member runs a store member as a real process: its core in a node.Shell, its disk, and the operators' API.
+//
+// Start with Run. leases.go and gather.go have the path of renewals and grants, which never takes the core's lock.
+package member
 
 import (
 	"cmp"
@@ -29,6 +32,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/view"
+	"github.com/ledgerline/tso/internal/node"
 	"github.com/ledgerline/tso/internal/node/agent"
 	"github.com/ledgerline/tso/internal/node/disk"
 )
@@ -44,9 +48,9 @@ const (
 	checkInterval = 250 * time.Millisecond
 )
 
-// memberNode is a store member's core with its shell and its disk.
-type memberNode struct {
-	shell
+// Node is a store member's core with its shell and its disk.
+type Node struct {
+	node.Shell
 	self ids.Address
 	//plant:grant-dated-by-tick after ticked clock.Instant
 	member *store.Member
@@ -71,10 +75,10 @@ type submission struct {
 	err     error
 }
 
-// RunMember runs a store member on a data directory until ctx ends. A member that is the leader then resigns.
-// See serve for started.
-func RunMember(ctx context.Context, network Network, dir string, config store.Config, started ...func(api.Oracle)) (err error) {
-	config.Self, err = network.checkedAddress(trust.Store, config.Peers)
+// Run runs a store member on a data directory until ctx ends. A member that is the leader then resigns.
+// See node.Shell.Serve for started.
+func Run(ctx context.Context, network node.Network, dir string, config store.Config, started ...func(api.Oracle)) (err error) {
+	config.Self, err = network.CheckedAddress(trust.Store, config.Peers)
 	if err != nil {
 		return err
 	}
@@ -92,81 +96,81 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err != nil {
 		return err
 	}
-	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
+	n := &Node{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.renewalWaits, n.repeat = dial.NewSignal(), newRepeater()
 	forwarder.Members = func() (members []ids.Address) {
-		n.do(func(clock.Instant) { members = n.member.Members() })
+		n.Do(func(clock.Instant) { members = n.member.Members() })
 		return members
 	}
-	n.shell = shell{tick: n.tickMember, after: n.takeEffects, measure: n.measureMember, log: config.Log}
+	n.Shell = node.Shell{OnTick: n.tickMember, AfterEvent: n.takeEffects, Measure: n.measureMember, Log: config.Log}
 	// Bind the port before reading the clock for store.New. Holding the port proves that the member's previous run
 	// has ended, so every lease grant of that run was made before the reading.
-	if err := n.listen(network, config.Self, trust.Store, n.receiveAtMember); err != nil {
+	if err := n.Listen(network, config.Self, trust.Store, n.receiveAtMember); err != nil {
 		return err
 	}
-	forwarder.Source, forwarder.Connect = n.endpoint.Source(), n.endpoint.Connect
+	forwarder.Source, forwarder.Connect = n.Endpoint.Source(), n.Endpoint.Connect
 	n.member, err = store.New(config, clock.Now(), image)
 	if err != nil {
 		return err
 	}
-	if err := checkSpelling(config.Self, n.member.Members()); err != nil {
+	if err := node.CheckSpelling(config.Self, n.member.Members()); err != nil {
 		return err
 	}
 	//plant:copied-directory drop
 	if d.IsCopy() {
 		n.member.NoteCopiedDisk()
 	}
-	n.core, n.outbox = n.member, &n.member.Outbox
-	n.outbox.Links = n.endpoint
-	n.refuseKeys(&n.member.Catalog().RevokedKeys) // The disk's list applies before the port is served.
-	if n.keyring != nil {
-		n.keyring.FollowRevokedFile(network.Credentials)
+	n.Core, n.Outbox = n.member, &n.member.Outbox
+	n.Outbox.Links = n.Endpoint
+	n.RefuseKeys(&n.member.Catalog().RevokedKeys) // The disk's list applies before the port is served.
+	if n.Keyring != nil {
+		n.Keyring.FollowRevokedFile(network.Credentials)
 	}
 	n.shareMembers()
 	n.loadSecrets(dir)
 
 	closed := make(chan struct{})
-	go func() { n.save(n.running, d); close(closed) }()
+	go func() { n.save(n.Running, d); close(closed) }()
 	defer func() { // A save that went on would put back a directory that the caller then removes.
 		select {
 		case <-closed:
 		case <-time.After(closeTimeout):
 		}
 	}()
-	go n.passRenewals(n.running)
-	go n.callPredecessors(n.running, network.Credentials)
-	n.log.Info("store member started", "address", config.Self, "data", dir)
-	services := api.Config{Oracle: n, Cluster: n.ownCluster, Store: n, Member: n, Forward: n.whileCurrent(forwarder.Forward), Tickets: n.keyring, Page: page.New(n)}
+	go n.passRenewals(n.Running)
+	go n.callPredecessors(n.Running, network.Credentials)
+	n.Log.Info("store member started", "address", config.Self, "data", dir)
+	services := api.Config{Oracle: n, Cluster: n.ownCluster, Store: n, Member: n, Forward: n.whileCurrent(forwarder.Forward), Tickets: n.Keyring, Page: page.New(n)}
 	services.Supersede = n.hearSuccessor
-	return n.serve(ctx, services, n.resign, started)
+	return n.Serve(ctx, services, n.resign, started)
 }
 
-func (n *memberNode) ownCluster() ids.ClusterID {
+func (n *Node) ownCluster() ids.ClusterID {
 	cluster, _ := n.Identify(nil)
 	return cluster
 }
 
-func (n *memberNode) resign() {
-	n.do(n.member.Resign)
-	n.await(resignTimeout, func(clock.Instant) bool { return !n.member.Leading() })
+func (n *Node) resign() {
+	n.Do(n.member.Resign)
+	n.Await(resignTimeout, func(clock.Instant) bool { return !n.member.Leading() })
 }
 
-func (n *memberNode) tickMember(now clock.Instant) {
+func (n *Node) tickMember(now clock.Instant) {
 	//plant:grant-dated-by-tick before n.ticked = now
 	n.member.Tick(now, stamp.At(time.Now()))
-	n.hearStore(now, n.member.Members)
-	n.followStore(now, n.member.Peers)
+	n.HearStore(now, n.member.Members)
+	n.FollowStore(now, n.member.Peers)
 	n.confirmKeys(now)
 	n.shareMembers()
 	n.tendTickets(now)
-	n.reportShortages(now, n.member.Peers)
+	n.ReportShortages(now, n.member.Peers)
 }
 
 // takeEffects runs after every event. It passes the core's writes to the disk, and outcomes to the commands that
 // await them.
-func (n *memberNode) takeEffects() {
+func (n *Node) takeEffects() {
 	m := n.member
-	n.refuseKeys(&m.Catalog().RevokedKeys)
+	n.RefuseKeys(&m.Catalog().RevokedKeys)
 	//plant:revoked-taken drop
 	n.distrustRevoked()
 	if writes := m.TakeWrites(); writes != nil {
@@ -186,8 +190,8 @@ func (n *memberNode) takeEffects() {
 
 // distrustRevoked keeps what a key has said in renewals from lowering any ceiling, once this process refuses that key. It
 // does so for a lease, since the key's last renewals may have been let in and not yet answered.
-func (n *memberNode) distrustRevoked() {
-	if c := n.network.Credentials; c != nil && c.Revoked.Changes() != n.revocations {
+func (n *Node) distrustRevoked() {
+	if c := n.Network.Credentials; c != nil && c.Revoked.Changes() != n.revocations {
 		n.revocations, n.revokedAt = c.Revoked.Changes(), clock.Now()
 	}
 	if n.revokedAt == 0 {
@@ -200,7 +204,7 @@ func (n *memberNode) distrustRevoked() {
 }
 
 // conclude gives a result to the goroutine that submitted a request, if that goroutine is still waiting.
-func (n *memberNode) conclude(request catalog.RequestID, result submission) {
+func (n *Node) conclude(request catalog.RequestID, result submission) {
 	if waiter := n.submitted[request]; waiter != nil {
 		delete(n.submitted, request)
 		waiter <- result
@@ -209,15 +213,15 @@ func (n *memberNode) conclude(request catalog.RequestID, result submission) {
 
 // save is the goroutine that owns the disk. A failing disk is treated like a slow one: the member goes on granting
 // leases, acknowledges no log entry, and catches up when the disk recovers.
-func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
+func (n *Node) save(ctx context.Context, d *disk.Disk) {
 	defer d.Close()
 	d.Saved = func() (w raftlog.Write, err error) {
 		err = context.Canceled // A shell that has closed runs no event.
-		n.do(func(clock.Instant) { w, err = n.member.Compaction() })
+		n.Do(func(clock.Instant) { w, err = n.member.Compaction() })
 		return w, err
 	}
 	d.MayReplace = n.mayReplace
-	d.Lost = func() { n.do(n.member.NoteLostLog) }
+	d.Lost = func() { n.Do(n.member.NoteLostLog) }
 	var warnedAt clock.Instant
 	var served bool
 	for checks := time.Tick(checkInterval); ; {
@@ -227,12 +231,12 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 			return
 		case <-checks:
 			if d.Check() != nil {
-				n.do(func(clock.Instant) { n.member.SaveAgain() })
+				n.Do(func(clock.Instant) { n.member.SaveAgain() })
 				continue
 			}
 			n.keepRoom(d)
 			if !served {
-				n.do(func(clock.Instant) { served = n.member.Serving() })
+				n.Do(func(clock.Instant) { served = n.member.Serving() })
 				if served {
 					d.MarkOriginal()
 				}
@@ -240,37 +244,37 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 			continue
 		case writes = <-n.writes:
 		}
-		//plant:early-saved before n.do(n.member.Saved)
+		//plant:early-saved before n.Do(n.member.Saved)
 		for err := d.Save(writes...); err != nil; err = d.Save(writes...) {
-			if warnedAt.TryReset(warnInterval, clock.Now()) {
-				n.log.Error("cannot save to the data directory; is the disk full? This member will keep trying", "error", err)
+			if warnedAt.TryReset(node.WarnInterval, clock.Now()) {
+				n.Log.Error("cannot save to the data directory; is the disk full? This member will keep trying", "error", err)
 			}
 			if !dial.Sleep(ctx, saveRetry) {
 				return
 			}
 		}
 		//plant:early-saved drop
-		n.do(n.member.Saved)
+		n.Do(n.member.Saved)
 	}
 }
 
 // keepRoom has the disk take the room that the catalog needs, and tells the member how much there is.
-func (n *memberNode) keepRoom(d *disk.Disk) {
+func (n *Node) keepRoom(d *disk.Disk) {
 	var size int
-	n.do(func(clock.Instant) { size = n.member.CatalogBytes() })
+	n.Do(func(clock.Instant) { size = n.member.CatalogBytes() })
 	room := d.KeepRoom(size)
-	n.do(func(clock.Instant) { n.member.NoteRoom(room) })
+	n.Do(func(clock.Instant) { n.member.NoteRoom(room) })
 }
 
 // mayReplace refuses to displace the log of another cluster that has groups, as on a volume that is mounted after the member started.
-func (n *memberNode) mayReplace(found raftlog.Image) error {
+func (n *Node) mayReplace(found raftlog.Image) error {
 	found.HardState = &pb.HardState{Commit: new(uint64(math.MaxUint64))}
 	theirs, err := store.Replay(found)
 	if err != nil {
 		return err
 	}
 	var ours ids.ClusterID
-	n.do(func(clock.Instant) { ours = n.member.Catalog().Cluster })
+	n.Do(func(clock.Instant) { ours = n.member.Catalog().Cluster })
 	if theirs.Cluster != ours && len(theirs.Groups) > 0 {
 		return fmt.Errorf("a log of cluster %s is in its place; restart this member to use that log, or else move it away", theirs.Cluster.Hex())
 	}
@@ -278,14 +282,14 @@ func (n *memberNode) mayReplace(found raftlog.Image) error {
 }
 
 // Ready implements api.Oracle.
-func (n *memberNode) Ready() (err error) {
-	n.do(func(clock.Instant) { err = cmp.Or(n.member.Ready(), n.member.Saving()) })
+func (n *Node) Ready() (err error) {
+	n.Do(func(clock.Instant) { err = cmp.Or(n.member.Ready(), n.member.Saving()) })
 	return err
 }
 
 // Membership implements pd.Member.
-func (n *memberNode) Membership() (m pd.Membership, err error) {
-	n.do(func(now clock.Instant) {
+func (n *Node) Membership() (m pd.Membership, err error) {
+	n.Do(func(now clock.Instant) {
 		m, err = pd.Membership{Cluster: n.member.Catalog().Cluster, Self: n.self, Peers: n.member.Members(), Ailing: n.member.Ailing()}, n.member.Routing()
 		if n.member.Outsider() && m.Cluster != 0 { // A removed member sends TiKV's client on to one of the present members.
 			m.Self, err = n.member.Referral(now), nil
@@ -296,16 +300,16 @@ func (n *memberNode) Membership() (m pd.Membership, err error) {
 
 // Hears implements api.Member. It allows a lease more than the core does, or one late renewal would move TiKV's clients
 // to a standby and back, and fail their calls. Under an adaptive lease, a server that is silent for longer is revoked.
-func (n *memberNode) Hears(server ids.Address) (heard bool) {
-	n.do(func(now clock.Instant) { heard = n.member.Hears(now.Add(-lease.AdaptiveCap), server) })
+func (n *Node) Hears(server ids.Address) (heard bool) {
+	n.Do(func(now clock.Instant) { heard = n.member.Hears(now.Add(-lease.AdaptiveCap), server) })
 	return heard
 }
 
-var _ pd.Fleet = (*memberNode)(nil) // Package pd only asks whether it is one.
+var _ pd.Fleet = (*Node)(nil) // Package pd only asks whether it is one.
 
 // Serving implements pd.Fleet.
-func (n *memberNode) Serving() (serving []ids.Incarnation) {
-	n.do(func(now clock.Instant) {
+func (n *Node) Serving() (serving []ids.Incarnation) {
+	n.Do(func(now clock.Instant) {
 		for address, s := range n.member.Catalog().Servers {
 			if s.State == view.Live && n.member.Hears(now.Add(-lease.AdaptiveCap), address) {
 				serving = append(serving, s.Incarnation)
@@ -317,21 +321,21 @@ func (n *memberNode) Serving() (serving []ids.Incarnation) {
 }
 
 // Identify implements api.Store.
-func (n *memberNode) Identify(addresses []ids.Address) (cluster ids.ClusterID, had []ids.Address) {
-	n.do(func(clock.Instant) {
+func (n *Node) Identify(addresses []ids.Address) (cluster ids.ClusterID, had []ids.Address) {
+	n.Do(func(clock.Instant) {
 		cluster, had = n.member.Cluster(), slices.DeleteFunc(addresses, func(a ids.Address) bool { return !n.member.HasHad(a) })
 	})
 	return cluster, had
 }
 
 // Position implements api.Store.
-func (n *memberNode) Position() (applied ids.Position, leads bool) {
-	n.do(func(clock.Instant) { applied, leads = n.member.Catalog().Applied, n.member.Leading() })
+func (n *Node) Position() (applied ids.Position, leads bool) {
+	n.Do(func(clock.Instant) { applied, leads = n.member.Catalog().Applied, n.member.Leading() })
 	return applied, leads
 }
 
 // Submit implements api.Store. While the catalog refuses the operation as busy, Submit repeats it until ctx ends.
-func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (outcome catalog.Outcome, err error) {
+func (n *Node) Submit(ctx context.Context, op catalog.Operation) (outcome catalog.Outcome, err error) {
 	err = n.repeat.whileBusy(ctx, func(ctx context.Context) error {
 		outcome, err = n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error { return n.member.Submit(now, request, op) })
 		return err
@@ -340,13 +344,13 @@ func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (outcome 
 }
 
 // Rebalance implements api.Store.
-func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun bool) (done []catalog.Operation, err error) {
+func (n *Node) Rebalance(ctx context.Context, basis *ids.Position, dryRun bool) (done []catalog.Operation, err error) {
 	if dryRun {
 		n.awaitHealthyServers(ctx)
 		if err := n.ConfirmLead(); err != nil {
 			return nil, err
 		}
-		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, nil) })
+		n.Do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, nil) })
 		return done, err
 	}
 	err = n.repeat.whileBusy(ctx, func(ctx context.Context) error {
@@ -358,7 +362,7 @@ func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun 
 }
 
 // rebalanceFully runs rounds of the balancer until one finds nothing to do.
-func (n *memberNode) rebalanceFully(ctx context.Context, basis *ids.Position) (done []catalog.Operation, _ error) {
+func (n *Node) rebalanceFully(ctx context.Context, basis *ids.Position) (done []catalog.Operation, _ error) {
 	for {
 		n.awaitHealthyServers(ctx)
 		var ops []catalog.Operation
@@ -382,18 +386,18 @@ func (n *memberNode) rebalanceFully(ctx context.Context, basis *ids.Position) (d
 
 // awaitHealthyServers waits until no server is degraded, for a second at most. Under a short lease one late renewal
 // degrades a server for a moment, and a round that was planned just then would leave that server without its share.
-func (n *memberNode) awaitHealthyServers(ctx context.Context) {
+func (n *Node) awaitHealthyServers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	for degraded := true; degraded && dial.Sleep(ctx, lease.Min); {
-		n.do(func(clock.Instant) { degraded = len(n.member.DegradedServers()) > 0 })
+		n.Do(func(clock.Instant) { degraded = len(n.member.DegradedServers()) > 0 })
 	}
 }
 
 // submit calls start under the core's lock with a new request ID, and waits for the outcome of that request.
-func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catalog.RequestID) error) (catalog.Outcome, error) {
+func (n *Node) submit(ctx context.Context, start func(clock.Instant, catalog.RequestID) error) (catalog.Outcome, error) {
 	request, done := catalog.RequestID(entropy.Uint64()|1), make(chan submission, 1)
-	n.do(func(now clock.Instant) {
+	n.Do(func(now clock.Instant) {
 		n.submitted[request] = done
 		if err := start(now, request); err != nil {
 			n.conclude(request, submission{err: err})
@@ -401,7 +405,7 @@ func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catal
 	})
 	select {
 	case <-ctx.Done():
-		n.do(func(clock.Instant) { delete(n.submitted, request) })
+		n.Do(func(clock.Instant) { delete(n.submitted, request) })
 		return catalog.Outcome{}, ctx.Err()
 	case result := <-done:
 		if result.outcome.Err != nil {
@@ -412,12 +416,12 @@ func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catal
 }
 
 // ConfirmLead implements api.Store.
-func (n *memberNode) ConfirmLead() error {
+func (n *Node) ConfirmLead() error {
 	return n.Read(func(*catalog.Catalog) *catalog.Error { return nil })
 }
 
 // Plan implements api.Store.
-func (n *memberNode) Plan(op catalog.Operation) (transfers []*catalog.Transfer, err error) {
+func (n *Node) Plan(op catalog.Operation) (transfers []*catalog.Transfer, err error) {
 	err = n.Read(func(*catalog.Catalog) (refusal *catalog.Error) {
 		transfers, refusal = n.member.Plan(op)
 		return refusal
@@ -426,9 +430,9 @@ func (n *memberNode) Plan(op catalog.Operation) (transfers []*catalog.Transfer, 
 }
 
 // Read implements api.Store.
-func (n *memberNode) Read(read func(*catalog.Catalog) *catalog.Error) error {
+func (n *Node) Read(read func(*catalog.Catalog) *catalog.Error) error {
 	done := make(chan error, 1)
-	n.do(func(now clock.Instant) {
+	n.Do(func(now clock.Instant) {
 		n.member.ConfirmLead(now, func(err error) {
 			if err != nil {
 				done <- err
@@ -442,20 +446,20 @@ func (n *memberNode) Read(read func(*catalog.Catalog) *catalog.Error) error {
 	return n.awaitRead(done)
 }
 
-func (n *memberNode) awaitRead(done <-chan error) error {
+func (n *Node) awaitRead(done <-chan error) error {
 	select {
 	case err := <-done:
 		return err
-	case <-n.running.Done():
+	case <-n.Running.Done():
 		return &store.NotLeaderError{}
 	}
 }
 
 // BackupOfLog implements api.Store.
-func (n *memberNode) BackupOfLog() (*catalog.Backup, error) {
+func (n *Node) BackupOfLog() (*catalog.Backup, error) {
 	var image raftlog.Image
 	done := make(chan error, 1)
-	n.do(func(now clock.Instant) {
+	n.Do(func(now clock.Instant) {
 		n.member.ConfirmLog(now, func(saved raftlog.Image, err error) {
 			image = saved
 			done <- err
@@ -468,19 +472,19 @@ func (n *memberNode) BackupOfLog() (*catalog.Backup, error) {
 }
 
 // Overrule implements api.Store.
-func (n *memberNode) Overrule(witnesses []ids.Address) {
-	n.do(func(now clock.Instant) { n.member.Overrule(now, witnesses) })
+func (n *Node) Overrule(witnesses []ids.Address) {
+	n.Do(func(now clock.Instant) { n.member.Overrule(now, witnesses) })
 }
 
 // OverruleFiles implements api.Store.
-func (n *memberNode) OverruleFiles(servers []ids.Address) {
-	n.do(func(now clock.Instant) { n.member.OverruleFiles(now, servers) })
+func (n *Node) OverruleFiles(servers []ids.Address) {
+	n.Do(func(now clock.Instant) { n.member.OverruleFiles(now, servers) })
 }
 
 // Activity implements api.Store.
-func (n *memberNode) Activity(of report.Subject) report.Activity { return n.member.Activity(n.do, of) }
+func (n *Node) Activity(of report.Subject) report.Activity { return n.member.Activity(n.Do, of) }
 
 // Note implements api.Store.
-func (n *memberNode) Note(e catalog.Event) {
-	n.do(func(now clock.Instant) { n.member.Note(now, e) })
+func (n *Node) Note(e catalog.Event) {
+	n.Do(func(now clock.Instant) { n.member.Note(now, e) })
 }

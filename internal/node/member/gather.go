@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"sync"
@@ -16,7 +16,7 @@ const _ = uint(transport.MaxPostBytes - msg.MaxGatheredBytes)
 
 // gathering gives the grant path the gathered rounds among one batch of a member's datagrams, with no allocation.
 type gathering struct {
-	node *memberNode
+	node *Node
 	now  clock.Instant
 
 	offers   msg.Offers
@@ -35,7 +35,7 @@ type encodedPost struct {
 var spareGatherings = sync.Pool{New: func() any { return new(gathering) }}
 
 // beginGathering returns a gathering, which the caller must end with finish.
-func (n *memberNode) beginGathering(now clock.Instant) *gathering {
+func (n *Node) beginGathering(now clock.Instant) *gathering {
 	g := spareGatherings.Get().(*gathering)
 	g.node, g.now = n, now
 	return g
@@ -62,7 +62,7 @@ func (g *gathering) take(a *transport.Arrival) bool {
 		return false
 	}
 	if fallback.ProvesPathToMember(&message) {
-		g.node.paths.noteArrival(g.now, a)
+		g.node.Paths.NoteArrival(g.now, a)
 	}
 	g.node.member.Grants.Gather(g.now, ids.Address(a.From), &message, g.send)
 	return true
@@ -78,7 +78,7 @@ func (g *gathering) finish(batch *transport.Batch) {
 	g.node.member.Grants.Flush(g.now, g.send)
 	start := 0
 	for _, post := range g.posts {
-		g.node.post(g.now, batch, post.to, g.encoded[start:post.end], true)
+		g.node.Post(g.now, batch, post.to, g.encoded[start:post.end], true)
 		start = post.end
 	}
 	g.node, g.encoded, g.posts = nil, g.encoded[:0], g.posts[:0]

@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"context"
@@ -26,9 +26,9 @@ func TestCoreHearsOfASaveOnlyOnceItIsInTheLog(t *testing.T) {
 	defer stop()
 
 	n := newTestMember(t)
-	n.core, n.outbox, n.log, n.writes = n.member, new(msg.Outbox), quiet, make(chan []raftlog.Write, batches)
+	n.Core, n.Outbox, n.Log, n.writes = n.member, new(msg.Outbox), quiet, make(chan []raftlog.Write, batches)
 	var term uint64 // Of the last batch that was sent to the disk.
-	n.after = func() {
+	n.AfterEvent = func() {
 		n.member.SaveAgain()
 		if n.member.TakeWrites() == nil {
 			return
@@ -45,7 +45,7 @@ func TestCoreHearsOfASaveOnlyOnceItIsInTheLog(t *testing.T) {
 		snapshot := &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(term), Term: new(term)}}
 		n.writes <- []raftlog.Write{{Snapshot: snapshot, HardState: &pb.HardState{Term: new(term)}}}
 	}
-	n.do(func(clock.Instant) {})
+	n.Do(func(clock.Instant) {})
 	n.save(ctx, d)
 	if ctx.Err() != context.Canceled {
 		t.Errorf("the core was never told that term %d is saved", term)

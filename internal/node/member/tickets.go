@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"context"
@@ -32,36 +32,36 @@ type ticketing struct {
 }
 
 // loadSecrets gives the keyring the file that the member's last run saved.
-func (n *memberNode) loadSecrets(dir string) {
-	if n.keyring == nil {
+func (n *Node) loadSecrets(dir string) {
+	if n.Keyring == nil {
 		return
 	}
 	path := filepath.Join(dir, secretsFile)
 	file, err := os.ReadFile(path)
 	if err == nil {
-		err = n.keyring.SetSaved(file)
+		err = n.Keyring.SetSaved(file)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.log.Warn("cannot read the tickets' secrets, and will not save them; delete the file, and restart this member", "file", path, "reason", err)
+		n.Log.Warn("cannot read the tickets' secrets, and will not save them; delete the file, and restart this member", "file", path, "reason", err)
 		return
 	}
 	n.ticketing.path = path
 }
 
 // tendTickets runs under the core's lock at every tick.
-func (n *memberNode) tendTickets(now clock.Instant) {
-	if n.keyring == nil || n.member.Outsider() { // Nobody follows an outsider, so no server would learn its secrets.
+func (n *Node) tendTickets(now clock.Instant) {
+	if n.Keyring == nil || n.member.Outsider() { // Nobody follows an outsider, so no server would learn its secrets.
 		return
 	}
-	n.keyring.PrepareSecret(time.Now())
+	n.Keyring.PrepareSecret(time.Now())
 	t := &n.ticketing
 	if n.member.Catalog().Cluster == 0 || !t.listedAt.TryReset(listInterval, now) {
 		return
 	}
 	if !t.began {
 		t.began = true
-		go n.shareChain(n.running)
-		go n.saveSecrets(n.running, t.path)
+		go n.shareChain(n.Running)
+		go n.saveSecrets(n.Running, t.path)
 	}
 	var heard []ids.Address
 	for address, s := range n.member.Catalog().Servers {
@@ -69,30 +69,30 @@ func (n *memberNode) tendTickets(now clock.Instant) {
 			heard = append(heard, address)
 		}
 	}
-	n.endpoint.Desk().SetServers(heard)
+	n.Endpoint.Desk().SetServers(heard)
 }
 
 // shareChain keeps the member's present certificate in its keyring, until ctx ends.
-func (n *memberNode) shareChain(ctx context.Context) {
+func (n *Node) shareChain(ctx context.Context) {
 	for running := true; running; running = dial.Sleep(ctx, renewalInterval) {
-		n.keyring.SetChain(n.self, n.network.Credentials.Chain())
+		n.Keyring.SetChain(n.self, n.Network.Credentials.Chain())
 	}
 }
 
 // saveSecrets keeps a file up to date, until ctx ends. Nothing waits for it.
-func (n *memberNode) saveSecrets(ctx context.Context, path string) {
+func (n *Node) saveSecrets(ctx context.Context, path string) {
 	latest, _ := os.ReadFile(path)
 	write := func(file []byte) error {
 		latest = file
 		return overwrite(path, file)
 	}
 	for failing := false; path != "" && ctx.Err() == nil; {
-		changed, err := n.keyring.SaveIfChanged(write)
+		changed, err := n.Keyring.SaveIfChanged(write)
 		if found, _ := os.ReadFile(path); err == nil && len(latest) > 0 && len(found) == 0 && n.saving() {
 			err = write(latest) // Something has deleted it. Other contents may be another member's.
 		}
 		if err != nil && !failing {
-			n.log.Warn("cannot save the tickets' secrets; this member will keep trying", "reason", err)
+			n.Log.Warn("cannot save the tickets' secrets; this member will keep trying", "reason", err)
 		}
 		failing = err != nil
 		select {
@@ -104,8 +104,8 @@ func (n *memberNode) saveSecrets(ctx context.Context, path string) {
 }
 
 // saving reports whether the member's saves succeed, and so whether the data directory is still its own.
-func (n *memberNode) saving() (ok bool) {
-	n.do(func(clock.Instant) { ok = n.member.Saving() == nil })
+func (n *Node) saving() (ok bool) {
+	n.Do(func(clock.Instant) { ok = n.member.Saving() == nil })
 	return ok
 }
 

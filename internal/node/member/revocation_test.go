@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"log/slog"
@@ -23,8 +23,8 @@ func TestRevocationVoidsWhatRenewalsHaveSaid(t *testing.T) {
 		Self: "a:1", Peers: []ids.Address{"a:1", "b:1", "c:1", "d:1"},
 		Rand: rand.New(rand.NewPCG(1, 2)), GrantLock: new(sync.Mutex), Log: slog.New(slog.DiscardHandler),
 	}
-	n := &memberNode{member: assert.Must(store.New(config, clock.Now(), raftlog.Image{})), writes: make(chan []raftlog.Write, 1)}
-	n.network.Credentials = new(trust.Credentials)
+	n := &Node{member: assert.Must(store.New(config, clock.Now(), raftlog.Image{})), writes: make(chan []raftlog.Write, 1)}
+	n.Network.Credentials = new(trust.Credentials)
 
 	grants, since := n.member.Grants, ids.Position{Term: 1, Revision: 1}
 	const secret = ids.Secret(77)
@@ -43,7 +43,7 @@ func TestRevocationVoidsWhatRenewalsHaveSaid(t *testing.T) {
 	if !knows() {
 		t.Fatal("the member does not know what the server took, so this test proves nothing")
 	}
-	n.network.Credentials.Revoked.Add(time.Now(), []ids.RevokedKey{{Key: 7, Until: time.Now().Add(time.Hour).UnixMilli()}})
+	n.Network.Credentials.Revoked.Add(time.Now(), []ids.RevokedKey{{Key: 7, Until: time.Now().Add(time.Hour).UnixMilli()}})
 	if knows() {
 		t.Error("the member still goes by a renewal that the revoked key may have sent")
 	}

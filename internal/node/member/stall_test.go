@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"context"
@@ -22,6 +22,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/express"
 	"github.com/ledgerline/tso/internal/net/udp"
+	"github.com/ledgerline/tso/internal/node"
+	"github.com/ledgerline/tso/internal/node/serve"
 )
 
 // While every member's core is stalled, as in a long step, the grant paths keep the primary's lease alive. The primary is
@@ -37,18 +39,18 @@ func TestLeaseIsWaitedOutWhenAPrimaryIsCutOffAsEveryMembersCoreEndsAStall(t *tes
 	})
 
 	for _, n := range members {
-		n.mu.Lock()
+		n.Lock()
 	}
 	time.Sleep(lease.Max / 3)
 	askDirectly(primary) // A request renews the lease, so the cut leaves the primary all of it.
-	primary.mu.Lock()    // From here on the primary sends and receives nothing.
-	defer primary.mu.Unlock()
+	primary.Lock()       // From here on the primary sends and receives nothing.
+	defer primary.Unlock()
 	for _, n := range members {
-		n.mu.Unlock()
+		n.Unlock()
 	}
 
 	waitUntil(t, "the successor serves", func() bool { return askDirectly(successor) != 0 })
-	if primary.server.Ready(clock.Now()) == nil {
+	if primary.Core.(*server.Server).Ready(clock.Now()) == nil {
 		t.Error("the successor has served, and the old primary still holds its lease")
 	}
 }
@@ -59,7 +61,7 @@ func TestGrantPathReadsTheClockWhileTheCoreIsStalled(t *testing.T) {
 	const pause = 100 * time.Millisecond
 	members, _ := startCluster(t)
 	n := members[0]
-	conn := assert.Must(net.Dial("udp4", n.endpoint.Address()))
+	conn := assert.Must(net.Dial("udp4", n.Endpoint.Address()))
 	defer conn.Close()
 	assert.NoError(conn.SetReadDeadline(time.Now().Add(testPatience)))
 	renewal, datagram := &msg.Message{Renew: &msg.Renew{Incarnation: 1}}, make([]byte, udp.MaxPacketBytes)
@@ -75,8 +77,8 @@ func TestGrantPathReadsTheClockWhileTheCoreIsStalled(t *testing.T) {
 
 	var before, after stamp.Timestamp
 	waitUntil(t, "two answers carry the store's time", func() bool {
-		n.mu.Lock()
-		defer n.mu.Unlock()
+		n.Lock()
+		defer n.Unlock()
 		before = storeTime()
 		time.Sleep(pause)
 		after = storeTime()
@@ -88,33 +90,33 @@ func TestGrantPathReadsTheClockWhileTheCoreIsStalled(t *testing.T) {
 }
 
 // askDirectly asks a server for tenant 1's next timestamp, and returns zero unless the server issues one itself.
-func askDirectly(n *serverNode) stamp.Timestamp {
+func askDirectly(n *serve.Node) stamp.Timestamp {
 	replies := make(chan wire.Reply, 1)
 	n.Ask(wire.Request{ID: 1, Tenant: 1, Count: 1, Mode: wire.Direct}, func(reply wire.Reply) { replies <- reply })
 	return (<-replies).First
 }
 
 // startCluster runs four members and two servers, with one group and one tenant under the longest lease, until the test ends.
-func startCluster(t *testing.T) (members []*memberNode, servers []*serverNode) {
+func startCluster(t *testing.T) (members []*Node, servers []*serve.Node) {
 	addresses := freeAddresses(6)
 	peers := addresses[:4]
-	startedMember, startedServer := make(chan *memberNode), make(chan *serverNode)
-	run := func(address ids.Address, process func(context.Context, Network) error) {
+	startedMember, startedServer := make(chan *Node), make(chan *serve.Node)
+	run := func(address ids.Address, process func(context.Context, node.Network) error) {
 		ctx, stop := context.WithCancel(context.Background())
 		var running sync.WaitGroup
-		running.Go(func() { assert.NoError(process(ctx, Network{Listen: string(address)})) })
+		running.Go(func() { assert.NoError(process(ctx, node.Network{Listen: string(address)})) })
 		t.Cleanup(func() { stop(); running.Wait() })
 	}
 	for _, address := range peers {
 		dir := t.TempDir()
-		run(address, func(ctx context.Context, network Network) error {
-			return RunMember(ctx, network, dir, store.Config{Peers: peers, Lease: lease.Max, Log: quiet}, func(n api.Oracle) { startedMember <- n.(*memberNode) })
+		run(address, func(ctx context.Context, network node.Network) error {
+			return Run(ctx, network, dir, store.Config{Peers: peers, Lease: lease.Max, Log: quiet}, func(n api.Oracle) { startedMember <- n.(*Node) })
 		})
 		members = append(members, <-startedMember)
 	}
 	for _, address := range addresses[4:] {
-		run(address, func(ctx context.Context, network Network) error {
-			return RunServer(ctx, network, server.Config{Store: peers, Log: quiet}, nil, func(n api.Oracle) { startedServer <- n.(*serverNode) })
+		run(address, func(ctx context.Context, network node.Network) error {
+			return serve.Run(ctx, network, server.Config{Store: peers, Log: quiet}, nil, func(n api.Oracle) { startedServer <- n.(*serve.Node) })
 		})
 		servers = append(servers, <-startedServer)
 	}
