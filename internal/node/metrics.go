@@ -111,12 +111,12 @@ func (s *Shell) measureRequests(to *Scrape) {
 }
 
 func (s *Shell) measureConnections(to *Scrape) {
-	for kind, used := range s.Endpoint.Connections() {
+	for kind, used := range s.Endpoint.Pools().Connections() {
 		to.Gauge("tso_connections", "Open incoming connections.", float64(used.Places), "of", kind)
 		to.Gauge("tso_connection_memory_bytes", "The memory that they are charged for. --client-memory limits the clients'.", float64(used.Bytes), "of", kind)
 	}
 	for kind := range ids.Shortages {
-		to.Counter("tso_connections_dropped_total", "Connections closed because of a shortage.", s.Endpoint.Dropped(kind), "short_of", kind.String())
+		to.Counter("tso_connections_dropped_total", "Connections closed because of a shortage.", s.Endpoint.Pools().Dropped(kind), "short_of", kind.String())
 	}
 	to.Counter("tso_handshakes_total", "Incoming TLS handshakes that succeeded. Each new client takes one.", s.Endpoint.Handshakes())
 }

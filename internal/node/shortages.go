@@ -54,7 +54,7 @@ func (s *Shell) countDropped(kind ids.Shortage) uint64 {
 	case ids.SendsRefused:
 		return countUnsent()
 	}
-	return s.Endpoint.Dropped(kind)
+	return s.Endpoint.Pools().Dropped(kind)
 }
 
 // check forgets old reports, takes in this process's count, and returns whether that should be reported.

@@ -21,8 +21,8 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/port"
 	"github.com/ledgerline/tso/internal/net/stream"
-	"github.com/ledgerline/tso/internal/net/transport"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -165,7 +165,7 @@ func TestDefaultSettingsKeepAStreamOpenForEveryNode(t *testing.T) {
 	defer response.Body.Close()
 	_, value, _ := strings.Cut(string(assert.Must(io.ReadAll(response.Body))), `tso_connection_memory_bytes{of="client"}`)
 	var charged float64
-	if _, err := fmt.Sscan(value, &charged); err != nil || charged == 0 || charged*fleet/nodes > transport.DefaultMemory {
+	if _, err := fmt.Sscan(value, &charged); err != nil || charged == 0 || charged*fleet/nodes > port.DefaultMemory {
 		t.Errorf("%d nodes are charged %v bytes (%v), so %d would not fit", nodes, charged, err, fleet)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/base/logs"
-	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/net/local"
 )
 
 // withDiagnostics adds the logging and profiling flags to a long-running command. The logger is opened and stored in
@@ -60,7 +60,7 @@ func withProfiler(cmd *cobra.Command) *cobra.Command {
 // serveProfiles serves Go's profiler. Only a loopback address is accepted, because the profiler has no
 // authentication.
 func serveProfiles(address string, log *slog.Logger) error {
-	listener, err := transport.ListenLocally(address)
+	listener, err := local.Listen(address)
 	if err != nil {
 		return err
 	}

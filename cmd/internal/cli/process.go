@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/net/port"
 	"github.com/ledgerline/tso/internal/node"
 )
 
@@ -18,7 +18,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	// admits nobody else. See journal/decisions/security.md.
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	hostsFlag(cmd.Flags(), &network.Hosts, "http-host", "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
-	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", transport.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
+	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", port.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
 }
 
 // clusterFlag adds the flag that names the cluster by its ID.

@@ -107,7 +107,7 @@ func (l *link) takeKey(conn *tls.Conn) error {
 	if identity.Role == trust.Store { // Only a member's word counts, or a server's key could stop the issue of tickets.
 		wasRefused := l.keyring.SetShunned(refused)
 		if refused && !wasRefused {
-			l.log.log.Error("the store refuses this process's certificate; make a new one with `tso cert`, and replace the files", "member", l.peer)
+			l.log.Log.Error("the store refuses this process's certificate; make a new one with `tso cert`, and replace the files", "member", l.peer)
 		}
 	}
 	if refused {

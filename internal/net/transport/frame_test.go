@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/net/port"
 )
 
 func frameOf(sender string, payload []byte) []byte {
@@ -63,7 +64,7 @@ func TestAFloodOfLargeFramesCostsOnlyItsSenderItsLinks(t *testing.T) {
 	lie := frameOf("flooder:1", nil)
 	binary.BigEndian.PutUint32(lie[payloadSizeAt:], MaxPayloadBytes)
 	ended := make(chan string, 100)
-	for range DefaultMemory/MaxPayloadBytes + 1 {
+	for range port.DefaultMemory/MaxPayloadBytes + 1 {
 		conn := assert.Must(tls.Dial("tcp", member.Address(), flooder.Dialing(member.Address(), trust.Store)))
 		defer conn.Close()
 		assert.Must(conn.Write(lie))
@@ -75,7 +76,7 @@ func TestAFloodOfLargeFramesCostsOnlyItsSenderItsLinks(t *testing.T) {
 	next(t, ended)
 	server.Send(member.Address(), []byte("renew"))
 	member.expect(t, server, "renew")
-	if used := member.pools.cluster.Used().Bytes; used > DefaultMemory {
+	if used := member.pools.Cluster.Used().Bytes; used > port.DefaultMemory {
 		t.Errorf("%d bytes may arrive at once", used)
 	}
 }
@@ -84,7 +85,7 @@ func TestAFloodOfLargeFramesCostsOnlyItsSenderItsLinks(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	f.Add(frameOf("a:1", nil))
 	f.Add(append(frameOf("a:1", []byte("one")), frameOf("[::1]:2", []byte("two"))...))
-	f.Add([]byte(http2Preface))
+	f.Add([]byte(port.HTTP2Preface))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame, stream := data, bufio.NewReader(bytes.NewReader(data))
 		for {

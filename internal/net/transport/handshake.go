@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/share"
+	"github.com/ledgerline/tso/internal/net/port"
 )
 
 const (
@@ -75,10 +76,10 @@ func (e *Endpoint) chooseSlots(hello *tls.ClientHelloInfo, from netip.Addr) *sha
 }
 
 // acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.
-func (e *Endpoint) acceptTLS(c *inboundConn) error {
-	h := &handshake{Conn: new(c.opened), socket: c.socket, source: c.party, life: c.open}
+func (e *Endpoint) acceptTLS(c *port.Conn) error {
+	h := &handshake{Conn: new(c.Opened), socket: c.Socket, source: c.Party, life: c.Open}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := h.begin(e.chooseSlots(hello, remoteIP(c.socket))); err != nil {
+		if err := h.begin(e.chooseSlots(hello, remoteIP(c.Socket))); err != nil {
 			return nil, err
 		}
 		config := e.credentials.Accepting()
@@ -87,8 +88,8 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	}})
 	err := secured.Handshake()
 	h.release()
-	if errors.Is(err, errHandshakeBacklog) && c.open.Err() == nil {
-		e.noteShortage(ids.ShortOfHandshakes, c.party)
+	if errors.Is(err, errHandshakeBacklog) && c.Open.Err() == nil {
+		e.pools.NoteShortage(ids.ShortOfHandshakes, c.Party)
 	}
 	if err != nil {
 		return err
@@ -104,18 +105,18 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 		_, _ = secured.Write([]byte{linkRefused}) // If this is lost, the peer tries again.
 		return trust.ErrRevoked
 	}
-	c.Conn, c.opening = secured, nil
-	c.identity = identity
-	context.AfterFunc(c.open, e.credentials.Revoked.AfterRevoked(identity, c.hangUp))
+	c.Conn, c.Opening = secured, nil
+	c.Who = identity
+	context.AfterFunc(c.Open, e.credentials.Revoked.AfterRevoked(identity, c.HangUp))
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
 		e.settlePeer(c) // A peer may want only the key, and send nothing.
-		e.handshakes.known.add(remoteIP(c.socket), identity)
+		e.handshakes.known.add(remoteIP(c.Socket), identity)
 		e.keys.addIncoming(newKey(state, identity))
 		_, err = c.Write([]byte{linkAccepted})
 		if e.keyring.OfMember() {
 			go func() {
-				defer c.hangUp()
-				e.keyring.Tell(c.open, secured, identity)
+				defer c.HangUp()
+				e.keyring.Tell(c.Open, secured, identity)
 			}()
 		}
 	}
@@ -190,3 +191,6 @@ func (h *handshake) Write(p []byte) (int, error) {
 	h.release()
 	return h.Conn.Write(p)
 }
+
+// Handshakes returns how many incoming TLS handshakes have succeeded.
+func (e *Endpoint) Handshakes() uint64 { return e.handshakesDone.Load() }

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/net/port"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
@@ -214,13 +215,13 @@ func TestAnAgeingKeyIsReplacedWhileStillInUse(t *testing.T) {
 
 func TestAFloodOfUnauthenticatedConnectionsKeepsNoPeerOut(t *testing.T) {
 	_, server, member := acquainted(t)
-	bystander := member.addStranger(new(net.TCPConn), "192.0.2.2") // These connections have no file descriptors.
+	bystander := member.pools.AddStranger(new(net.TCPConn), "192.0.2.2", false) // These connections have no file descriptors.
 	defer bystander.Close()
-	bystander.expiry.Stop() // The flood may take long on a slow machine.
-	for range maxConnections {
-		defer member.addStranger(new(net.TCPConn), "192.0.2.1").Close()
+	bystander.Expiry.Stop() // The flood may take long on a slow machine.
+	for range port.MaxConnections {
+		defer member.pools.AddStranger(new(net.TCPConn), "192.0.2.1", false).Close()
 	}
-	if bystander.open.Err() != nil {
+	if bystander.Open.Err() != nil {
 		t.Error("the flood turned someone out")
 	}
 	old := server.keys.to(member.Address())

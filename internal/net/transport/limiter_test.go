@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/share"
+	"github.com/ledgerline/tso/internal/net/port"
 )
 
 func credentialsOf(by *trust.Authority, role trust.Role, name string) *trust.Credentials {
@@ -38,7 +39,7 @@ func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
 	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
 	member := listen(t, anyPort)
 	member.secure(trust.Store, credentialsOf(authority, trust.Store, member.Address()))
-	member.pools = newPools(files, DefaultMemory)
+	member.pools = port.NewPools(files, port.DefaultMemory, member.log)
 	member.Start()
 	go func() {
 		for {
@@ -87,20 +88,20 @@ func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
 
 func TestAStrangerMaySendOnlyItsQuota(t *testing.T) {
 	member := certified(t, assert.Must(trust.OpenAuthority(t.TempDir())), anyPort, trust.Store, "")
-	go connect(t, "tcp", member).Write(make([]byte, 4*maxUnauthenticatedBytes))
+	go connect(t, "tcp", member).Write(make([]byte, 4*port.MaxUnauthenticatedBytes))
 	conn := assert.Must(member.HTTP.Accept())
 	defer conn.Close()
-	if n, err := io.Copy(io.Discard, conn); n != maxUnauthenticatedBytes || !errors.Is(err, errUnauthenticatedLimit) {
+	if n, err := io.Copy(io.Discard, conn); n != port.MaxUnauthenticatedBytes || !errors.Is(err, port.ErrUnauthenticatedLimit) {
 		t.Errorf("read %d bytes, and then %v", n, err)
 	}
 }
 
 func TestAStrangersQuotaCoversWhatItSendsUnderTLS(t *testing.T) {
 	member := certified(t, assert.Must(trust.OpenAuthority(t.TempDir())), anyPort, trust.Store, "")
-	go tls.Client(connect(t, "tcp", member), &tls.Config{InsecureSkipVerify: true}).Write(make([]byte, 4*maxUnauthenticatedBytes))
+	go tls.Client(connect(t, "tcp", member), &tls.Config{InsecureSkipVerify: true}).Write(make([]byte, 4*port.MaxUnauthenticatedBytes))
 	conn := assert.Must(member.HTTP.Accept())
 	defer conn.Close()
-	if n, err := io.Copy(io.Discard, conn); n > maxUnauthenticatedBytes || !errors.Is(err, errUnauthenticatedLimit) {
+	if n, err := io.Copy(io.Discard, conn); n > port.MaxUnauthenticatedBytes || !errors.Is(err, port.ErrUnauthenticatedLimit) {
 		t.Errorf("read %d bytes, and then %v", n, err)
 	}
 }

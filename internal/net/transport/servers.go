@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/net/port"
 )
 
 // A server's key may have been stolen, and must not be able to exhaust a process's memory. A message takes many times
@@ -20,58 +21,58 @@ type serverLinks struct {
 }
 
 type linksOfServer struct {
-	conns []*inboundConn // The oldest first.
-	turn  chan struct{}  // Full while one of the server's messages is being handled.
+	conns []*port.Conn  // The oldest first.
+	turn  chan struct{} // Full while one of the server's messages is being handled.
 }
 
 // add records a server's new link, and hangs up on its oldest if it has too many. It returns the server's turn.
-func (s *serverLinks) add(c *inboundConn) (turn chan struct{}) {
+func (s *serverLinks) add(c *port.Conn) (turn chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	links := s.byName[c.identity.Name]
+	links := s.byName[c.Who.Name]
 	if links == nil {
 		links = &linksOfServer{turn: make(chan struct{}, 1)}
-		s.byName[c.identity.Name] = links
+		s.byName[c.Who.Name] = links
 	}
 	links.conns = append(links.conns, c)
 	if len(links.conns) > maxServerLinks {
-		links.conns[0].hangUp()
+		links.conns[0].HangUp()
 		links.conns = slices.Delete(links.conns, 0, 1)
 	}
 	return links.turn
 }
 
 // remove forgets a link that is no longer read.
-func (s *serverLinks) remove(c *inboundConn) {
+func (s *serverLinks) remove(c *port.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if links := s.byName[c.identity.Name]; links != nil {
-		links.conns = slices.DeleteFunc(links.conns, func(other *inboundConn) bool { return other == c })
+	if links := s.byName[c.Who.Name]; links != nil {
+		links.conns = slices.DeleteFunc(links.conns, func(other *port.Conn) bool { return other == c })
 		if len(links.conns) == 0 && len(links.turn) == 0 {
-			delete(s.byName, c.identity.Name)
+			delete(s.byName, c.Who.Name)
 		}
 	}
 }
 
 // settlePeer moves a peer's link to the cluster's pool, unless that has been done.
-func (e *Endpoint) settlePeer(c *inboundConn) {
-	if c.turn != nil {
+func (e *Endpoint) settlePeer(c *port.Conn) {
+	if c.Turn != nil {
 		return
 	}
-	e.settle(c, e.pools.cluster)
-	if c.identity.Role == trust.Server {
-		c.turn = e.servers.add(c)
+	e.pools.SettlePeer(c)
+	if c.Who.Role == trust.Server {
+		c.Turn = e.servers.add(c)
 	} else {
-		c.turn = make(chan struct{}, 1)
+		c.Turn = make(chan struct{}, 1)
 	}
 }
 
 // deliverInTurn delivers a link's messages, unless the link is closed before its turn comes.
-func (e *Endpoint) deliverInTurn(c *inboundConn, arrivals []Arrival) {
+func (e *Endpoint) deliverInTurn(c *port.Conn, arrivals []Arrival) {
 	select {
-	case c.turn <- struct{}{}:
+	case c.Turn <- struct{}{}:
 		e.deliver(arrivals)
-		<-c.turn
-	case <-c.open.Done():
+		<-c.Turn
+	case <-c.Open.Done():
 	}
 }

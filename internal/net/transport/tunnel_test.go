@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/tunnel"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/lacking"
+	"github.com/ledgerline/tso/internal/net/port"
 )
 
 // portWithoutTCP returns the address of a port that accepts only tunnels, and whose datagrams take a round trip to leave.
@@ -83,8 +84,8 @@ func expectTunnelBesideStrangers(t *testing.T, from net.IP) int32 {
 	t.Parallel()
 	var evicted atomic.Int32
 	authority, _, member := acquainted(t)
-	for i := range strangersMemory / connectionBytes { // Each holds a health check.
-		member.pools.strangers.Take(share.Party(strconv.Itoa(i)), func(bool) { evicted.Add(1) }).Grow(connectionBytes)
+	for i := range port.StrangersMemory / port.ConnectionBytes { // Each holds a health check.
+		member.pools.Strangers.Take(share.Party(strconv.Itoa(i)), func(bool) { evicted.Add(1) }).Grow(port.ConnectionBytes)
 	}
 	address := portWithoutTCP(t, 0, func(conn *tunnel.Conn) { member.accept(conn) })
 	config := credentialsOf(authority, trust.Server, "127.0.0.1:1").Dialing(member.Address(), trust.Store)
@@ -118,14 +119,14 @@ func TestSecondTunnelFromAnUnknownIPDoesNotEvictTheFirstAmongStrangers(t *testin
 			defer conn.Close()
 		}
 	}
-	for i := range strangersMemory / connectionBytes { // Each holds a health check.
-		member.pools.strangers.Take(share.Party(strconv.Itoa(i)), func(bool) {}).Grow(connectionBytes)
+	for i := range port.StrangersMemory / port.ConnectionBytes { // Each holds a health check.
+		member.pools.Strangers.Take(share.Party(strconv.Itoa(i)), func(bool) {}).Grow(port.ConnectionBytes)
 	}
-	first := member.addStranger(<-accepted, "newcomer")
+	first := member.pools.AddStranger(<-accepted, "newcomer", false)
 	defer first.Close()
-	second := member.addStranger(<-accepted, "newcomer")
+	second := member.pools.AddStranger(<-accepted, "newcomer", false)
 	defer second.Close()
-	if first.open.Err() != nil {
+	if first.Open.Err() != nil {
 		t.Error("the first tunnel lost its place, and the idle health checks kept theirs")
 	}
 }

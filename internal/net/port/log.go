@@ -1,4 +1,4 @@
-package transport
+package port
 
 import (
 	"log/slog"
@@ -8,10 +8,10 @@ import (
 
 const logInterval = 5 * time.Second
 
-// rateLimitedLog writes each message at most once an interval, so that neither a flood of garbage nor
+// Log writes each message at most once an interval, so that neither a flood of garbage nor
 // a dead rack can fill a disk.
-type rateLimitedLog struct {
-	log *slog.Logger
+type Log struct {
+	Log *slog.Logger
 
 	mu     sync.Mutex
 	recent map[string]repeats // Keyed by message. Messages are constants, so the map stays small.
@@ -22,7 +22,13 @@ type repeats struct {
 	suppressed int
 }
 
-func (r *rateLimitedLog) warn(message string, attrs ...any) {
+// NewLog returns a log that writes to another.
+func NewLog(log *slog.Logger) *Log {
+	return &Log{Log: log, recent: map[string]repeats{}}
+}
+
+// Warn writes a warning, or only counts it.
+func (r *Log) Warn(message string, attrs ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last := r.recent[message]
@@ -31,5 +37,5 @@ func (r *rateLimitedLog) warn(message string, attrs ...any) {
 		return
 	}
 	r.recent[message] = repeats{written: time.Now()}
-	r.log.Warn(message, append(attrs, "suppressed", last.suppressed)...) // A process's log never blocks.
+	r.Log.Warn(message, append(attrs, "suppressed", last.suppressed)...) // A process's log never blocks.
 }

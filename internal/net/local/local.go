@@ -1,4 +1,5 @@
-package transport
+// Package local is the agent's port, which only this machine can reach: a loopback address or a Unix socket.
+package local
 
 import (
 	"context"
@@ -17,28 +18,29 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/net/frame"
+	"github.com/ledgerline/tso/internal/net/port"
 )
 
-// Local returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
+// Serve returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
 // connect is trusted, so the connections have neither TLS nor limits. A connection that begins as a hello of package
 // frame does goes to serveFrames, on a goroutine of its own, with the bytes that have been read: less than a frame.
 // A Unix socket that is deleted meanwhile is made again.
-func Local(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Conn, opening []byte) error) Listeners {
-	listeners, warnings := newListeners(context.Background(), listener.Addr()), &rateLimitedLog{log: log, recent: map[string]repeats{}}
+func Serve(listener net.Listener, log *slog.Logger, serveFrames func(conn net.Conn, opening []byte) error) port.Listeners {
+	listeners, warnings := port.NewListeners(context.Background(), listener.Addr()), port.NewLog(log)
 	serve := func(conn net.Conn, opening []byte) {
 		if err := serveFrames(conn, opening); err != nil {
-			warnings.warn("refused a connection", "reason", err)
+			warnings.Warn("refused a connection", "reason", err)
 		}
 	}
 	if socket, isUnix := listener.(*unixListener); isUnix {
 		go socket.keepPath(warnings)
 	}
-	go acceptAll(listener, warnings, func(conn net.Conn) { go listeners.offerLocal(conn, serve) })
+	go port.AcceptAll(listener, warnings, func(conn net.Conn) { go offer(listeners, conn, serve) })
 	return listeners
 }
 
-// ListenLocally listens for this machine alone, at a loopback host:port or at unix:PATH.
-func ListenLocally(typed string) (net.Listener, error) {
+// Listen listens for this machine alone, at a loopback host:port or at unix:PATH.
+func Listen(typed string) (net.Listener, error) {
 	if path, isUnix := strings.CutPrefix(address.Trim(typed), "unix:"); isUnix {
 		return listenUnix(path)
 	}
@@ -118,23 +120,23 @@ func checkLinks(path string, linksLeft int) error {
 	return nil
 }
 
-func (l Listeners) offerLocal(conn net.Conn, serveFrames func(net.Conn, []byte)) {
-	c := &localConn{opened{Conn: conn}}
-	if c.sniff() != nil {
+func offer(l port.Listeners, conn net.Conn, serveFrames func(net.Conn, []byte)) {
+	c := &localConn{port.Opened{Conn: conn}}
+	if c.Sniff() != nil {
 		c.Close()
 		return
 	}
-	if c.opening[0] == frame.Magic[0] {
-		serveFrames(conn, c.opening)
+	if c.Opening[0] == frame.Magic[0] {
+		serveFrames(conn, c.Opening)
 		return
 	}
-	l.choose(c.opening, c.Identity()).offer(c)
+	l.Offer(c, c.Opening, c.Identity())
 }
 
 // localConn is a connection that Local has accepted.
-type localConn struct{ opened }
+type localConn struct{ port.Opened }
 
 func (*localConn) Identity() trust.Identity { return trust.Unchecked }
 func (*localConn) Charge(int) (open bool)   { return true }
 func (c *localConn) CloseWrite() error      { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
-func (c *localConn) Abandoned() bool        { return abandoned(c.Conn) }
+func (c *localConn) Abandoned() bool        { return port.Abandoned(c.Conn) }

@@ -1,6 +1,7 @@
-package transport
+package port
 
 import (
+	"context"
 	"net"
 	"time"
 
@@ -25,9 +26,9 @@ const (
 	tcpRTOMaxMS = 44
 )
 
-// resetAfterCut has a connection watched until it is closed. It does not block.
-func (e *Endpoint) resetAfterCut(c *inboundConn) {
-	socket, isTCP := c.socket.(*net.TCPConn)
+// resetAfterCut has a connection watched until it is closed, or life ends. It does not block.
+func (c *Conn) resetAfterCut(life context.Context) {
+	socket, isTCP := c.Socket.(*net.TCPConn)
 	if !isTCP {
 		return
 	}
@@ -45,7 +46,7 @@ func (e *Endpoint) resetAfterCut(c *inboundConn) {
 	check = func() {
 		var info *unix.TCPInfo
 		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-		watched := info != nil && e.life.Err() == nil
+		watched := info != nil && life.Err() == nil
 		if watched && isCut(info, c.cut.Load()) {
 			c.cut.Store(true)
 		} else if c.cut.Swap(false) {

@@ -1,4 +1,4 @@
-package transport
+package local
 
 import (
 	"encoding/binary"
@@ -23,7 +23,7 @@ func TestSocketIsRefusedWhereAnACLLetsAnotherUserReplaceIt(t *testing.T) {
 		if err := syscall.Setxattr(dir, "system.posix_acl_access", acl, 0); err != nil {
 			t.Skipf("this file system has no ACLs: %v", err)
 		}
-		listener, err := ListenLocally("unix:" + filepath.Join(dir, "s"))
+		listener, err := Listen("unix:" + filepath.Join(dir, "s"))
 		if err == nil {
 			listener.Close()
 		}

@@ -1,4 +1,4 @@
-package transport
+package port
 
 import (
 	"net"
@@ -11,9 +11,9 @@ import (
 // abandonedAfter is half of the timeout that HTTP callers are advised to use. A running process reads a request far sooner.
 const abandonedAfter = 500 * time.Millisecond
 
-// abandoned reports whether the peer has closed a connection, and so wants no answer to what it has sent. Over TCP it may have
+// Abandoned reports whether the peer has closed a connection, and so wants no answer to what it has sent. Over TCP it may have
 // closed only its sending half, so its bytes must also have waited in the kernel, as they do while a process is paused.
-func abandoned(conn net.Conn) (left bool) {
+func Abandoned(conn net.Conn) (left bool) {
 	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
 		return false

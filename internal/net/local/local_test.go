@@ -1,4 +1,4 @@
-package transport
+package local
 
 import (
 	"io/fs"
@@ -15,10 +15,10 @@ func TestSocketIsRefusedWhereAnotherUserCouldReplaceIt(t *testing.T) {
 	shared := assert.Must(os.MkdirTemp("", "tso")) // The name of t.TempDir is too long for a socket.
 	defer os.RemoveAll(shared)
 	assert.NoError(os.Chmod(shared, 0o777|fs.ModeSticky))
-	if _, err := ListenLocally("unix:" + filepath.Join(shared, "s")); err == nil || !strings.Contains(err.Error(), "other users") {
+	if _, err := Listen("unix:" + filepath.Join(shared, "s")); err == nil || !strings.Contains(err.Error(), "other users") {
 		t.Errorf("listening in a directory like /tmp: %v", err)
 	}
-	listener, err := ListenLocally("unix:" + filepath.Join(shared, "own", "s"))
+	listener, err := Listen("unix:" + filepath.Join(shared, "own", "s"))
 	if err != nil {
 		t.Fatalf("listening in a new directory: %v", err)
 	}
@@ -29,7 +29,7 @@ func TestSocketIsRefusedWhereAnotherGroupCouldReplaceIt(t *testing.T) {
 	dir := assert.Must(os.MkdirTemp("", "tso"))
 	defer os.RemoveAll(dir)
 	assert.NoError(os.Chmod(dir, 0o775))
-	listener, err := ListenLocally("unix:" + filepath.Join(dir, "s"))
+	listener, err := Listen("unix:" + filepath.Join(dir, "s"))
 	if err != nil {
 		t.Fatalf("listening in a directory of the process's own group: %v", err)
 	}
@@ -37,11 +37,11 @@ func TestSocketIsRefusedWhereAnotherGroupCouldReplaceIt(t *testing.T) {
 	if os.Chown(dir, -1, os.Getegid()+1) != nil {
 		lacking.Skip(t, "only root can give a directory to another group")
 	}
-	if _, err := ListenLocally("unix:" + filepath.Join(dir, "s")); err == nil || !strings.Contains(err.Error(), "other users") {
+	if _, err := Listen("unix:" + filepath.Join(dir, "s")); err == nil || !strings.Contains(err.Error(), "other users") {
 		t.Errorf("listening in a directory that another group can write to: %v", err)
 	}
 	assert.NoError(os.Chmod(dir, 0o775|fs.ModeSetgid))
-	if _, err := ListenLocally("unix:" + filepath.Join(dir, "t")); err == nil || !strings.Contains(err.Error(), "other users") {
+	if _, err := Listen("unix:" + filepath.Join(dir, "t")); err == nil || !strings.Contains(err.Error(), "other users") {
 		t.Errorf("listening there once it gives the socket its group: %v", err)
 	}
 }
@@ -52,7 +52,7 @@ func TestSocketIsRefusedBehindAnotherUsersSymbolicLink(t *testing.T) {
 	assert.NoError(os.MkdirAll(filepath.Join(dir, "real", "below"), 0o750))
 	assert.NoError(os.Symlink("real", filepath.Join(dir, "link")))
 	assert.NoError(os.Symlink(filepath.Join(dir, "link"), filepath.Join(dir, "own")))
-	listener, err := ListenLocally("unix:" + filepath.Join(dir, "own", "s"))
+	listener, err := Listen("unix:" + filepath.Join(dir, "own", "s"))
 	if err != nil {
 		t.Fatalf("listening behind the user's own links: %v", err)
 	}
@@ -61,7 +61,7 @@ func TestSocketIsRefusedBehindAnotherUsersSymbolicLink(t *testing.T) {
 		lacking.Skip(t, "only root can give a link to another user")
 	}
 	for _, path := range []string{"link/s", "link/below/s", "own/s"} {
-		if _, err := ListenLocally("unix:" + filepath.Join(dir, path)); err == nil || !strings.Contains(err.Error(), "another user") {
+		if _, err := Listen("unix:" + filepath.Join(dir, path)); err == nil || !strings.Contains(err.Error(), "another user") {
 			t.Errorf("listening at %s: %v", path, err)
 		}
 	}

@@ -1,4 +1,4 @@
-package transport
+package local
 
 import (
 	"errors"
@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ledgerline/tso/internal/net/port"
 )
 
 // pathCheckGap is how often a listener checks that its path still leads to it.
@@ -66,13 +68,13 @@ func (l *unixListener) Close() error {
 }
 
 // keepPath makes the socket again whenever its path is free, until the listener is closed.
-func (l *unixListener) keepPath(log *rateLimitedLog) {
+func (l *unixListener) keepPath(log *port.Log) {
 	for open := true; open; open = l.checkPath(log) {
 		time.Sleep(pathCheckGap)
 	}
 }
 
-func (l *unixListener) checkPath(log *rateLimitedLog) (open bool) {
+func (l *unixListener) checkPath(log *port.Log) (open bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed || isAt(l.path, l.socket.Load().file) {
@@ -80,11 +82,11 @@ func (l *unixListener) checkPath(log *rateLimitedLog) (open bool) {
 	}
 	socket, err := bindUnix(l.path)
 	if err != nil {
-		log.warn("this process's socket was deleted or replaced, so no new caller can reach it", "reason", err)
+		log.Warn("this process's socket was deleted or replaced, so no new caller can reach it", "reason", err)
 		return true
 	}
 	l.socket.Swap(socket).Close()
-	log.warn("this process's socket was deleted, and has been made again", "path", l.path)
+	log.Warn("this process's socket was deleted, and has been made again", "path", l.path)
 	return true
 }
 

@@ -1,4 +1,4 @@
-package transport
+package local
 
 import (
 	"io"
@@ -23,9 +23,9 @@ func socketPath(t *testing.T) string {
 
 // listenAs starts a listener that answers each hello with a name.
 func listenAs(t *testing.T, path, name string) net.Listener {
-	listener := assert.Must(ListenLocally("unix:" + path))
+	listener := assert.Must(Listen("unix:" + path))
 	t.Cleanup(func() { listener.Close() })
-	Local(listener, slog.New(slog.DiscardHandler), func(conn net.Conn, _ []byte) error {
+	Serve(listener, slog.New(slog.DiscardHandler), func(conn net.Conn, _ []byte) error {
 		io.WriteString(conn, name)
 		return conn.Close()
 	})
@@ -54,7 +54,7 @@ func TestOnlyOneOfSeveralListenersReplacesADeadSocket(t *testing.T) {
 		started := make(chan net.Listener, 4)
 		for range cap(started) {
 			starting.Go(func() {
-				listener, err := ListenLocally("unix:" + path)
+				listener, err := Listen("unix:" + path)
 				if err == nil {
 					started <- listener
 				}
@@ -70,10 +70,10 @@ func TestOnlyOneOfSeveralListenersReplacesADeadSocket(t *testing.T) {
 
 func TestListenerThatStopsLeavesAnothersSocketAlone(t *testing.T) {
 	path := socketPath(t)
-	old := assert.Must(ListenLocally("unix:" + path))
+	old := assert.Must(Listen("unix:" + path))
 	assert.NoError(os.Remove(path))
 	assert.NoError(os.Remove(filepath.Dir(path)))
-	current := assert.Must(ListenLocally("unix:" + path))
+	current := assert.Must(Listen("unix:" + path))
 	defer current.Close()
 	old.Close()
 	if _, err := os.Lstat(path); err != nil {
