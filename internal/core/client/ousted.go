@@ -102,8 +102,10 @@ func (c *Core) detourFor(t *tenant) *destination {
 
 // sparesSuccessor reports whether a tenant's timeout should bring only a copy. Just after a failover, the likeliest cause is a
 // successor's queue, which a fleet's retries would double. The copy's reply has the news if the successor has failed too.
+// A call can begin late, if the caller before it gave up. Its first request is no retry, and a standby may only keep its copy.
 func (c *Core) sparesSuccessor(t *tenant, first *destination) bool {
-	return len(t.Members) > 1 && t.late() && c.network.AfterFailover(c.now) && t.resumed.Within(maxBackoff, c.now) && !first.failing(c.now)
+	repeats := len(t.Members) > 1 && t.late() && !t.asksFirst(first)
+	return repeats && c.network.AfterFailover(c.now) && t.resumed.Within(maxBackoff, c.now) && !first.failing(c.now)
 }
 
 // skipOustedStandby passes the turn for a copy on, if it has come to a standby that has been ousted. It does so only for the

@@ -84,3 +84,8 @@ func (m *Machine) receiveThroughQueue(from *Machine, message *msg.Message, entri
 		})
 	}
 }
+
+// AddWork adds so much work to the queue of a machine that has a Capacity.
+func (m *Machine) AddWork(work time.Duration) {
+	m.throttle.idleAt = max(m.throttle.idleAt, m.World.now) + work
+}

@@ -40,6 +40,8 @@ type fleet struct {
 	scene.Scenario
 	load  float64     // As a share of all servers' capacity.
 	calls []*sim.Call // In the order in which they were made.
+
+	firstDeadline time.Duration // If set, callers give up after this long, once; see callTwice.
 }
 
 func newFleet(t *testing.T, servers int, load float64, changes ...func(*sim.Setup)) *fleet {
@@ -81,7 +83,12 @@ func (f *fleet) startAsking() {
 	var ask func()
 	ask = func() {
 		i := f.Rand.IntN(len(tenants))
-		f.calls = append(f.calls, f.Clients[i].Call(sim.Pick(f.Rand, tenants[i][:]...), 1, sim.RecoveryLimit))
+		tenant := sim.Pick(f.Rand, tenants[i][:]...)
+		if f.firstDeadline > 0 {
+			f.callTwice(f.Clients[i], tenant)
+		} else {
+			f.calls = append(f.calls, f.Clients[i].Call(tenant, 1, sim.RecoveryLimit))
+		}
 		rate := f.load * capacity * float64(len(f.Servers))
 		f.After(time.Duration(f.Rand.ExpFloat64()*float64(time.Second)/rate), ask)
 	}
