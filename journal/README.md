@@ -695,6 +695,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A crowd of clients kept the members overloaded](bugs/crowd-at-the-members.md)
 - [What the kernel dropped or refused was reported nowhere](bugs/silent-kernel-drops.md)
 - [A flood outlasted itself on a server that was short of CPU](bugs/starved-shedder.md)
+- [A flood made a standby claim a healthy primary's groups](bugs/flood-claimed-groups.md)
 - [Quiet clients made an overload, and then fed it](bugs/quiet-clients-fed-an-overload.md) (**open**)
 - [An overload at half load passed from server to server](bugs/overload-at-half-load.md) (**open** at 60%)
 - [A slow link was borne after trouble that all had shared](bugs/slow-link-after-shared-trouble.md)

@@ -51,7 +51,7 @@ func (s *Shell) onTimer() {
 func (r *reader) Idle() bool { return r.shell.timer.idle.Load() }
 
 // RunTimers implements transport.Requests. From the first call on, this reader is the core's timer. So a routine renewal may wait
-// for one turn, as its grants do.
+// for one turn, as its grants do, but not for a turn of every reader: see Finish.
 func (r *reader) RunTimers() time.Duration {
 	s := r.shell
 	if !r.isTimer {
@@ -61,6 +61,12 @@ func (r *reader) RunTimers() time.Duration {
 			s.timer.wakeReader = r.replier.wake
 		})
 	}
+	return r.tickIfDue()
+}
+
+// tickIfDue ticks the core if its deadline has passed, and returns the time until the next.
+func (r *reader) tickIfDue() time.Duration {
+	s := r.shell
 	left := func() time.Duration { return clock.Instant(s.timer.deadline.Load()).Sub(clock.Now()) }
 	if wait := left(); wait > 0 {
 		return wait

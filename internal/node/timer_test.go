@@ -40,3 +40,15 @@ func TestReaderThatIsTheTimerTicksWhenDueAndIsWokenOnlyForAnEarlierDeadline(t *t
 		t.Error("Go's timer is still set")
 	}
 }
+
+func TestReaderWithABacklogTicksInPlaceOfTheTimer(t *testing.T) {
+	r, _ := newTestReader(t)
+	ticks := 0
+	r.replier.wake, r.shell.timer.wakeReader, r.shell.OnTick = func() {}, func() {}, func(clock.Instant) { ticks++ }
+	r.shell.Core = &alarm{r.shell.Core, clock.Now()}
+	for want, backlog := range []bool{false, true} {
+		if r.handle(nil, backlog); ticks != want {
+			t.Errorf("after a turn with a backlog (%t) the core has had %d ticks; want %d", backlog, ticks, want)
+		}
+	}
+}

@@ -154,6 +154,28 @@ func TestStandbyWhoseOwnGrantsGoMissingIsSlowerToClaimButDoes(t *testing.T) {
 	}
 }
 
+func TestStandbyWithAQueueClaimsFromASilentPrimaryAndNotFromALateOne(t *testing.T) {
+	for _, c := range []struct{ queues, answers, want bool }{{false, true, true}, {true, false, true}, {true, true, false}} {
+		s, claimed, roundTrip := begin(t), false, time.Duration(0)
+		primary := func(request wire.Request) {
+			if c.answers {
+				s.answerAfter(roundTrip)(request)
+			}
+		}
+		for range 100 { // The primary's replies get later and later.
+			roundTrip = min(roundTrip+50*time.Millisecond, 1500*time.Millisecond)
+			if c.queues {
+				s.NoteSojourn(100 * time.Millisecond)
+			}
+			_, now := s.claimsWithin(50*time.Millisecond, 0, primary)
+			claimed = claimed || now
+		}
+		if claimed != c.want {
+			t.Errorf("%+v: claimed is %t", c, claimed)
+		}
+	}
+}
+
 // The standby then allows the primary as long to answer as it keeps a request, so no one request lasts until the claim is due.
 func TestStandbyClaimsFromAPrimaryThatWasVerySlowBeforeItFellSilent(t *testing.T) {
 	for pause := time.Duration(0); pause < 100*time.Millisecond; pause += 5 * time.Millisecond {
