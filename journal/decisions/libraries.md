@@ -68,3 +68,17 @@ then cost every other a timer.
   could end it. That is the extra switch of threads in Java's lone asynchronous call.
 - **Rust declares `poll` itself,** which is its only unsafe code. The standard library cannot write without blocking
   while another thread blocks in a read, nor connect without blocking.
+
+## Java's threads for stages
+
+Added on 2027-01-10. [Fixes](cost-of-fixes.md) had cost Java's asynchronous calls 45% of their rate. Each call that ended
+woke a thread of its own, up to one for each core, and those then queued for the connection's monitor. Now one is woken at
+a time. It wakes the next before it runs a stage, if calls are still queued, so a stage that blocks holds up no other.
+
+| 64 callers on 32 cores, thousands a second; two runs, in turn | 0.2.0 | now |
+|---|---|---|
+| asynchronous | 84, 94 | 100, 100 |
+| blocking, which did not change | 66, 69 | 63, 63 |
+| the Go client | 83, 87 | 92, 87 |
+
+The build between them was not timed again. It had given 42 to 52 thousand asynchronous calls, where 0.2.0 gave 59 to 95.

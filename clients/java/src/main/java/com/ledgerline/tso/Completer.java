@@ -1,17 +1,19 @@
 package com.ledgerline.tso;
 
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
  * The threads that complete futures, and so run the program's stages. A stage may block on anything, even on a call that
  * is behind it in the queue. So a thread is added whenever the queue is held up. Only the connection's thread calls it.
+ *
+ * <p>Waking a thread takes longer than dozens of short stages. So one is woken at a time, and wakes the next before it
+ * runs a stage, if calls are still queued.
  */
 final class Completer {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -22,10 +24,15 @@ final class Completer {
     private static final Call END = new Call(null, 0, false);
 
     private final Consumer<Call> complete;
-    private final BlockingQueue<Call> queue = new LinkedTransferQueue<>();
+    private final Queue<Call> queue = new ConcurrentLinkedQueue<>();
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger idle = new AtomicInteger();
     private volatile long lastTakenNanos;
+
+    /** Idle threads wait on this monitor, which guards the changes of the next two fields. */
+    private final Object rest = new Object();
+    private volatile int idle;
+    /** An idle thread has been woken, and has yet to look at the queue. */
+    private volatile boolean waking;
 
     /** Its first thread never retires, so that futures are completed even while the process can start no other. */
     Completer(Consumer<Call> complete) {
@@ -33,15 +40,17 @@ final class Completer {
         start(Long.MAX_VALUE);
     }
 
+    /** Queues a call. {@code tend} must follow. */
     void add(Call call) {
         call.queuedNanos = Connection.now();
         queue.add(call);
     }
 
-    /** Adds a thread if one is needed. Returns whether calls are queued, in which case it must soon be called again. */
+    /** Wakes or adds a thread if one is needed. Returns whether calls are queued, and so it must soon be called again. */
     boolean tend() {
+        wakeOne();
         Call oldest = queue.peek();
-        if (oldest != null && idle.get() == 0 && needsThread(oldest)) {
+        if (oldest != null && idle == 0 && needsThread(oldest)) {
             try {
                 start(IDLE_LIFE);
             } catch (OutOfMemoryError e) {
@@ -54,6 +63,7 @@ final class Completer {
     /** Ends each thread once its stage has returned. No call may be queued. */
     void close() {
         queue.add(END);
+        wakeOne();
     }
 
     /** More threads than cores help only if some are blocked. One that is blocked in I/O still counts as runnable. */
@@ -99,18 +109,44 @@ final class Completer {
         }
     }
 
+    /** Returns the next call, or null if none comes for so long. */
     private Call take(long nanos) {
-        idle.incrementAndGet();
-        try {
-            while (true) {
+        Call call = queue.poll();
+        if (call == null) {
+            call = await(nanos);
+        }
+        wakeOne();
+        return call;
+    }
+
+    private Call await(long nanos) {
+        long began = Connection.now();
+        synchronized (rest) {
+            idle++;
+            Call call = queue.poll();
+            for (long left = nanos; call == null && left > 0; left = nanos - (Connection.now() - began)) {
                 try {
-                    return queue.poll(nanos, TimeUnit.NANOSECONDS);
-                } catch (InterruptedException e) {
+                    rest.wait(left / 1_000_000 + 1);
+                } catch (InterruptedException | OutOfMemoryError e) {
                     // A stage has interrupted its thread, which must not end that.
                 }
+                waking = false;
+                call = queue.poll();
             }
-        } finally {
-            idle.decrementAndGet();
+            idle--;
+            return call;
+        }
+    }
+
+    private void wakeOne() {
+        if (waking || idle == 0 || queue.isEmpty()) {
+            return;
+        }
+        synchronized (rest) {
+            if (!waking && idle > 0) {
+                waking = true;
+                rest.notify();
+            }
         }
     }
 }
