@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
@@ -17,6 +19,11 @@ type Descent struct {
 // Descent returns the cluster's.
 func (c *Catalog) Descent() Descent {
 	return Descent{Live: len(c.Groups) > 0 && !c.IsDrill(), Ancestry: c.Ancestry(), Restored: c.Horizon.RestoredAt, Partial: c.FounderUnknown()}
+}
+
+// Line returns the ID of the first cluster in the line of restores that led to this one, which may be this one itself.
+func (c *Catalog) Line() ids.ClusterID {
+	return cmp.Or(c.Founder, c.RestoredFrom.Replaced(), c.Cluster)
 }
 
 // Includes reports whether the cluster is known to have the tenants of another, whose own descent may be unknown.
