@@ -43,7 +43,8 @@ func (o BenchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error
 	c.Workload = o.Workload
 	c.Duration = o.Duration
 	c.ReportBytes = o.share.reportKiB << 10
-	c.Progress = cmd.ErrOrStderr()
+	o.Progress = cmd.ErrOrStderr() // For the clients' logs.
+	c.Progress = o.Progress
 	c.Workload.Tenants = bench.NewWorkload(0, o.Tenants, 0).Tenants
 	c.ThinEcho, c.Busiest = o.ThinEcho, o.Busiest
 	switch echoes := o.Rivals.EchoAt; {
