@@ -96,6 +96,7 @@ func spanFigures(seconds []span) bench.Figures {
 		decimal("wait_p999_ms", millis(s.wait(0.999))),
 		decimal("wait_max_ms", millis(s.Longest)),
 		whole("late_tenant_seconds", late),
+		decimal("send_lag_p50_ms", millis(min(s.Lags.percentile(0.5), s.Longest))),
 		decimal("send_lag_p99_ms", millis(min(s.Lags.percentile(0.99), s.Longest))),
 		decimal("messages_per_request", float64(s.Messages)/divisor),
 	}
