@@ -19,3 +19,8 @@ loopback neither loses nor delays, and no host starves some of its processes and
    three times each. Record every machine's CPU, stolen time, pauses and dropped datagrams.
 3. **At what rate does it break, and why?** Raise the rate on the same machines. If the peak's aims hold, run the target's
    counts and rate once.
+
+The first run for question 2 still had waits of a second with no fault, at servers whose hosts took half of their CPU. That adds one.
+
+4. **Which of our own rules turn such a server's queue into a wait of a second?** The queue is in the machine's network, which
+   loopback lacks. So take 20 servers as busy as the peak's, weaken two, and change one rule at a time.
