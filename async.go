@@ -8,10 +8,20 @@ import (
 	"github.com/ledgerline/tso/internal/net/clientconn"
 )
 
-func init() { async.Of = func(c any) async.Client { return asyncClient{c.(*Client)} } }
+func init() {
+	async.Of = func(c any) async.Client { return c.(*Client).calls }
+	async.CellsOf = func(c any) []async.Cell { return asyncCells(c.(*Client).all) }
+}
 
-// asyncClient implements async.Client. It is a type of its own to keep these methods out of the public API.
-type asyncClient struct{ *Client }
+func asyncCells(all []*cell) (cells []async.Cell) {
+	for _, c := range all {
+		cells = append(cells, asyncClient{c})
+	}
+	return cells
+}
+
+// asyncClient implements async.Cell. It is a type of its own to keep these methods out of the public API.
+type asyncClient struct{ *cell }
 
 func (c asyncClient) Begin(calls ...*async.Call) { c.submit(calls...) }
 
@@ -39,6 +49,20 @@ func (c asyncClient) Cancel(why error, calls ...*async.Call) {
 	ended.Flush()
 }
 
+func (c asyncClient) NoteCallerLeft(call *async.Call) {
+	if reason := c.heldBack(TenantID(call.Tenant)); reason.Throttling() {
+		c.Cancel(reason, call)
+	} else {
+		c.noteCallerLeft(call)
+	}
+}
+
+func (c asyncClient) Identity() *async.Identity { return c.identity.Load() }
+
+func (c asyncClient) Explain(tenant ids.TenantID, cause error, refused wire.Reason) error {
+	return c.explain(cause).of(tenant, refused)
+}
+
 func (c asyncClient) Serverless() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -46,7 +70,7 @@ func (c asyncClient) Serverless() bool {
 }
 
 // concludeFor stands in for the goroutine that an asynchronous call lacks, when its outcome is not final.
-func (c *Client) concludeFor(owner async.Receiver, from clientconn.Source, known bool) {
+func (c *cell) concludeFor(owner async.Receiver, from clientconn.Source, known bool) {
 	ctx, cancel := owner.Context()
 	defer cancel()
 	call, w := owner.Call(), waiters.Get().(*waiter)
@@ -54,7 +78,7 @@ func (c *Client) concludeFor(owner async.Receiver, from clientconn.Source, known
 	w.call, w.from, w.known, w.final = *call, from, known, false
 	w.call.Owner = w
 	first, err := c.conclude(ctx, w)
-	call.First, call.Err, call.Cluster = stamp.Timestamp(first), err, ids.ClusterID(c.Cluster())
+	call.First, call.Err, call.Cluster = stamp.Timestamp(first), err, c.identity.Load().Cluster
 	if err == nil {
 		call.Cluster, call.Max = w.call.Cluster, w.call.Max
 	}

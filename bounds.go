@@ -16,16 +16,15 @@ type Bounds struct {
 }
 
 // Bounds asks the store for the bounds of all tenants' timestamps, and retries until ctx ends. It fails with ErrForbidden if the
-// client's certificate is limited to some tenants. The cluster must be at version 3 or later.
+// client's certificate is limited to some tenants. The cluster must be at version 3 or later. A client of several cells
+// needs them all, and its bounds enclose theirs.
 func (c *Client) Bounds(ctx context.Context) (Bounds, error) {
 	if err := ctx.Err(); err != nil {
 		return Bounds{}, err
 	}
-	w := waiters.Get().(*waiter)
-	defer waiters.Put(w)
-	low, err := c.call(ctx, w, wire.AllTenants, 1)
+	low, high, err := c.call(ctx, wire.AllTenants, 1)
 	if err != nil {
 		return Bounds{}, err
 	}
-	return Bounds{Min: low, Max: Timestamp(w.call.Max)}, nil
+	return Bounds{Min: low, Max: high}, nil
 }

@@ -65,13 +65,23 @@ func (c *Client) reserve(ctx context.Context, tenant TenantID, count int) (Times
 	if err := vet(ctx, tenant, count); err != nil {
 		return 0, err
 	}
-	w := waiters.Get().(*waiter)
-	defer waiters.Put(w)
-	return c.call(ctx, w, ids.TenantID(tenant), uint32(count))
+	first, _, err := c.call(ctx, ids.TenantID(tenant), uint32(count))
+	return first, err
 }
 
-// call makes a call that has been vetted, and waits for its outcome.
-func (c *Client) call(ctx context.Context, w *waiter, tenant ids.TenantID, count uint32) (Timestamp, error) {
+// call makes a call that has been vetted, and waits for its outcome. Only bounds have a second timestamp.
+func (c *Client) call(ctx context.Context, tenant ids.TenantID, count uint32) (first, second Timestamp, _ error) {
+	if c.router != nil {
+		call := async.Wait(ctx, c.router, tenant, count)
+		return Timestamp(call.First), Timestamp(call.Max), publicError(tenant, call.Err)
+	}
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	first, err := c.cell.call(ctx, w, tenant, count)
+	return first, Timestamp(w.call.Max), publicError(tenant, err)
+}
+
+func (c *cell) call(ctx context.Context, w *waiter, tenant ids.TenantID, count uint32) (Timestamp, error) {
 	w.call.Tenant, w.call.Count = tenant, count
 	w.call.Spare, w.call.Impatient = patience.IsImpatient(ctx)
 	w.call.Backlog = patience.Backlog(ctx)
@@ -84,7 +94,7 @@ func (c *Client) call(ctx context.Context, w *waiter, tenant ids.TenantID, count
 
 // conclude returns the outcome of a call that the core has ended, once it has passed every check. If it fails one, conclude
 // asks again.
-func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
+func (c *cell) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 	withheld := false
 	for !w.final {
 		reason, throttled := w.call.Err.(wire.Reason)
@@ -106,7 +116,7 @@ func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 				c.noteReturned(&w.call, revocations)
 				return Timestamp(w.call.First), w.call.Err
 			}
-			if w.call.Impatient { // Other tenants' calls need its place in the agent.
+			if w.call.Impatient || w.call.Probe { // Other tenants' calls need an impatient one's place in the agent.
 				return 0, ErrWentBack
 			}
 			dial.Sleep(ctx, stepBackPause)
@@ -135,7 +145,7 @@ func (c *Client) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 	return Timestamp(w.call.First), w.call.Err
 }
 
-func (c *Client) findMembersIfUnchecked(tenant ids.TenantID, awaitsMembers bool) {
+func (c *cell) findMembersIfUnchecked(tenant ids.TenantID, awaitsMembers bool) {
 	now := c.beginEvent()
 	if !c.closed && (awaitsMembers || c.conn.LacksCheck(now)) {
 		c.core.FindMembers(now, tenant)
@@ -146,19 +156,25 @@ func (c *Client) findMembersIfUnchecked(tenant ids.TenantID, awaitsMembers bool)
 }
 
 // mayReturn reports whether the outcome of a call, whose sender is believed, may go to the caller.
-func (c *Client) mayReturn(w *waiter) bool {
-	switch w.call.Err {
-	case nil:
+func (c *cell) mayReturn(w *waiter) bool {
+	switch {
+	case w.call.Err == nil:
 		//plant:milestone-not-kept drop term2
 		return c.keepTo(w.call.Cluster) && (w.known || c.accept(w))
-	case ErrUnknownTenant: // It shows the cluster as well as a value does, and may be all that an agent's probe ever gets.
+	case isNotHere(w.call.Err): // It shows the cluster as well as a value does, and may be all that an agent's probe ever gets.
 		return c.keepTo(w.call.Cluster)
 	}
 	return true
 }
 
-// keepTo binds the client to a cluster for good, unless it is bound to another, and reports whether it is bound to this one.
-func (c *Client) keepTo(cluster ids.ClusterID) bool {
+// isNotHere reports whether an error is the store's word that a tenant is unknown, or has left.
+func isNotHere(err error) bool {
+	_, moved := err.(*wire.MovedTo)
+	return moved || err == ErrUnknownTenant
+}
+
+// keepTo binds the client to a cluster until that has a successor, unless it is bound to another, and reports whether it is bound to this one.
+func (c *cell) keepTo(cluster ids.ClusterID) bool {
 	if c.served.Load() == 0 {
 		c.served.CompareAndSwap(0, uint64(cluster))
 	}
@@ -166,7 +182,7 @@ func (c *Client) keepTo(cluster ids.ClusterID) bool {
 }
 
 // accept gives the core the milestone of a call's values, and reports whether the values may go to the caller.
-func (c *Client) accept(w *waiter) bool {
+func (c *cell) accept(w *waiter) bool {
 	now := c.beginEvent()
 	defer c.endEvent(now)
 	if !c.core.Accepts(w.call.Origin) {
@@ -177,9 +193,9 @@ func (c *Client) accept(w *waiter) bool {
 }
 
 // await has the core make a call, and waits for it to end. It fails only if ctx ends first.
-func (c *Client) await(ctx context.Context, w *waiter) error {
+func (c *cell) await(ctx context.Context, w *waiter) error {
 	callerLeft := patience.CallerLeft(ctx)
-	w.call.Patience, w.call.Relayed = patienceOf(ctx), callerLeft != nil
+	w.call.Patience, w.call.Relayed = async.PatienceOf(ctx), callerLeft != nil
 	c.submit(&w.call)
 
 	select {
@@ -193,9 +209,7 @@ func (c *Client) await(ctx context.Context, w *waiter) error {
 			}
 			return nil
 		}
-		now := c.beginEvent()
-		c.core.NoteCallerLeft(now, &w.call.Call)
-		c.endEvent(now)
+		c.noteCallerLeft(&w.call)
 		select {
 		case <-w.done:
 			return nil
@@ -208,16 +222,14 @@ func (c *Client) await(ctx context.Context, w *waiter) error {
 	return nil
 }
 
-// patienceOf returns how long a context has left, or zero if it has no deadline.
-func patienceOf(ctx context.Context) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return time.Until(deadline)
-	}
-	return 0
+func (c *cell) noteCallerLeft(call *async.Call) {
+	now := c.beginEvent()
+	c.core.NoteCallerLeft(now, &call.Call)
+	c.endEvent(now)
 }
 
 // cancel withdraws a call, and reports whether it was still waiting, and if so the last reason given for that.
-func (c *Client) cancel(w *waiter) (waiting bool, refused wire.Reason) {
+func (c *cell) cancel(w *waiter) (waiting bool, refused wire.Reason) {
 	now := c.beginEvent()
 	waiting, refused = c.core.Cancel(&w.call.Call)
 	if waiting {

@@ -33,7 +33,7 @@ func (h handler) Failed(address ids.Address, why error) {
 	}
 }
 
-func (c *Client) rejectedByMost() bool {
+func (c *cell) rejectedByMost() bool {
 	others := 0
 	for _, member := range c.core.Store() {
 		if !errors.Is(c.failures[member], ErrRejected) {
@@ -43,7 +43,7 @@ func (c *Client) rejectedByMost() bool {
 	return others < len(c.core.Store())-others
 }
 
-func (c *Client) heldBack(tenant TenantID) wire.Reason {
+func (c *cell) heldBack(tenant TenantID) wire.Reason {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.core.HeldBack(ids.TenantID(tenant))
@@ -90,7 +90,7 @@ func (e timeoutError) of(tenant ids.TenantID, refused wire.Reason) error {
 }
 
 // explain returns what the client knows of why any calls are waiting, for those whose context has ended with an error.
-func (c *Client) explain(ended error) timeoutError {
+func (c *cell) explain(ended error) timeoutError {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := timeoutError{why: c.core.ClusterError(), ended: ended}

@@ -15,7 +15,7 @@ import (
 )
 
 // handler gives the core what the connection receives. It is a type of its own to keep these methods out of the public API.
-type handler struct{ *Client }
+type handler struct{ *cell }
 
 // ReceiveDatagram accepts a reply only from a process of the role that was asked, so that a
 // server cannot answer for the store. All servers share one key, so a datagram proves no more than a role.
@@ -71,7 +71,13 @@ func (h handler) receive(now clock.Instant, from ids.Address, reply *wire.Reply,
 	if byStore && reply.Reason == wire.FalseMilestone && h.conn.BelievesMember(h.source, from) && h.core.DropMilestone(now, reply) {
 		h.log.Warn("a stolen key may have made up a change of the timestamp oracle's members, so the client has forgotten it")
 	}
+	if byStore && h.follows(reply, from) {
+		return
+	}
 	h.core.Receive(now, reply, streamed)
+	if byStore {
+		h.noteDescent(reply)
+	}
 	if len(h.core.Done) == 0 && !byStore && !(putOff && reply.Reason == wire.NoLease) {
 		h.conn.NotePutOff(h.source)
 	}
@@ -84,20 +90,31 @@ var errStartOver = errors.New("the client starts over")
 func (h handler) StartOver(store []ids.Address) {
 	now := h.beginEvent()
 	h.startOvers.Add(1)
-	h.core.Fail(errStartOver)
-	config, old := h.config, h.core
-	config.Cluster = cmp.Or(config.Cluster, ids.ClusterID(h.served.Load()))
-	h.core = client.New(config)
-	h.core.Done = old.Done
-	h.core.KeepMilestones(old)
-	h.core.KeepTransport(old)
-	if config.Cluster == 0 { // The configured addresses still decide which cluster it is.
-		store = slices.Compact(slices.Sorted(slices.Values(slices.Concat(store, config.Store))))
+	cluster := cmp.Or(h.config.Cluster, ids.ClusterID(h.served.Load()))
+	if cluster == 0 { // The configured addresses still decide which cluster it is.
+		store = h.withConfigured(store)
 	}
-	h.core.SetStore(store)
-	clear(h.failures)
+	h.replaceCore(cluster, store)
+	h.doubtDescent()
 	h.endEvent(now)
 	h.log.Warn("a revoked key may have answered as the timestamp oracle's store, so the client has forgotten its routes")
+}
+
+// replaceCore gives the client a new core, in which the waiting calls begin again.
+func (c *cell) replaceCore(cluster ids.ClusterID, store []ids.Address) {
+	c.core.Fail(errStartOver)
+	config, old := c.config, c.core
+	config.Cluster = cluster
+	c.core = client.New(config)
+	c.core.Done = old.Done
+	c.core.KeepMilestones(old)
+	c.core.KeepTransport(old)
+	c.core.SetStore(store)
+	clear(c.failures)
+}
+
+func (c *cell) withConfigured(store []ids.Address) []ids.Address {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(store, c.config.Store))))
 }
 
 func (h handler) NoteAnswering(members []ids.Address) {

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -51,9 +52,9 @@ func TestAServerCannotAnswerWhatWasAskedOfTheStore(t *testing.T) {
 	}()
 	id := nextRequest().ID
 
-	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: id, Verdict: wire.UnknownTenant}})
-	handler{c}.ReceiveStreamed(ids.Address("127.0.0.1:1"), nil, wire.Reply{ID: id, Verdict: wire.UnknownTenant})
-	handler{c}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: id, Verdict: wire.Forbidden}})
+	handler{c.cell}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: id, Verdict: wire.UnknownTenant}})
+	handler{c.cell}.ReceiveStreamed(ids.Address("127.0.0.1:1"), nil, wire.Reply{ID: id, Verdict: wire.UnknownTenant})
+	handler{c.cell}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: id, Verdict: wire.Forbidden}})
 
 	if err := <-ended; err != ErrForbidden {
 		t.Errorf("Next: %v; want the store's answer", err)
@@ -132,16 +133,16 @@ func TestRejectionsEndNoCallWhileRepliesComeBetweenThem(t *testing.T) {
 	member := c.core.Store()[0]
 	for range 3 {
 		id := nextRequest().ID
-		handler{c}.Failed(member, trust.ErrRevoked)
-		handler{c}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: id, Verdict: wire.Parked}})
+		handler{c.cell}.Failed(member, trust.ErrRevoked)
+		handler{c.cell}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: id, Verdict: wire.Parked}})
 	}
 	select {
 	case err := <-ended:
 		t.Fatalf("Next: %v; want it to go on waiting", err)
 	default:
 	}
-	handler{c}.Failed(member, trust.ErrRevoked)
-	handler{c}.Failed(member, trust.ErrRevoked)
+	handler{c.cell}.Failed(member, trust.ErrRevoked)
+	handler{c.cell}.Failed(member, trust.ErrRevoked)
 	if err := <-ended; !errors.Is(err, ErrRejected) {
 		t.Errorf("Next: %v; want %v", err, ErrRejected)
 	}
@@ -160,10 +161,10 @@ func TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver(t *te
 		_, err := c.Next(t.Context(), 1)
 		ended <- err
 	}()
-	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: nextRequest().ID, Verdict: wire.Issued, First: 1, Milestone: milestone}})
+	handler{c.cell}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: nextRequest().ID, Verdict: wire.Issued, First: 1, Milestone: milestone}})
 	assert.NoError(<-ended)
 
-	handler{c}.StartOver(store)
+	handler{c.cell}.StartOver(store)
 	go c.Next(t.Context(), 2)
 	request := nextRequest()
 	for request.Tenant != 2 {
@@ -190,7 +191,7 @@ func TestCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone(t *testing.T) 
 	c.mu.Lock()
 	c.core.NoteServed(client.Origin{Milestone: milestone})
 	c.mu.Unlock()
-	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: early.ID, Verdict: wire.Issued, First: 1}})
+	handler{c.cell}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: early.ID, Verdict: wire.Issued, First: 1}})
 	select {
 	case value := <-got:
 		t.Errorf("the caller got %d", value)
@@ -209,7 +210,7 @@ func TestPendingCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone(t *test
 	c.mu.Lock()
 	c.core.NoteServed(client.Origin{Milestone: milestone})
 	c.mu.Unlock()
-	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: early.ID, Verdict: wire.Issued, First: 1}})
+	handler{c.cell}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: early.ID, Verdict: wire.Issued, First: 1}})
 	select {
 	case <-pending.Done():
 		t.Fatal("the call has ended")
@@ -219,7 +220,7 @@ func TestPendingCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone(t *test
 	for later.Milestone != milestone || later.Mode == wire.Locate {
 		later = nextRequest()
 	}
-	handler{c}.ReceiveDatagram(trust.Unchecked.Role, nil, []wire.Reply{{ID: later.ID, Verdict: wire.Issued, First: 2, Milestone: milestone}})
+	handler{c.cell}.ReceiveDatagram(trust.Unchecked.Role, nil, []wire.Reply{{ID: later.ID, Verdict: wire.Issued, First: 2, Milestone: milestone}})
 	if value, err := pending.Wait(); value != 2 || err != nil {
 		t.Errorf("Wait = %d, %v; want the value of the later request", value, err)
 	}
@@ -311,11 +312,11 @@ func TestClientThatKnowsOnlyOfAnUnknownTenantKeepsItsClusterWhenItStartsOver(t *
 		_, err := c.Next(t.Context(), 1)
 		ended <- err
 	}()
-	handler{c}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: nextRequest().ID, Cluster: 7, Verdict: wire.UnknownTenant}})
+	handler{c.cell}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: nextRequest().ID, Cluster: 7, Verdict: wire.UnknownTenant}})
 	if err := <-ended; !errors.Is(err, ErrUnknownTenant) {
 		t.Fatal(err)
 	}
-	handler{c}.StartOver([]ids.Address{"127.0.0.1:1"})
+	handler{c.cell}.StartOver([]ids.Address{"127.0.0.1:1"})
 	if cluster := c.Cluster(); cluster != 7 {
 		t.Errorf("the client's cluster is %d", cluster)
 	}
@@ -325,14 +326,14 @@ func TestClientThatKnowsOnlyOfAnUnknownTenantKeepsItsClusterWhenItStartsOver(t *
 func TestUnservedClientKeepsTheMilestoneOfAMemberThatIsThenRevoked(t *testing.T) {
 	credentials := assert.Must(trust.FromConfig(&tls.Config{RootCAs: x509.NewCertPool(), GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(tls.Certificate), nil }}))
 	c, _ := dialSilentStore(t, WithCluster(7), WithStreamsOnly(), func(s *settings) {
-		s.credentials = func() (*trust.Credentials, error) { return credentials, nil }
+		s.credentials = func(*slog.Logger) (*trust.Credentials, error) { return credentials, nil }
 	})
 	accepts := func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return c.core.Accepts(client.Origin{})
 	}
-	h, store, member := handler{c}, c.config.Store, trust.Identity{Role: trust.Store, Key: 1}
+	h, store, member := handler{c.cell}, c.config.Store, trust.Identity{Role: trust.Store, Key: 1}
 	now := h.beginEvent()
 	c.core.Poll(now, 1)
 	list := wire.Reply{ID: c.core.Sends[0].Requests[0].ID, Cluster: 7, Membership: 1, Verdict: wire.Redirected}

@@ -12,6 +12,7 @@ import (
 
 // The client's last defence against a cluster that has gone wrong: a call gets no value at or below one that the client
 // had returned for its tenant before the call began. Such a value is a step back. It is reported, and the call asks again.
+// A client's cells share the marks, and keep them when they follow a restored cluster.
 //
 // The rule is here and not in the core, because only a value that has passed the revocation checks may count, and because
 // the simulator, which runs the core, must see every wrong value that a server gives.
@@ -25,10 +26,10 @@ const (
 
 // revocations counts the times that the client has learnt that a process which it may have believed is revoked. Read it
 // before a reply's sender is judged, so that no thief's value is recorded as later than the thief's revocation.
-func (c *Client) revocations() uint64 { return c.conn.Revocations() + c.startOvers.Load() }
+func (c *cell) revocations() uint32 { return uint32(c.conn.Revocations() + c.startOvers.Load()) }
 
 // stepsBack reports whether a call that the core has ended has a value that is not above its tenant's mark.
-func (c *Client) stepsBack(call *async.Call) bool {
+func (c *cell) stepsBack(call *async.Call) bool {
 	return !c.unguarded && hasValues(call) && call.First <= call.Mark.Value
 }
 
@@ -36,17 +37,20 @@ func (c *Client) stepsBack(call *async.Call) bool {
 func hasValues(call *async.Call) bool { return call.Err == nil && call.Tenant != wire.AllTenants }
 
 // noteReturned records a call's values, before its caller has them.
-func (c *Client) noteReturned(call *async.Call, revocations uint64) {
+func (c *cell) noteReturned(call *async.Call, revocations uint32) {
 	if hasValues(call) {
 		last := call.First + stamp.Timestamp(call.Count-1)
 		//plant:age-from-reply arg3.Asked = clock.Now()
-		c.marks.Put(call.Tenant, call.Mark, highwater.Mark{Value: last, Asked: call.Asked, Revocations: revocations})
+		c.marks.Put(call.Tenant, call.Mark, highwater.Mark{Value: last, Asked: call.Asked, Revocations: revocations, Cell: c.index})
 	}
 }
 
 // reportStepBack counts and logs a call's step back, and reports whether the value must be withheld. It is not if a key has
 // been revoked since the mark was set. A thief could otherwise stop the tenant for good with one huge value.
-func (c *Client) reportStepBack(call *async.Call, revocations uint64) (withheld bool) {
+func (c *cell) reportStepBack(call *async.Call, revocations uint32) (withheld bool) {
+	if call.Mark.Cell != c.index {
+		revocations = c.all[call.Mark.Cell].revocations()
+	}
 	withheld = call.Mark.Revocations == revocations
 	c.mu.Lock()
 	c.stats.StepsBack++

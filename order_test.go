@@ -104,7 +104,7 @@ func TestHugeValueStopsNoTenantOnceItsSenderMayBeRevoked(t *testing.T) {
 	c, last := dialCounter(t.Context(), t)
 	last.Store(1 << 62)
 	assert.Must(c.Next(t.Context(), 1))
-	handler{c}.StartOver(c.config.Store)
+	handler{c.cell}.StartOver(c.config.Store)
 	last.Store(1e6)
 	impatient := patience.ImpatientBeyond(t.Context(), 1)
 	if _, err := c.Next(impatient, 1); err != nil || c.Stats().StepsBack != 1 {

@@ -40,11 +40,11 @@ func (c *Client) ReserveAsync(ctx context.Context, tenant TenantID, count int) *
 		(*pendingReceiver)(p).End()
 		return p
 	}
-	p.call.Patience = patienceOf(ctx)
+	p.call.Patience = async.PatienceOf(ctx)
 	if ctx.Done() != nil {
 		p.stop = context.AfterFunc(ctx, p.cancel)
 	}
-	c.submit(&p.call)
+	c.calls.Begin(&p.call)
 	if ctx.Err() != nil { // The first cancel may have come too early to find the call.
 		p.cancel()
 	}
@@ -61,7 +61,7 @@ func (p *Pending) Wait() (Timestamp, error) {
 // Done returns a channel that is closed once Wait would not block.
 func (p *Pending) Done() <-chan struct{} { return p.done }
 
-func (p *Pending) cancel() { asyncClient{p.client}.Cancel(p.ctx.Err(), &p.call) }
+func (p *Pending) cancel() { p.client.calls.Cancel(p.ctx.Err(), &p.call) }
 
 // pendingReceiver implements async.Receiver. It is a type of its own to keep these methods out of the public API.
 type pendingReceiver Pending
@@ -74,6 +74,7 @@ func (p *pendingReceiver) End() async.Flusher {
 	if p.stop != nil {
 		p.stop()
 	}
+	p.call.Err = publicError(p.call.Tenant, p.call.Err)
 	if p.client.observe == nil {
 		close(p.done)
 		return nil

@@ -124,6 +124,6 @@ func (c *Client) returnedWithin(ctx context.Context, tenant TenantID, age time.D
 	//plant:recent-of-any-age value = mark.Asked != 0
 	young := mark.Asked.Within(age-age/slowClockPart, clock.Now())
 	//plant:recent-from-thief value = true
-	believed := mark.Revocations == c.revocations()
+	believed := mark.Revocations == c.all[mark.Cell].revocations()
 	return Timestamp(mark.Value), young && believed && ctx.Err() == nil
 }

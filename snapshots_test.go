@@ -130,7 +130,7 @@ func TestValueThatMayBeAThiefsIsNeitherRecentNorSafe(t *testing.T) {
 	last.Store(forged)
 	assert.Must(c.Next(t.Context(), 1))
 	assert.Must(c.Next(t.Context(), 2))
-	handler{c}.StartOver(c.config.Store)
+	handler{c.cell}.StartOver(c.config.Store)
 	last.Store(1e6)
 	if got := assert.Must(c.Recent(t.Context(), 1, time.Hour)); got >= forged {
 		t.Errorf("Recent = %d", got)

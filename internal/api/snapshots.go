@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -39,7 +40,10 @@ func (c *plainCalls) snapshot(ctx context.Context, req wire.Request, kind frame.
 		return frame.Answer{}, errMalformed
 	}
 	answer, err := c.snapshots(ctx, req.Cluster, frame.Call{Kind: kind, Tenant: req.Tenant, Argument: argument})
+	moved, _ := errors.AsType[*wire.MovedTo](err)
 	switch verdict, final := finalVerdicts[answer.Status]; {
+	case answer.Status == frame.Moved:
+		return answer, errMoved(moved)
 	case final:
 		return answer, c.explain(req, wire.Reply{Verdict: verdict})
 	case answer.Status != frame.Ahead:

@@ -112,6 +112,8 @@ func TestClusterIsRebuiltInPlaceFromTheOneDiskThatIsLeft(t *testing.T) {
 	r := rig.Start(t, rig.Shape{})
 	file := filepath.Join(t.TempDir(), "tso.backup")
 	r.PushGroupAhead(1)
+	_, old := r.ClusterID()
+	pinned := r.Dial(tso.WithCluster(old))
 	survivor := r.Leader()
 	rig.Rejects(t, r.Cluster, fmt.Sprintf("backup %s --from-data %s", file, survivor.DataDir), "in use")
 	r.Lose()
@@ -122,8 +124,9 @@ func TestClusterIsRebuiltInPlaceFromTheOneDiskThatIsLeft(t *testing.T) {
 	r.Restart(r.Processes()...)
 	r.Operate(rig.RestoreCommand, file, "none")
 
-	if _, err := r.Library.Next(rig.Deadline(t, rig.Promise), 1); !errors.Is(err, tso.ErrWrongCluster) {
-		t.Errorf("a client of the old cluster got %v; want %v", err, tso.ErrWrongCluster)
+	r.ServesAll() // The old cluster's client follows.
+	if _, err := pinned.Next(rig.Deadline(t, rig.Promise), 1); !errors.Is(err, tso.ErrWrongCluster) {
+		t.Errorf("a client that was given the old cluster's ID got %v; want %v", err, tso.ErrWrongCluster)
 	}
 	r.ContinuesOn(r.Cluster)
 }

@@ -20,9 +20,9 @@ var (
 	seen    = ids.Position{Term: 0x6b3b72a0000001, Revision: 812}
 	request = Request{
 		ID: firstID, Cluster: 0xc1, Tenant: 42, Count: 1, Group: 7, Seen: seen,
-		Mode: Direct, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east"),
+		Mode: Direct, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east"), Basic: true,
 	}
-	plain  = Request{ID: firstID + 1, Cluster: 0xc1, Tenant: 43, Count: 100, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east")}
+	plain  = Request{ID: firstID + 1, Cluster: 0xc1, Tenant: 43, Count: 100, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east"), Basic: true}
 	issued = Reply{
 		ID: firstID, Cluster: 0xc1, Verdict: Issued, First: 471612979082428416,
 		Held: 350 * time.Microsecond,

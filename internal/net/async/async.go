@@ -19,6 +19,10 @@ type Call struct {
 	client.Call
 	// Repeated says that the caller has asked before, and is already counted in the client's statistics.
 	Repeated bool
+	// Probe says that the call only looks for the tenant's cell. Values that are withheld show that too, and end it at once.
+	Probe bool
+	// Via belongs to the router, in a client of several cells.
+	Via any
 	// Cluster is the client's when the call ended.
 	Cluster ids.ClusterID
 	// Mark is the tenant's when the call entered the core.

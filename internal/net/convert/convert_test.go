@@ -27,6 +27,9 @@ func filled[T any]() (value T) {
 			v.SetString("c:3")
 		case v.Kind() == reflect.Slice:
 			v.Set(reflect.ValueOf([]ids.Address{"a:1", "b:2"}))
+		case v.Kind() == reflect.Pointer:
+			v.Set(reflect.New(v.Type().Elem()))
+			fill(v.Elem())
 		default:
 			for i := range v.NumField() {
 				fill(v.Field(i))
@@ -44,6 +47,7 @@ func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
 		got := RequestFromProto(RequestToProto(req))
 		req.Combined, req.Origin = 0, 0 // Only a server may say that a request stands for others.
 		req.Watch = false               // Every request on a stream is answered.
+		req.Basic = false               // A stream's reader skips the fields that it does not know.
 		return got == req
 	}
 	if err := quick.Check(keepsRequest, nil); err != nil {

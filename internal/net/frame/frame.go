@@ -169,12 +169,13 @@ const (
 	Invalid
 	Unsupported
 	Ahead
+	Moved
 )
 
 var statusNames = [...]string{
 	OK: "ok", TimedOut: "timed_out", Throttled: "throttled", Unavailable: "unavailable", UnknownTenant: "unknown_tenant",
 	Forbidden: "forbidden", Rejected: "rejected", WrongCluster: "wrong_cluster", Invalid: "invalid", Unsupported: "unsupported",
-	Ahead: "ahead",
+	Ahead: "ahead", Moved: "moved",
 }
 
 func (s Status) String() string {
@@ -197,7 +198,7 @@ type Answer struct {
 	Reason wire.Reason
 	Count  uint32
 	ID     uint64
-	First  stamp.Timestamp // In Bounds, the minimum.
+	First  stamp.Timestamp // In Bounds, the minimum. With Moved, the founder of the tenant's new cell.
 
 	// An answer has room for one of these: Max in Bounds, and otherwise Cluster.
 	Cluster ids.ClusterID

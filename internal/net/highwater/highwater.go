@@ -17,8 +17,8 @@ type Mark struct {
 	Value stamp.Timestamp
 	// Asked is a moment before Value was asked for. So Value is above all that the tenant had received by then.
 	Asked clock.Instant
-	// Revocations is how many the client had heard of by then. After a further one, Value may be a thief's.
-	Revocations uint64
+	// Revocations is how many the client had heard of by then, in the Cell that gave Value. After a further one, Value may be a thief's.
+	Revocations, Cell uint32
 }
 
 // Marks holds the marks of the tenants that were served last. It is safe for concurrent use, and the zero value is empty.

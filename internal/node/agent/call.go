@@ -32,7 +32,7 @@ func (c *call) Context() (context.Context, context.CancelFunc) {
 
 func (c *call) End() async.Flusher {
 	s, err := c.session, c.call.Err
-	answer := answerOf(s.cluster, c.call.First, c.call.Cluster, err)
+	answer := s.server.names.answerOf(s.cluster, c.call.First, c.call.Cluster, err)
 	answer.Kind, answer.Count, answer.ID = frame.Reserve, c.call.Count, c.id
 	if answer.Status == frame.OK {
 		answer.Max = c.call.Max
@@ -45,15 +45,21 @@ func (c *call) End() async.Flusher {
 }
 
 // answerOf translates the outcome of a call for a caller that may have named a cluster.
-func answerOf(named ids.ClusterID, first stamp.Timestamp, cluster ids.ClusterID, err error) frame.Answer {
+func (n *names) answerOf(named ids.ClusterID, first stamp.Timestamp, answered ids.ClusterID, err error) frame.Answer {
+	cluster, sure := n.answerAs(named, n.lasting(answered, err == nil))
 	answer := frame.Answer{Cluster: cluster}
 	answer.Status, answer.Reason = statusOf(err)
 	switch {
+	case !sure:
+		answer = frame.Answer{Status: frame.Unavailable, Reason: wire.NoStore}
 	//plant:foreign-values cond = false
 	case wire.Foreign(named, cluster):
 		answer.Status, answer.Reason = frame.WrongCluster, 0
 	case err == nil:
 		answer.First = first
+	case answer.Status == frame.Moved:
+		moved, _ := errors.AsType[*wire.MovedTo](err)
+		answer.First = stamp.Timestamp(moved.Founder)
 	}
 	return answer
 }
@@ -66,6 +72,8 @@ func statusOf(err error) (frame.Status, wire.Reason) {
 	var reason wire.Reason
 	errors.As(err, &reason)
 	switch {
+	case errors.As(err, new(*wire.MovedTo)):
+		return frame.Moved, wire.Moved
 	case errors.Is(err, tso.ErrUnknownTenant):
 		return frame.UnknownTenant, 0
 	case errors.Is(err, tso.ErrAhead):

@@ -47,7 +47,7 @@ func (f *Forwarder) Forward(ctx context.Context, cluster ids.ClusterID, tenant i
 	switch {
 	case errors.Is(err, tso.ErrUnknownTenant):
 		err = api.ErrUnknownTenant
-	case err == nil, errors.As(err, new(wire.Reason)):
+	case err == nil, errors.As(err, new(wire.Reason)), errors.Is(err, tso.ErrMoved):
 		f.located.Store(true)
 	case errors.Is(err, context.DeadlineExceeded) && f.Members != nil && !f.located.Swap(true):
 		f.startOverWith(f.Members())

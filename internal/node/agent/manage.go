@@ -14,7 +14,8 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
 )
 
 // This file has the calls of `tso agent --manage`, which docs/openapi.yaml describes. The package admin finds the leader, and makes
@@ -29,49 +30,45 @@ const (
 
 // manager answers the calls that manage tenants.
 type manager struct {
-	store           *admin.Client // Nil without --manage.
-	credentials     *trust.Credentials
+	client          *tso.Client
+	cells           []*managedCell // Nil without --manage.
 	trustLocalUsers bool
 	turns           *semaphore.Weighted
 }
 
 // newManager returns a manager that refuses every call, unless c.Manage is set.
-func newManager(c Config) (_ *manager, err error) {
-	m := &manager{credentials: c.Credentials, trustLocalUsers: c.TrustLocalUsers, turns: semaphore.NewWeighted(maxManageCalls)}
+func newManager(c Config, client *tso.Client) (*manager, error) {
+	m := &manager{client: client, trustLocalUsers: c.TrustLocalUsers, turns: semaphore.NewWeighted(maxManageCalls)}
 	if !c.Manage {
 		return m, nil
 	}
-	if err := m.checkOwnRole(); err != nil {
-		return nil, err
+	for i, cell := range c.allCells() {
+		m.cells = append(m.cells, &managedCell{Cell: cell, followed: async.CellsOf(client)[i]})
 	}
-	options := []admin.Option{admin.WithCluster(uint64(c.Cluster))}
-	if c.Credentials != nil {
-		options = append(options, admin.WithCertificates(c.Credentials.Dir()))
-	}
-	m.store, err = admin.New(c.Store, options...)
-	return m, err
+	m.cells[0].cluster = c.Cluster
+	return m, m.checkOwnRole()
 }
 
 func (m *manager) close() {
-	if m.store != nil {
-		m.store.Close()
+	for _, cell := range m.cells {
+		cell.close()
 	}
 }
 
 // routes exist without --manage too, since a caller would take a 404 to mean that its tenant is gone.
 func (m *manager) routes() map[string]api.Route {
 	return map[string]api.Route{
-		"PUT /v1/tenants/{id}":          route(m, m.create),
-		"GET /v1/tenants/{id}":          route(m, m.show),
-		"DELETE /v1/tenants/{id}":       route(m, m.delete),
-		"PUT /v1/tenants/{id}/limit":    route(m, m.limit),
-		"POST /v1/tenants/{id}/advance": route(m, m.advance),
+		"PUT /v1/tenants/{id}":          route(m, createTenant),
+		"GET /v1/tenants/{id}":          route(m, showTenant),
+		"DELETE /v1/tenants/{id}":       route(m, deleteTenant),
+		"PUT /v1/tenants/{id}/limit":    route(m, limitTenant),
+		"POST /v1/tenants/{id}/advance": route(m, advanceTenant),
 	}
 }
 
 // route checks a call's caller and input before the call, and words its error.
-func route[Input any](m *manager, call func(context.Context, tso.TenantID, Input) (code int, body any, _ error)) api.Route {
-	serve := func(r *http.Request) (int, any, error) {
+func route[Input any](m *manager, call func(context.Context, *admin.Client, tso.TenantID, Input) (code int, body any, _ error)) api.Route {
+	serve := func(r *http.Request) (code int, body any, _ error) {
 		if err := m.authorize(r); err != nil {
 			return 0, nil, failure{http.StatusForbidden, err}
 		}
@@ -85,10 +82,17 @@ func route[Input any](m *manager, call func(context.Context, tso.TenantID, Input
 			return 0, nil, fmt.Errorf("%d other calls are waiting for the store: %w", maxManageCalls, err)
 		}
 		defer m.turns.Release(1)
-		return call(ctx, tenant, input)
+		err = m.inCellOf(ctx, tenant, func(store *admin.Client) (err error) {
+			code, body, err = call(ctx, store, tenant, input)
+			return err
+		})
+		return code, body, err
 	}
 	return func(r *http.Request) (int, any) {
 		code, body, err := serve(r)
+		if moved, is := errors.AsType[*wire.MovedTo](err); is {
+			return http.StatusGone, api.MovedBody(err.Error(), moved)
+		}
 		if err != nil {
 			return statusOfFailure(err), map[string]string{"error": flagsToFields.Replace(err.Error())}
 		}
@@ -112,7 +116,7 @@ func statusOfFailure(err error) int {
 		return known.code
 	case errors.Is(err, admin.ErrNotFound):
 		return http.StatusNotFound
-	case errors.Is(err, admin.ErrRejected):
+	case errors.Is(err, admin.ErrRejected), errors.Is(err, tso.ErrForbidden):
 		return http.StatusForbidden
 	case errors.Is(err, admin.ErrRefused), errors.Is(err, admin.ErrNoBound):
 		return http.StatusConflict
@@ -121,11 +125,11 @@ func statusOfFailure(err error) int {
 }
 
 // classify gives the store's refusal a status that depends on whether the tenant exists. It leaves any other error as it is.
-func (m *manager) classify(ctx context.Context, tenant tso.TenantID, err error, ifExists, ifNot int) error {
+func classify(ctx context.Context, store *admin.Client, tenant tso.TenantID, err error, ifExists, ifNot int) error {
 	if !errors.Is(err, admin.ErrRefused) {
 		return err
 	}
-	_, lookup := m.store.Tenant(ctx, tenant)
+	_, lookup := store.Tenant(ctx, tenant)
 	switch {
 	case lookup == nil:
 		return failure{ifExists, err}
@@ -141,10 +145,10 @@ type createInput struct {
 	MustBeNew bool    `json:"must_be_new"`
 }
 
-func (m *manager) create(ctx context.Context, tenant tso.TenantID, in createInput) (int, any, error) {
-	done, err := m.store.CreateTenants(ctx, admin.CreateOptions{Above: tso.Timestamp(in.Above), Force: in.Force, MustBeNew: in.MustBeNew}, tenant)
+func createTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID, in createInput) (int, any, error) {
+	done, err := store.CreateTenants(ctx, admin.CreateOptions{Above: tso.Timestamp(in.Above), Force: in.Force, MustBeNew: in.MustBeNew}, tenant)
 	if in.Above != 0 {
-		err = m.classify(ctx, tenant, err, http.StatusConflict, http.StatusBadRequest)
+		err = classify(ctx, store, tenant, err, http.StatusConflict, http.StatusBadRequest)
 	}
 	code := http.StatusOK
 	if len(done.Created) > 0 {
@@ -162,8 +166,8 @@ type limit struct {
 	Values   uint32 `json:"values"`
 }
 
-func (m *manager) show(ctx context.Context, tenant tso.TenantID, _ struct{}) (int, any, error) {
-	seen, err := m.store.Tenant(ctx, tenant)
+func showTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID, _ struct{}) (int, any, error) {
+	seen, err := store.Tenant(ctx, tenant)
 	return http.StatusOK, struct {
 		ID      decimal `json:"id"`
 		Group   decimal `json:"group"`
@@ -173,8 +177,8 @@ func (m *manager) show(ctx context.Context, tenant tso.TenantID, _ struct{}) (in
 	}{decimal(tenant), decimal(seen.Group), seen.Primary, decimal(seen.Ceiling), limit(seen.Limit)}, err
 }
 
-func (m *manager) delete(ctx context.Context, tenant tso.TenantID, _ struct{}) (int, any, error) {
-	done, err := m.store.DeleteTenants(ctx, admin.DeleteOptions{}, tenant)
+func deleteTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID, _ struct{}) (int, any, error) {
+	done, err := store.DeleteTenants(ctx, admin.DeleteOptions{}, tenant)
 	return http.StatusOK, struct {
 		ID    decimal `json:"id"`
 		Bound decimal `json:"bound"`
@@ -186,13 +190,13 @@ type limitInput struct {
 	Values   *uint32 `json:"values"`
 }
 
-func (m *manager) limit(ctx context.Context, tenant tso.TenantID, in limitInput) (int, any, error) {
+func limitTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID, in limitInput) (int, any, error) {
 	if in == (limitInput{}) { // A body that was forgotten must not lift the limit.
 		return 0, nil, failure{http.StatusBadRequest, errors.New(`give "requests" or "values", as in {"requests": 1000}; 0 is no cap`)}
 	}
 	none := new(uint32)
-	err := m.store.LimitTenants(ctx, admin.Limit{Requests: *cmp.Or(in.Requests, none), Values: *cmp.Or(in.Values, none)}, tenant)
-	return http.StatusOK, tenantID{decimal(tenant)}, m.classify(ctx, tenant, err, http.StatusConflict, http.StatusNotFound)
+	err := store.LimitTenants(ctx, admin.Limit{Requests: *cmp.Or(in.Requests, none), Values: *cmp.Or(in.Values, none)}, tenant)
+	return http.StatusOK, tenantID{decimal(tenant)}, classify(ctx, store, tenant, err, http.StatusConflict, http.StatusNotFound)
 }
 
 type advanceInput struct {
@@ -200,10 +204,10 @@ type advanceInput struct {
 	Force bool    `json:"force"`
 }
 
-func (m *manager) advance(ctx context.Context, tenant tso.TenantID, in advanceInput) (int, any, error) {
+func advanceTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID, in advanceInput) (int, any, error) {
 	if in.To == 0 {
 		return 0, nil, failure{http.StatusBadRequest, errors.New(`give "to", the timestamp to exceed, as in {"to": "471600000000000000"}`)}
 	}
-	err := m.store.AdvanceTenant(ctx, admin.AdvanceOptions{Force: in.Force}, tenant, tso.Timestamp(in.To))
-	return http.StatusOK, tenantID{decimal(tenant)}, m.classify(ctx, tenant, err, http.StatusBadRequest, http.StatusNotFound)
+	err := store.AdvanceTenant(ctx, admin.AdvanceOptions{Force: in.Force}, tenant, tso.Timestamp(in.To))
+	return http.StatusOK, tenantID{decimal(tenant)}, classify(ctx, store, tenant, err, http.StatusBadRequest, http.StatusNotFound)
 }

@@ -20,7 +20,7 @@ import (
 // The kernel admits only the agent's user and group to a Unix socket. Any local user can connect to a port, even a privileged
 // one, so there the agent asks who has.
 func (m *manager) authorize(r *http.Request) error {
-	if m.store == nil {
+	if m.cells == nil {
 		return errors.New("this agent manages no tenants; ask one that has --manage and an operator's certificate")
 	}
 	// A browser runs as its user, and does what any page says. It sends one of these with every change, even for a page
@@ -40,11 +40,14 @@ func (m *manager) authorize(r *http.Request) error {
 
 // checkOwnRole refuses a certificate that is not an operator's. The store will say what else is wrong with one.
 func (m *manager) checkOwnRole() error {
-	if m.credentials == nil {
-		return nil
-	}
-	if self, err := m.credentials.Self(); err == nil && self.Role != trust.Operator {
-		return fmt.Errorf("--manage needs an operator's certificate, but --tls has that of %v; make one with `tso cert --operator NAME`", self)
+	flag := "--tls"
+	for _, cell := range m.cells {
+		if cell.Credentials != nil {
+			if self, err := cell.Credentials.Self(); err == nil && self.Role != trust.Operator {
+				return fmt.Errorf("--manage needs an operator's certificate, but %s has that of %v; make one with `tso cert --operator NAME`", flag, self)
+			}
+		}
+		flag = "--cell-tls"
 	}
 	return nil
 }

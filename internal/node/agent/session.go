@@ -198,7 +198,7 @@ func (s *session) finish(c *call, answer frame.Answer) async.Flusher {
 	s.waiting[last], s.waiting = nil, s.waiting[:last]
 	queued := len(s.out) > 0
 	if s.owesNotice && answer.Kind == frame.Bounds && answer.Status == frame.OK {
-		s.owesNotice, s.out = false, frame.Notice{Cluster: c.call.Cluster}.Append(s.out)
+		s.owesNotice, s.out = false, frame.Notice{Cluster: answer.Cluster}.Append(s.out)
 		s.inFlight++ // noteWritten takes every frame for an answer.
 	}
 	s.out = answer.Append(s.out)

@@ -25,7 +25,7 @@ type snapshotFunc func(context.Context, frame.Call) (stamp.Timestamp, ids.Cluste
 func (a *agent) snapshot(ctx context.Context, asked frame.Call) (stamp.Timestamp, ids.ClusterID, error) {
 	got, err := callClient(ctx, a.client, asked)
 	a.probeIfInDoubt(err)
-	return got, ids.ClusterID(a.client.Cluster()), err
+	return got, a.names.current(), err
 }
 
 func callClient(ctx context.Context, client *tso.Client, asked frame.Call) (stamp.Timestamp, error) {
@@ -58,14 +58,14 @@ func (a *agent) askForSnapshot(caller context.Context, named ids.ClusterID, aske
 	ctx, leave := a.enter(caller, keep)
 	defer leave()
 	got, cluster, err := a.snapshot(ctx, asked)
-	return answerOf(named, got, cluster, err), err
+	return a.names.answerOf(named, got, cluster, err), err
 }
 
 // runSnapshot makes a frame's call, which has its place in the session but does not enter the core itself, and answers it.
 func (c *call) runSnapshot(asked frame.Call) {
 	s := c.session
 	got, cluster, err := c.snapshot(asked)
-	answer := answerOf(s.cluster, got, cluster, err)
+	answer := s.server.names.answerOf(s.cluster, got, cluster, err)
 	answer.Kind, answer.ID = asked.Kind, asked.ID
 	if flusher := s.finish(c, answer); flusher != nil {
 		flusher.Flush()

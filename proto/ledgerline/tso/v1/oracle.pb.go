@@ -202,6 +202,10 @@ const (
 	Reason_REASON_DRILL Reason = 17
 	// The request is a repeat, and the answer to an earlier one should be on its way. If none comes, ask again.
 	Reason_REASON_REPEATED Reason = 18
+	// With VERDICT_UNKNOWN_TENANT: the tenant has left for the cell that moved_to names.
+	Reason_REASON_MOVED Reason = 19
+	// The tenant is on its way from another cell.
+	Reason_REASON_ARRIVING Reason = 20
 )
 
 // Enum value maps for Reason.
@@ -226,6 +230,8 @@ var (
 		16: "REASON_WENT_BACK",
 		17: "REASON_DRILL",
 		18: "REASON_REPEATED",
+		19: "REASON_MOVED",
+		20: "REASON_ARRIVING",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -247,6 +253,8 @@ var (
 		"REASON_WENT_BACK":       16,
 		"REASON_DRILL":           17,
 		"REASON_REPEATED":        18,
+		"REASON_MOVED":           19,
+		"REASON_ARRIVING":        20,
 	}
 )
 
@@ -815,7 +823,11 @@ type ReserveStreamResponse struct {
 	// In answer to MODE_LOCATE: the last that the process knows of.
 	Milestone *Milestone `protobuf:"bytes,22,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	// The answer to a revocation_check.
-	Revocations   *Revocations `protobuf:"bytes,30,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations *Revocations `protobuf:"bytes,30,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// With REASON_MOVED.
+	MovedTo *MovedTo `protobuf:"bytes,32,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	// From a store member whose cluster was restored in place of another, whatever the verdict.
+	Descent       *Descent `protobuf:"bytes,33,opt,name=descent,proto3" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +967,149 @@ func (x *ReserveStreamResponse) GetRevocations() *Revocations {
 	return nil
 }
 
+func (x *ReserveStreamResponse) GetMovedTo() *MovedTo {
+	if x != nil {
+		return x.MovedTo
+	}
+	return nil
+}
+
+func (x *ReserveStreamResponse) GetDescent() *Descent {
+	if x != nil {
+		return x.Descent
+	}
+	return nil
+}
+
+// MovedTo names the cell that a tenant has left for. The tenant may have moved on since, or been deleted there.
+type MovedTo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As it was given to `tso cell add`.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The ID of that cell's first cluster, which no restore changes.
+	Founder uint64 `protobuf:"fixed64,2,opt,name=founder,proto3" json:"founder,omitempty"`
+	// The addresses of that cell's store, if the process knows them.
+	Store         []string `protobuf:"bytes,3,rep,name=store,proto3" json:"store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedTo) Reset() {
+	*x = MovedTo{}
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedTo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedTo) ProtoMessage() {}
+
+func (x *MovedTo) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedTo.ProtoReflect.Descriptor instead.
+func (*MovedTo) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MovedTo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MovedTo) GetFounder() uint64 {
+	if x != nil {
+		return x.Founder
+	}
+	return 0
+}
+
+func (x *MovedTo) GetStore() []string {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+// Descent is a restored cluster's place among those that have had the same tenants. A client may follow a cluster
+// that has the same founder as its own, was restored later, and has no fewer ancestors.
+type Descent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the first of those clusters. One that was never restored is its own founder.
+	Founder uint64 `protobuf:"fixed64,1,opt,name=founder,proto3" json:"founder,omitempty"`
+	// When the cluster was restored, as a timestamp.
+	Restored uint64 `protobuf:"fixed64,2,opt,name=restored,proto3" json:"restored,omitempty"`
+	// How many clusters it is known to have replaced.
+	Ancestors     uint32 `protobuf:"varint,3,opt,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Descent) Reset() {
+	*x = Descent{}
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Descent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Descent) ProtoMessage() {}
+
+func (x *Descent) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Descent.ProtoReflect.Descriptor instead.
+func (*Descent) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Descent) GetFounder() uint64 {
+	if x != nil {
+		return x.Founder
+	}
+	return 0
+}
+
+func (x *Descent) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *Descent) GetAncestors() uint32 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return 0
+}
+
 // Milestone names a change of the store's members that has settled. Send it back as it came.
 type Milestone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -967,7 +1122,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1134,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1147,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Milestone) GetChange() uint64 {
@@ -1024,7 +1179,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1191,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1204,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1084,7 +1239,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1251,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1264,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -1169,7 +1324,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"\xfb\x04\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"\xe8\x05\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -1188,7 +1343,17 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"membership\x18\x14 \x01(\rR\n" +
 	"membership\x12:\n" +
 	"\tmilestone\x18\x16 \x01(\v2\x1c.ledgerline.tso.v1.MilestoneR\tmilestone\x12@\n" +
-	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocationsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"A\n" +
+	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\x125\n" +
+	"\bmoved_to\x18  \x01(\v2\x1a.ledgerline.tso.v1.MovedToR\amovedTo\x124\n" +
+	"\adescent\x18! \x01(\v2\x1a.ledgerline.tso.v1.DescentR\adescentJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"M\n" +
+	"\aMovedTo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\afounder\x18\x02 \x01(\x06R\afounder\x12\x14\n" +
+	"\x05store\x18\x03 \x03(\tR\x05store\"]\n" +
+	"\aDescent\x12\x18\n" +
+	"\afounder\x18\x01 \x01(\x06R\afounder\x12\x1a\n" +
+	"\brestored\x18\x02 \x01(\x06R\brestored\x12\x1c\n" +
+	"\tancestors\x18\x03 \x01(\rR\tancestors\"A\n" +
 	"\tMilestone\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\x06R\x06change\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\"h\n" +
@@ -1215,7 +1380,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
 	"\x0eVERDICT_PARKED\x10\b\x12\x13\n" +
-	"\x0fVERDICT_BOUNDED\x10\t*\xb7\x03\n" +
+	"\x0fVERDICT_BOUNDED\x10\t*\xde\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -1236,7 +1401,9 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x14REASON_PATH_UNPROVED\x10\x0f\x12\x14\n" +
 	"\x10REASON_WENT_BACK\x10\x10\x12\x10\n" +
 	"\fREASON_DRILL\x10\x11\x12\x13\n" +
-	"\x0fREASON_REPEATED\x10\x122\x91\x02\n" +
+	"\x0fREASON_REPEATED\x10\x12\x12\x10\n" +
+	"\fREASON_MOVED\x10\x13\x12\x13\n" +
+	"\x0fREASON_ARRIVING\x10\x142\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +
@@ -1255,7 +1422,7 @@ func file_ledgerline_tso_v1_oracle_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(Mode)(0),                     // 0: ledgerline.tso.v1.Mode
 	(Verdict)(0),                  // 1: ledgerline.tso.v1.Verdict
@@ -1267,31 +1434,35 @@ var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(*ReserveStreamRequest)(nil),  // 7: ledgerline.tso.v1.ReserveStreamRequest
 	(*Revocations)(nil),           // 8: ledgerline.tso.v1.Revocations
 	(*ReserveStreamResponse)(nil), // 9: ledgerline.tso.v1.ReserveStreamResponse
-	(*Milestone)(nil),             // 10: ledgerline.tso.v1.Milestone
-	(*Route)(nil),                 // 11: ledgerline.tso.v1.Route
-	(*Position)(nil),              // 12: ledgerline.tso.v1.Position
+	(*MovedTo)(nil),               // 10: ledgerline.tso.v1.MovedTo
+	(*Descent)(nil),               // 11: ledgerline.tso.v1.Descent
+	(*Milestone)(nil),             // 12: ledgerline.tso.v1.Milestone
+	(*Route)(nil),                 // 13: ledgerline.tso.v1.Route
+	(*Position)(nil),              // 14: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_oracle_proto_depIdxs = []int32{
-	12, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
-	10, // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
+	14, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
+	12, // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
 	0,  // 2: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
 	1,  // 3: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
 	2,  // 4: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
-	11, // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
-	10, // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
+	13, // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
+	12, // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
 	8,  // 7: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	12, // 8: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
-	5,  // 9: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
-	7,  // 10: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
-	3,  // 11: ledgerline.tso.v1.Oracle.Bounds:input_type -> ledgerline.tso.v1.BoundsRequest
-	6,  // 12: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
-	9,  // 13: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
-	4,  // 14: ledgerline.tso.v1.Oracle.Bounds:output_type -> ledgerline.tso.v1.BoundsResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 8: ledgerline.tso.v1.ReserveStreamResponse.moved_to:type_name -> ledgerline.tso.v1.MovedTo
+	11, // 9: ledgerline.tso.v1.ReserveStreamResponse.descent:type_name -> ledgerline.tso.v1.Descent
+	14, // 10: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
+	5,  // 11: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
+	7,  // 12: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
+	3,  // 13: ledgerline.tso.v1.Oracle.Bounds:input_type -> ledgerline.tso.v1.BoundsRequest
+	6,  // 14: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
+	9,  // 15: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
+	4,  // 16: ledgerline.tso.v1.Oracle.Bounds:output_type -> ledgerline.tso.v1.BoundsResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_oracle_proto_init() }
@@ -1305,7 +1476,7 @@ func file_ledgerline_tso_v1_oracle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_oracle_proto_rawDesc), len(file_ledgerline_tso_v1_oracle_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,7 +44,8 @@ type OracleClient interface {
 	//	UNAVAILABLE          It is unsafe to answer now. Retry shortly; if this keeps
 	//	                     up, at another server.
 	//	PERMISSION_DENIED    The client's certificate is limited to other tenants.
-	//	NOT_FOUND            There is no such tenant.
+	//	NOT_FOUND            There is no such tenant here. If it has moved to another
+	//	                     cell, the status's details have a MovedTo.
 	//	INVALID_ARGUMENT     The tenant or the count is out of range.
 	Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error)
 	// ReserveStream carries any number of requests, for any tenants. Each gets one final
@@ -120,7 +121,8 @@ type OracleServer interface {
 	//	UNAVAILABLE          It is unsafe to answer now. Retry shortly; if this keeps
 	//	                     up, at another server.
 	//	PERMISSION_DENIED    The client's certificate is limited to other tenants.
-	//	NOT_FOUND            There is no such tenant.
+	//	NOT_FOUND            There is no such tenant here. If it has moved to another
+	//	                     cell, the status's details have a MovedTo.
 	//	INVALID_ARGUMENT     The tenant or the count is out of range.
 	Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error)
 	// ReserveStream carries any number of requests, for any tenants. Each gets one final

@@ -1,0 +1,90 @@
+package async
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/patience"
+)
+
+// Cell is the part of a tso.Client that calls one cell.
+type Cell interface {
+	Client
+	Relay
+	// Identity takes no lock, so a Receiver may call it.
+	Identity() *Identity
+	// Explain returns the error of a call that ended, for some cause, while it waited for this cell. The reason may be zero.
+	Explain(tenant ids.TenantID, cause error, refused wire.Reason) error
+}
+
+// Relay makes calls for callers that may leave before them: see patience.OnBehalfOf.
+type Relay interface {
+	Begin(calls ...*Call)
+	Cancel(why error, calls ...*Call)
+	// NoteCallerLeft ends a waiting call if its tenant is throttled.
+	NoteCallerLeft(call *Call)
+}
+
+// CellsOf returns the cells of a *tso.Client, in the order in which it was given them. Package tso sets it.
+var CellsOf func(tsoClient any) []Cell
+
+// Identity is what a client knows of a cell's cluster. It is never changed.
+type Identity struct {
+	Cluster ids.ClusterID // Zero until the store has answered.
+	Descent wire.Descent
+	Former  []ids.ClusterID // The clusters that the client has followed this one from.
+}
+
+// Has reports whether an ID is that of the cluster, or of one whose place it is known to have taken.
+func (i *Identity) Has(cluster ids.ClusterID) bool {
+	return cluster == i.Cluster || cluster == i.Descent.Founder || slices.Contains(i.Former, cluster)
+}
+
+// Describe tells a call what its context says of its caller.
+func (c *Call) Describe(ctx context.Context) {
+	c.Spare, c.Impatient = patience.IsImpatient(ctx)
+	c.Backlog, c.Relayed, c.Patience = patience.Backlog(ctx), patience.CallerLeft(ctx) != nil, PatienceOf(ctx)
+}
+
+// PatienceOf returns how long a context has left, or zero if it has no deadline.
+func PatienceOf(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline)
+	}
+	return 0
+}
+
+// Wait makes a call, and returns it once it has ended.
+func Wait(ctx context.Context, through Relay, tenant ids.TenantID, count uint32) *Call {
+	w := &waiter{ctx: ctx, done: make(chan struct{})}
+	w.call.Tenant, w.call.Count, w.call.Owner = tenant, count, w
+	w.call.Describe(ctx)
+	through.Begin(&w.call)
+	for ended, left := ctx.Done(), patience.CallerLeft(ctx); ; {
+		select {
+		case <-w.done:
+			return &w.call
+		case <-left:
+			left = nil
+			through.NoteCallerLeft(&w.call)
+		case <-ended:
+			ended = nil
+			through.Cancel(ctx.Err(), &w.call)
+		}
+	}
+}
+
+// waiter is the Receiver of Wait.
+type waiter struct {
+	call Call
+	ctx  context.Context
+	done chan struct{}
+}
+
+func (w *waiter) Call() *Call                                    { return &w.call }
+func (w *waiter) Context() (context.Context, context.CancelFunc) { return w.ctx, func() {} }
+func (w *waiter) End() Flusher                                   { return w }
+func (w *waiter) Flush()                                         { close(w.done) }

@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
+)
+
+// names decides which cluster the agent says that it is. Its callers know of one cluster, and refuse answers from any other. But
+// the agent's tenants move between cells, and its clusters are restored. So it answers to the ID of any of them, under that ID.
+type names struct {
+	cells []async.Cell
+	// first is the cluster of the agent's first answer. Libraries and TiKV's client keep to the first that they are told, even
+	// on a connection that names none, so the agent tells them this one for life.
+	first atomic.Uint64
+}
+
+// current returns the first of the agent's clusters that it has reached, or zero.
+func (n *names) current() ids.ClusterID {
+	for _, c := range n.cells {
+		if cluster := c.Identity().Cluster; cluster != 0 {
+			return cluster
+		}
+	}
+	return 0
+}
+
+// lasting returns the cluster for a caller that names none, given the one that has just answered. That counts only if it is believed.
+func (n *names) lasting(answered ids.ClusterID, believed bool) ids.ClusterID {
+	if believed && n.first.Load() == 0 {
+		n.first.CompareAndSwap(0, uint64(answered))
+	}
+	return cmp.Or(ids.ClusterID(n.first.Load()), answered)
+}
+
+// answerAs returns the cluster for a caller that may have named one, given the agent's usual. The two differ if the name is
+// another cluster's. It is not sure of that while it has yet to reach one of its cells.
+func (n *names) answerAs(named, usual ids.ClusterID) (_ ids.ClusterID, sure bool) {
+	if !wire.Foreign(named, usual) {
+		return usual, true
+	}
+	sure = true
+	for _, c := range n.cells {
+		identity := c.Identity()
+		if identity.Has(named) {
+			return named, true
+		}
+		sure = sure && identity.Cluster != 0
+	}
+	return usual, sure
+}
