@@ -4,7 +4,7 @@
 #include "judge.pml"
 
 mtype = {
-	void_on_delta, /* A delta voids every standing. */
+	void_on_delta, /* A delta that names a group voids the standings of its tenants. One for other groups and tenants need not. */
 	void_on_stop,  /* So does the primary's stop. */
 	own_tenant     /* An entry that another tenant has left in the slot is not used. */
 };
@@ -58,6 +58,7 @@ active proctype world() {
 	:: client(1)
 	:: d_step { slot = OTHER; servable = !stopped }
 
+	:: d_step { slot == OTHER -> slot = EMPTY } /* A delta names only the other tenant, or its group. */
 	:: d_step { !sealed -> sealed = true; slot = (kept(void_on_delta) -> EMPTY : slot) }
 	:: d_step { !stopped -> stopped = true; slot = (kept(void_on_stop) -> EMPTY : slot) }
 	/* The new issuer serves from just above the closing ceiling. */

@@ -116,5 +116,11 @@ As parts of a saturated core's profile, where the kernel has 66%:
 
 - AES-GCM takes 7%, and prefetching 5%. Go's cipher has about 750 bytes for a key, a third of which it never reads.
 - The core takes 9%, spread thinly. A reply is copied three times between the core and its datagram.
-- Any change of the view voids every standing, so a thousand creations a second would undo that gain.
+- Any change of the view voided every standing, until [later](#standings-outlive-other-groups-deltas).
 - The kernel's part is mostly in sending, one datagram for each client.
+
+## Standings outlive other groups' deltas
+
+Added on 2027-01-10. A delta that names only groups and tenants, as a creation's does, now voids only their standings, and those
+of other servers' tenants. With a delta after every 256 lookups of 4,096 among a million tenants, a lookup took 92 ns, against
+200 to 219 (`BenchmarkStandingsBesideDeltas`). That is 2% of a saturated core with warm caches. It was not timed in a cluster.

@@ -16,7 +16,8 @@ import (
 // server keeps what it has found in a flat table, which it can prefetch for a whole batch.
 //
 // A stale entry could issue for a sealed tenant, or from an allocator that has been given up. So Server.views rises,
-// and voids every entry, before any change of the view or of the groups that the server leads. spec/standing.pml models this.
+// and voids every entry, before a change of the view or of the groups that the server leads. Only a delta that names nothing but
+// groups and tenants spares the server's other tenants, since creations bring hundreds a second. spec/standing.pml models this.
 
 const (
 	// The table has slotsPerTenant for each tenant that the census has seen in one interval, within these powers of two.
@@ -32,6 +33,7 @@ const (
 type standing struct {
 	tenant  ids.TenantID
 	views   uint64      // The server's, when the entry was made.
+	deltas  uint64      // Likewise: see deltasFor.
 	group   *view.Group // Nil if the view lacks the tenant.
 	primary *primary    // Nil unless this server leads the group. Only then are the next three set.
 
@@ -55,7 +57,7 @@ func (c standings) slot(tenant ids.TenantID) *standing {
 func (s *Server) standingOf(tenant ids.TenantID) *standing {
 	t := s.standings.slot(tenant)
 	//plant:neighbours-standing drop term1
-	if t.tenant == tenant && t.views == s.views {
+	if t.tenant == tenant && s.isCurrent(t) {
 		return t
 	}
 	if len(s.standings) < min(slotsPerTenant*len(s.census.tallies), maxStandings) {
@@ -66,11 +68,45 @@ func (s *Server) standingOf(tenant ids.TenantID) *standing {
 	return t
 }
 
+func (s *Server) isCurrent(t *standing) bool {
+	return t.views == s.views && t.deltas == s.deltasFor(t.primary)
+}
+
+// deltasFor counts the deltas that have named a group which this server leads, or all deltas if p is nil.
+func (s *Server) deltasFor(p *primary) uint64 {
+	if p == nil {
+		return s.deltas
+	}
+	return p.deltas
+}
+
+// voidStandings voids those that a delta could change. It must come before the view follows the delta.
+func (s *Server) voidStandings(d *view.Delta) {
+	s.deltas++
+	if d.Whole || !d.HasOnlyGroupsAndOwners() || d.RestartFloor != 0 || d.LeastOffset != s.view.LeastOffset {
+		s.views++
+		return
+	}
+	for _, id := range d.ChangedGroups() {
+		if p := s.current.primaries[id]; p != nil {
+			//plant:standing-outlives-record drop
+			p.deltas++
+		}
+	}
+	for _, owned := range d.Owners {
+		for _, tenant := range owned.Tenants {
+			//plant:standing-outlives-owner drop
+			*s.standings.slot(tenant) = standing{}
+		}
+	}
+}
+
 func (s *Server) findStanding(tenant ids.TenantID) standing {
 	t := standing{tenant: tenant, views: s.views, group: s.view.GroupOf(tenant)}
 	if t.group != nil {
 		t.primary = s.current.primaries[t.group.ID]
 	}
+	t.deltas = s.deltasFor(t.primary)
 	if t.primary == nil {
 		return t
 	}
@@ -92,7 +128,7 @@ func (s *Server) auditStanding() {
 	s.audited = (s.audited + 1) % len(s.standings)
 	kept := s.standings[s.audited]
 	kept.tallyAt = 0
-	assert.That(kept.views != s.views || kept == s.findStanding(kept.tenant), "a tenant's standing has outlived a change")
+	assert.That(!s.isCurrent(&kept) || kept == s.findStanding(kept.tenant), "a tenant's standing has outlived a change")
 }
 
 // tallyFor is the census's tallyOf, which it needs only once in each interval.

@@ -191,3 +191,62 @@ func TestAuditFindsAStandingThatHasOutlivedAChange(t *testing.T) {
 	}()
 	s.run(minStandings*s.interval()+time.Second, nil)
 }
+
+// next returns a delta that follows the server's view, and changes nothing.
+func (s *fixture) next() view.Delta {
+	position := s.view.Changed
+	position.Revision++
+	return view.Delta{Cluster: s.view.Cluster, Version: s.view.Version, Previous: s.view.Changed, Position: position, LeastOffset: s.view.LeastOffset}
+}
+
+func TestDeltaVoidsTheStandingsThatItChanges(t *testing.T) {
+	const served, elsewhere = ids.TenantID(1), ids.TenantID(2)
+	for name, c := range map[string]struct {
+		change func(*fixture, *view.Delta)
+		kept   bool // The standing of the tenant that is served.
+	}{
+		"a creation in another group": {func(s *fixture, d *view.Delta) {
+			d.Groups, d.Owners = []view.Group{*s.view.Groups[2]}, []view.Owned{{Group: 2, Tenants: []ids.TenantID{9}}}
+		}, true},
+		"a tenant's arrival": {func(s *fixture, d *view.Delta) {
+			d.Owners = []view.Owned{{Group: 1, Tenants: []ids.TenantID{elsewhere}}}
+		}, true},
+		"its deletion":       {func(s *fixture, d *view.Delta) { d.Owners = []view.Owned{{Tenants: []ids.TenantID{served}}} }, false},
+		"its group's record": {func(s *fixture, d *view.Delta) { d.Groups = []view.Group{*s.view.Groups[1]} }, false},
+		"the least offset":   {func(s *fixture, d *view.Delta) { d.LeastOffset++ }, false},
+		"a restart":          {func(s *fixture, d *view.Delta) { d.RestartFloor = s.view.Groups[1].Ceiling }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := beginAtRest(t)
+			s.standingOf(elsewhere)
+			s.standingOf(served).tallyAt = 7 // Only an entry that is kept has this afterwards.
+			d := s.next()
+			c.change(s, &d)
+			s.Step(s.at, "a", &msg.Message{Deltas: []view.Delta{d}})
+			if kept := s.standingOf(served).tallyAt == 7; kept != c.kept {
+				t.Errorf("the standing was kept: %v; want %v", kept, c.kept)
+			}
+			if got, want := *s.standingOf(elsewhere), s.findStanding(elsewhere); got != want {
+				t.Errorf("another server's tenant has the standing %+v; want %+v", got, want)
+			}
+		})
+	}
+}
+
+// BenchmarkStandingsBesideDeltas looks up a few thousand of a million tenants, with a delta for other groups after each batch.
+func BenchmarkStandingsBesideDeltas(b *testing.B) {
+	const tenants, asked, batch = 1_000_000, 4096, 256
+	s := beginWithLease(b, time.Hour)
+	d, all := s.next(), make([]ids.TenantID, tenants)
+	for i := range all {
+		all[i] = ids.TenantID(10 + i)
+	}
+	d.Owners = []view.Owned{{Group: 1, Tenants: all}}
+	s.Step(s.at, "a", &msg.Message{Deltas: []view.Delta{d}})
+	for i := 0; b.Loop(); i++ {
+		s.tallyFor(s.standingOf(all[i*2654435761%asked*(tenants/asked)]))
+		if i%batch == 0 {
+			s.Step(s.at, "a", &msg.Message{Deltas: []view.Delta{s.next()}})
+		}
+	}
+}

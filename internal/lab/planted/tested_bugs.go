@@ -146,6 +146,10 @@ var testedBugs = []bug{
 		caughtBy("internal/core/server", "TestWaitingRequestFollowsItsTenantToAnotherServer").
 		caughtBy("internal/core/server", "TestChangeStopsABatchWhoseTenantsHaveJustBeenServed").
 		caughtBy("internal/core/server", "TestNewLimitAndOffsetHoldForATenantThatHasJustBeenServed"),
+	plant("standing-outlives-record", "a tenant that has just been served is not stopped by its group's seal").
+		caughtBy("internal/core/server", "TestChangeStopsABatchWhoseTenantsHaveJustBeenServed"),
+	plant("standing-outlives-owner", "a tenant that has just been served stays in a group that it has left").
+		caughtBy("internal/core/server", "TestDeltaVoidsTheStandingsThatItChanges"),
 	plant("neighbours-standing", "a tenant is served by what the server found out about another").
 		caughtBy("internal/core/server", "TestTenantsThatShareASlotKeepTheirOwnGroupsAndCounts"),
 	plant("standing-outlives-stop", "a server that has stopped goes on serving the tenants that it had looked up").
