@@ -24,3 +24,8 @@ The first run for question 2 still had waits of a second with no fault, at serve
 
 4. **Which of our own rules turn such a server's queue into a wait of a second?** The queue is in the machine's network, which
    loopback lacks. So take 20 servers as busy as the peak's, weaken two, and change one rule at a time.
+
+The peak's aims did not hold, for want of packets. But the target's counts load the members, and collapsed them twice before.
+
+5. **Do this build's members bear the target's counts through the faults?** That takes 100 servers and 50,000 whole clients.
+   Half of the target's rate is enough, since the members' load does not depend on it.
