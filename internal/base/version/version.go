@@ -121,6 +121,9 @@ const (
 
 	// Cells lets tenants move between clusters, and makes the catalog and its backups keep where they went.
 	Cells = Fifth
+
+	// Rests lets an idle server rest between its renewals, and members rouse it when somebody waits for it.
+	Rests = Fifth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

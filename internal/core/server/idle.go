@@ -1,8 +1,130 @@
 package server
 
-import "github.com/ledgerline/tso/internal/core/lease"
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// Nobody waits for an idle server's failover. So it asks for the longest lease, and rests between its rounds while it has nothing
+// else to do. Each renewal announces the rest that follows it. No answer relies on a lease, so a request is served from a rest as from
+// any other moment. When somebody does wait, members rouse the server: see rest.go in package detector. spec/rests.pml models this.
+
+const (
+	// idleAfter is how long after its last request a server is idle.
+	idleAfter = 10 * time.Second
+	// Sentinels is how many servers never rest. A member suspects a server only while it hears others, and judges it by them. So some
+	// must be heard all the time, though as many may fail as a group can lose.
+	Sentinels = ids.GroupSize
+)
+
+// rest is the state of an incarnation's rests.
+type rest struct {
+	round     lease.Round   // The latest round of renewals,
+	idle      bool          // whether it said that the server is idle,
+	announced time.Duration // and the rest that it announced.
+
+	awaited ids.Incarnation // For the next round: see msg.Idleness.
+
+	sentinel   bool
+	sentinelAt uint64 // The value of Server.views for which that holds.
+}
 
 // Idle reports whether nobody has asked this server lately, and its lease is long enough for any event to be a little late.
 func (s *Server) Idle() bool {
 	return !s.lastAsked.Within(idleAfter, s.now) && s.pacingLease() >= lease.AdaptiveCap
+}
+
+// rouse has an idle server act as if it had been asked, and makes its next routine round due at once.
+func (s *Server) rouse() {
+	if r := &s.current.rest; r.idle {
+		r.idle, s.lastAsked, s.ticked = false, s.now, 0
+	}
+}
+
+// noteAwaited has the next round tell the members that a client waits for a primary.
+func (s *Server) noteAwaited(primary ids.Incarnation) {
+	s.current.rest.awaited = primary
+	s.rouse()
+}
+
+// announceIdleness completes the renewal of a round that has just begun.
+func (s *Server) announceIdleness(renew *msg.Renew) {
+	c := &s.current
+	if s.view.Version < version.Rests || c.fixed != 0 {
+		return
+	}
+	idleness := msg.Idleness{Awaited: c.rest.awaited}
+	if !s.lastAsked.Within(idleAfter, s.now) {
+		idleness.Roused = s.estimator.Length(s.now, min(c.holder.Delay(s.now), s.now.Sub(c.registered)), 1)
+		if !max(c.registered, s.troubled).Within(lease.TroublePeriod, s.now) && s.hasNothingToDo() && !s.isSentinel() {
+			idleness.Rest = lease.Rest
+		}
+	}
+	c.rest.round, c.rest.idle, c.rest.announced, c.rest.awaited = renew.Round, idleness.Roused != 0, idleness.Rest, 0
+	renew.HasIdleness, renew.Idleness = idleness != msg.Idleness{}, idleness
+}
+
+// restAfter returns the rest that the server has announced with a round, unless another has begun since.
+func (r *rest) restAfter(round lease.Round) time.Duration {
+	if round != r.round {
+		return 0
+	}
+	return r.announced
+}
+
+// restTaken returns by how much the next routine round is put off. Whatever gives the server work thus makes that round due at once.
+// So does a lost grant, since its member may not have heard of the rest.
+func (s *Server) restTaken() time.Duration {
+	c := &s.current
+	if c.rest.announced == 0 || c.exclusive < c.rest.round || !s.hasNothingToDo() {
+		return 0
+	}
+	if slices.ContainsFunc(s.store.members, func(m *member) bool { return s.heardRecently(m) && !m.window.Granted(c.rest.round) }) {
+		return 0
+	}
+	return c.rest.announced
+}
+
+// endRest is called before each round of renewals. It returns the most by which a rest has put that round off.
+func (s *Server) endRest() time.Duration {
+	c := &s.current
+	if c.rest.announced == 0 {
+		return 0
+	}
+	c.holder.EndRest(s.now)
+	for _, m := range s.store.members {
+		m.rest = min(m.rest, s.now.Sub(m.heard))
+	}
+	return c.rest.announced
+}
+
+// hasNothingToDo reports whether nobody asks this server, and it awaits nothing from the store, nor the store from it.
+func (s *Server) hasNothingToDo() bool {
+	c, l := &s.current, &s.store
+	unasked := !s.lastAsked.Within(idleAfter, s.now) && len(s.census.watched) == 0
+	staysAsItIs := s.leave == staying && !c.stopped && len(c.sealed) == 0 && s.traffic.stalls.Stalled(s.now) == 0
+	storeWorks := l.upstream != nil && l.upstream.canCommit && s.heardRecently(l.upstream) && l.untimedSince == 0 && c.unansweredSince == 0
+	upToDate := l.behindSince == 0 && c.fenced == s.view.Changed && s.markWait() == markInterval
+	needs := func(m *member) bool { return m.clockQuery != nil || c.exclusive < m.history.countsFrom }
+	return unasked && staysAsItIs && storeWorks && upToDate && len(s.view.Groups) > 0 && !slices.ContainsFunc(l.members, needs)
+}
+
+// isSentinel reports whether this server is among the available ones with the lowest incarnations, which are random.
+func (s *Server) isSentinel() bool {
+	r := &s.current.rest
+	if r.sentinelAt != s.views {
+		lower := 0
+		for _, other := range s.view.Servers {
+			if other.Available() && other.Incarnation < s.current.incarnation {
+				lower++
+			}
+		}
+		r.sentinel, r.sentinelAt = lower < Sentinels, s.views
+	}
+	return r.sentinel
 }

@@ -29,7 +29,7 @@ const (
 // another, so no amount of load is taken for a stall.
 func (s *Server) advance(now clock.Instant) {
 	if gap := now.Sub(s.now); gap >= stall.Least && s.ticked != 0 && now.Sub(s.tickDue()) >= pulse {
-		s.traffic.stalls.Add(now, gap)
+		s.traffic.stalls.Add(now, max(gap-s.restTaken(), stall.Least))
 	}
 	s.now = now
 }
@@ -37,7 +37,7 @@ func (s *Server) advance(now clock.Instant) {
 // tickDue is when the next routine round is due, or the next pulse. Without pulses, an idle server would sleep through
 // most of its stalls, and seem to have recovered.
 func (s *Server) tickDue() clock.Instant {
-	due := s.ticked.Add(s.interval())
+	due := s.ticked.Add(s.interval() + s.restTaken())
 	if s.traffic.stalls.Stalled(s.now) > 0 {
 		return min(due, s.now.Add(pulse))
 	}

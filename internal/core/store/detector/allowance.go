@@ -55,7 +55,7 @@ func (j Judge) noteRunning(c *Server, renew *grant.Renewal) {
 // noteReturn decides whether a server's dismissal was needless, when its process is first heard after that.
 func (j Judge) noteReturn(c *Server) {
 	if c.deposed != 0 && !c.returned {
-		c.returned, c.needless = true, !c.sick && (!c.abrupt || c.Heard.Within(patientSilence, j.now))
+		c.returned, c.needless = true, !c.sick && (!c.abrupt || c.Awake().Within(patientSilence, j.now))
 	}
 }
 

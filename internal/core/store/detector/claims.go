@@ -43,7 +43,7 @@ func (j Judge) fallingSilent(s *view.Server) bool {
 	if c.Length == lease.TroubleCap && (c.Length < s.Lease || c.Registered.Within(lease.TroublePeriod, j.now)) {
 		borne = length * 3 / 4
 	}
-	return !j.renewsOnTime(c, s) && c.Heard.Within(borne, j.now)
+	return !j.renewsOnTime(c, s) && c.Awake().Within(borne, j.now)
 }
 
 // newlyOverloaded reports whether load may be why a server has lately begun to lose its grants. Its standbys then find it

@@ -34,7 +34,7 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 	}
 	for _, c := range j.all {
 		s := j.Record(c)
-		if s == nil || s.State != view.Live || !c.renewed || !c.Heard.Within(lease.AdaptiveCap, j.now) {
+		if s == nil || s.State != view.Live || !c.renewed || !c.Awake().Within(lease.AdaptiveCap, j.now) {
 			continue
 		}
 		machine := j.Health(s)

@@ -56,7 +56,7 @@ func (j Judge) renewsUnknownTo(known *catalog.Catalog, c *Server) bool {
 // entries and deltas would then go ahead of the failover's, and a short-handed store has no time for both.
 func (j Judge) FailoverPending() bool {
 	return slices.ContainsFunc(j.all, func(c *Server) bool {
-		silent := !c.Heard.Within(lease.Timeout(lease.TroubleCap), j.now) && c.Heard.Within(lease.TroublePeriod, j.now)
+		silent := !c.Awake().Within(lease.Timeout(lease.TroubleCap), j.now) && c.Heard.Within(lease.TroublePeriod, j.now)
 		s := j.Record(c)
 		return silent && s != nil && s.State != view.Dismissed && j.catalog.Leads(s.Address) > 0
 	})

@@ -40,11 +40,11 @@ func (j Judge) silentAt(c *Server, s *view.Server, fleet fleetHealth) clock.Inst
 // server's own address shows both things at once, however briefly it has been ready. The time need not be unbroken, or a
 // member that stalls now and then would start its count afresh each time.
 func (j Judge) silenceOf(c *Server, fleet fleetHealth) time.Duration {
-	silence := min(j.now.Sub(c.Heard)-c.excused, j.now.Sub(c.Registered))
+	silence := min(j.now.Sub(c.Awake())-c.excused, j.now.Sub(c.Registered))
 	if slices.Contains(fleet.restarted, c.Address) {
 		return silence
 	}
-	return min(silence, max(fleet.longestReady, j.hearing.total-c.hearingAtHeard))
+	return min(silence, max(fleet.longestReady, j.hearing.total-c.hearingAtHeard-c.rest))
 }
 
 // NoteHangUp records that the process at an address has closed its connection to this member, or that its kernel has.
@@ -79,8 +79,8 @@ func (w *hearingTime) add(from, to clock.Instant) {
 // then takes as much off the excuse. Otherwise brief stalls would add up to seconds under a long lease.
 func (d *Detector) ExcuseStall(now, due clock.Instant, ran time.Duration) {
 	for _, c := range d.all {
-		c.excused += max(now.Sub(max(due, c.Heard)), 0)
-		if now.Sub(c.Heard)-c.excused > lease.Timeout(lease.TroubleCap) {
+		c.excused += max(now.Sub(max(due, c.Awake())), 0)
+		if now.Sub(c.Awake())-c.excused > lease.Timeout(lease.TroubleCap) {
 			c.excused = max(c.excused-ran, 0)
 		}
 	}

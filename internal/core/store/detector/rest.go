@@ -1,0 +1,59 @@
+package detector
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/store/grant"
+	"github.com/ledgerline/tso/internal/core/view"
+)
+
+// An idle server announces a rest with each renewal, and that time does not count as silence. Nor does it count as a time in which
+// this member has heard the server: either might have been cut off.
+//
+// Once somebody waits for an idle server, the member rouses it. That ends the rest, and the server is then judged as if it had just
+// asked for the short lease of a busy one. spec/rests.pml models this.
+
+// Awake returns the moment from which a server's silence counts. It lies ahead while the server rests.
+func (c *Server) Awake() clock.Instant { return c.Heard.Add(c.rest) }
+
+// Resting reports whether a server may still be in the rest that it has announced.
+func (c *Server) Resting(now clock.Instant) bool {
+	return c.rest > 0 && now < c.Awake().Add(lease.Interval(c.Length))
+}
+
+// TryRouse takes in that somebody waits for a server, or that it may have died. If it returns true, the server must be sent a Rouse.
+func (j Judge) TryRouse(c *Server) bool {
+	s := j.Record(c)
+	if s == nil || s.State != view.Live || c.roused == 0 || j.now.Add(c.roused) >= c.Awake().Add(c.excused+c.Length) {
+		return false
+	}
+	c.rest, c.Length, c.roused, c.excused = max(j.now.Sub(c.Heard), 0), c.roused, 0, 0
+	return true
+}
+
+// endRest is called first when a renewal has arrived. It leaves the time that the server has rested out of all that is being timed.
+func (c *Server) endRest(arrived clock.Instant, renew *grant.Renewal) {
+	if rested := min(c.rest, arrived.Sub(c.Heard)); rested > 0 {
+		c.Heard, c.path.began, c.woke = c.Heard.Add(rested), c.path.began.Add(rested), arrived
+		renew.Gap -= rested
+	}
+	c.rest = 0
+}
+
+// noteIdleness is called last.
+func (c *Server) noteIdleness(s *view.Server, renew *grant.Renewal) {
+	c.roused = 0
+	if idle := renew.Idleness; s != nil && s.Adaptive && idle.Roused > 0 {
+		c.roused, c.rest = max(idle.Roused, lease.Min), min(max(idle.Rest, 0), lease.Rest)
+	}
+}
+
+// heardReadyFor returns for how long this member has heard a ready server without a break, or a rest.
+func (j Judge) heardReadyFor(c *Server) time.Duration {
+	if c.rest > 0 {
+		return 0
+	}
+	return j.now.Sub(max(c.readinessSince, c.woke))
+}
