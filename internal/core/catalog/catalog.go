@@ -163,10 +163,11 @@ func (c *Catalog) Restarting() bool { return c.Cluster == 0 || ids.EraOf(c.Appli
 
 // Result is what servers and operators must be told about one entry.
 type Result struct {
-	Delta    *view.Delta     // Nil if the view did not change.
-	Raised   []Raise         // The saved ceilings, which are sent only to the server that asked for them.
-	Blanket  stamp.Timestamp // Likewise. No group that the server leads has a lower ceiling.
-	Outcomes []Outcome       // One for each submission that ended in this entry.
+	Delta    *view.Delta       // Nil if the view did not change.
+	Raised   []Raise           // The saved ceilings, which are sent only to the server that asked for them.
+	Blanket  stamp.Timestamp   // Likewise. No group that the server leads has a lower ceiling.
+	Shared   []ids.Incarnation // The servers that a SharedRaise has given that Blanket.
+	Outcomes []Outcome         // One for each submission that ended in this entry.
 }
 
 // Apply applies the log entry at a position. The zero Command advances the position and changes nothing else.
@@ -205,6 +206,8 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.finishCreations()
 	case cmd.Membership != nil:
 		c.updateMembership(*cmd.Membership)
+	case cmd.SharedRaise != nil:
+		c.raiseShared(cmd.SharedRaise)
 	case cmd.Proposal != nil:
 		c.applyProposal(cmd.Proposal)
 	case cmd.Submit != nil:

@@ -52,7 +52,7 @@ func (s *Server) noteAwaited(primary ids.Incarnation) {
 	s.rouse()
 }
 
-// announceIdleness completes the renewal of a round that has just begun.
+// announceIdleness completes the renewal of a round that is about to begin.
 func (s *Server) announceIdleness(renew *msg.Renew) {
 	c := &s.current
 	if s.view.Version < version.Rests || c.fixed != 0 {
@@ -62,10 +62,10 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 	if !s.lastAsked.Within(idleAfter, s.now) {
 		idleness.Roused = s.estimator.Length(s.now, min(c.holder.Delay(s.now), s.now.Sub(c.registered)), 1)
 		if !max(c.registered, s.troubled).Within(lease.TroublePeriod, s.now) && s.hasNothingToDo() && !s.isSentinel() {
-			idleness.Rest = lease.Rest
+			idleness.Rest, idleness.Passed = lease.Rest, s.skipToRealTime()
 		}
 	}
-	c.rest.round, c.rest.idle, c.rest.announced, c.rest.awaited = renew.Round, idleness.Roused != 0, idleness.Rest, 0
+	c.rest.round, c.rest.idle, c.rest.announced, c.rest.awaited = c.holder.Next(), idleness.Roused != 0, idleness.Rest, 0
 	renew.HasIdleness, renew.Idleness = idleness != msg.Idleness{}, idleness
 }
 
@@ -103,11 +103,19 @@ func (s *Server) endRest() time.Duration {
 	return c.rest.announced
 }
 
+// takeSharedRaise takes the ceiling that a grant brings a resting server. While those keep coming, its own routine raise is never due.
+func (s *Server) takeSharedRaise(grant *msg.Grant) {
+	if c := &s.current; grant.Blanket != 0 && c.holder != nil && c.saved.Before(grant.BlanketAt) {
+		c.lastRaise = s.now
+		s.handleRaised(&msg.Raised{Incarnation: grant.Incarnation, Position: grant.BlanketAt, Blanket: grant.Blanket})
+	}
+}
+
 // hasNothingToDo reports whether nobody asks this server, and it awaits nothing from the store, nor the store from it.
 func (s *Server) hasNothingToDo() bool {
 	c, l := &s.current, &s.store
 	unasked := !s.lastAsked.Within(idleAfter, s.now) && len(s.census.watched) == 0
-	staysAsItIs := s.leave == staying && !c.stopped && len(c.sealed) == 0 && s.traffic.stalls.Stalled(s.now) == 0
+	staysAsItIs := s.leave == staying && !c.stopped && len(c.sealed) == 0
 	storeWorks := l.upstream != nil && l.upstream.canCommit && s.heardRecently(l.upstream) && l.untimedSince == 0 && c.unansweredSince == 0
 	upToDate := l.behindSince == 0 && c.fenced == s.view.Changed && s.markWait() == markInterval
 	needs := func(m *member) bool { return m.clockQuery != nil || c.exclusive < m.history.countsFrom }

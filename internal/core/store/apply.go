@@ -27,6 +27,9 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	if command.Dismissing != nil || len(entry.Data) == 0 {
 		m.tickAt = m.now // A failover's next step is this member's release of the server, or a new leader's proposal.
 	}
+	if result.Shared != nil {
+		m.Grants.SetBlanket(result.Shared, m.catalog.Applied, result.Blanket)
+	}
 	if p := command.Proposal; p != nil && p.Raises() {
 		m.sendRaised(p.Incarnation, &result, command.Time)
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/detector"
@@ -12,8 +14,12 @@ import (
 
 // This file has a member's duties toward idle servers. See idle.go in package server, and rest.go in package detector.
 
+// sharedRaiseInterval is half of a server's own. An entry's news waits for the server's next round, and must come before its own raise is due.
+const sharedRaiseInterval = time.Second / 2
+
 // handleIdleness acts on what a renewal says of its own server's idleness, and of another's.
 func (m *Member) handleIdleness(c *contact, renew *grant.Renewal) {
+	c.passed = renew.Idleness.Passed
 	if awaited := m.detector.Find(renew.Idleness.Awaited); awaited != nil {
 		m.rouse(awaited)
 	}
@@ -23,6 +29,22 @@ func (m *Member) handleIdleness(c *contact, renew *grant.Renewal) {
 			load.Groups = append(load.Groups, msg.Usage{Group: group})
 		}
 		m.handleLoad(&load)
+	}
+}
+
+// raiseResting proposes one entry for the ceilings of all the servers that rest.
+func (m *Member) raiseResting() {
+	if m.catalog.Version < version.Rests || !m.duties.shared.TryReset(sharedRaiseInterval, m.now) {
+		return
+	}
+	var raise catalog.SharedRaise
+	for _, server := range m.detector.All() {
+		if c := m.contacts.byIncarnation[server.Incarnation]; c.Resting(m.now) && c.passed != 0 && m.servers().Record(server) != nil && m.catalog.Leads(c.Address) > 0 {
+			raise.Add(c.Incarnation, c.View.Revision, c.passed)
+		}
+	}
+	if raise.Incarnations != nil {
+		m.propose(&catalog.Command{SharedRaise: &raise})
 	}
 }
 

@@ -157,7 +157,7 @@ func (s *sizing) countEntries() {
 		count := 0
 		for _, e := range image.Entries {
 			var command catalog.Command
-			routine := codec.Decode(e.Data, &command) == nil && command.Proposal != nil && command.Proposal.Raises()
+			routine := codec.Decode(e.Data, &command) == nil && (command.SharedRaise != nil || command.Proposal != nil && command.Proposal.Raises())
 			if e.GetIndex() > s.killedAfter && !routine {
 				count++
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/view"
 )
 
@@ -133,6 +134,17 @@ func (g *Path) SetTransit(incarnation ids.Incarnation, transit time.Duration) {
 	defer g.lock.Unlock()
 	if h := g.holders[incarnation]; h != nil {
 		h.transit = transit
+	}
+}
+
+// SetBlanket records a ceiling that an applied entry has given all the groups of some servers, which their grants then tell them.
+func (g *Path) SetBlanket(incarnations []ids.Incarnation, at ids.Position, blanket stamp.Timestamp) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	for _, incarnation := range incarnations {
+		if h := g.holders[incarnation]; h != nil {
+			h.blanket, h.blanketAt = blanket, at
+		}
 	}
 }
 
