@@ -1,0 +1,57 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// firstCalls times one call to each of some idle servers, and then one to each of a few that have just been paused. A client
+// learns a route only by asking, so each first call includes a redirect. The second shows what a call to an awake server takes.
+func firstCalls(ctx context.Context, c *cluster.Cluster, calls, pauses int) {
+	status, err := c.Status(ctx)
+	check(err)
+	fmt.Println("failovers so far:", status.FailoverCount)
+	client, err := tso.Dial(ctx, c.Store(), tso.WithCertificates(c.Credentials().Dir()))
+	check(err)
+	defer client.Close()
+	timeCall := func(g cluster.Group) time.Duration {
+		began := time.Now()
+		_, err := client.Next(ctx, tso.TenantID(g.Tenants[0]))
+		check(err)
+		return time.Since(began).Round(10 * time.Microsecond)
+	}
+	timeCall(status.Groups[0])
+	asked := map[string]bool{status.Groups[0].Primary: true}
+	var first, second, paused []time.Duration
+	for _, g := range status.Groups {
+		if len(g.Tenants) == 0 || slices.ContainsFunc(g.Members, func(server string) bool { return asked[server] }) {
+			continue
+		}
+		asked[g.Primary] = true
+		switch {
+		case len(first) < calls:
+			first, second = append(first, timeCall(g)), append(second, timeCall(g))
+			time.Sleep(20 * time.Millisecond)
+		case len(paused) < pauses:
+			c.Process(g.Primary).Pause()
+			paused = append(paused, timeCall(g))
+			time.Sleep(1500 * time.Millisecond)
+		}
+	}
+	fmt.Printf("first calls: %s; second: %s; to a paused server: %v\n", spread(first), spread(second), paused)
+	status, err = c.Status(ctx)
+	check(err)
+	fmt.Println("failovers in all:", status.FailoverCount)
+}
+
+func spread(waits []time.Duration) string {
+	slices.Sort(waits)
+	return fmt.Sprintf("median %v, longest %v", waits[len(waits)/2], waits[len(waits)-1])
+}
