@@ -9,6 +9,7 @@
 mtype = {
 	earlier_epochs, /* A server applies an answer only to the epochs that began before its entry. */
 	stays_sealed,   /* A server that has confirmed a seal issues nothing, whatever its ceiling becomes. */
+	least_of_all,   /* A raise that servers share has the least of their views, and of what they have passed. */
 	known_epochs    /* The store takes a server's word on what it has passed only for the epochs that its view had. */
 };
 
@@ -53,6 +54,10 @@ end:	do
 
 	/* Its other groups have passed any value. */
 	:: d_step { asked_at = 1 + known; asked_passed = (leads(known) -> last : TOP) }
+	/* The leader joins the raise with that of a server which rests too, and whose word may be higher or lower. */
+	:: d_step { asked_at != 0 && !kept(least_of_all) -> asked_at = 1 + epoch; asked_passed = TOP }
+	:: asked_at > 1 -> asked_at--
+	:: asked_passed > 0 -> asked_passed--
 	:: atomic {
 		asked_at != 0 -> select(now : 1 .. TOP);
 		if

@@ -83,6 +83,7 @@ Seeds that differ by a multiple of 10^15 draw the same kind of run, so they ofte
 	flags.IntVar(&size.Clients, "clients", 0, "clients (default: a few, by seed)")
 	flags.BoolVar(&size.FailedDisk, "failed-disk", false, "begin each run with a disk that saves nothing")
 	flags.BoolVar(&size.Restores, "restores", false, "restore one member's memory throughout each run, while the store restarts")
+	flags.BoolVar(&size.Rests, "rests", false, "add servers, and have them rest between calls")
 	flags.IntVar(&size.Room, "room", 0, "bytes of room for each log, which may then be lost or fail to compact (default: by seed)")
 	return cmd
 }

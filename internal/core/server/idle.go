@@ -15,7 +15,7 @@ import (
 // any other moment. When somebody does wait, members rouse the server: see rest.go in package detector. spec/rests.pml models this.
 
 const (
-	// idleAfter is how long after its last request a server is idle.
+	// idleAfter is how long after its last request a server is idle, and after its registration may rest.
 	idleAfter = 10 * time.Second
 	// Sentinels is how many servers never rest. A member suspects a server only while it hears others, and judges it by them. So some
 	// must be heard all the time, though as many may fail as a group can lose.
@@ -36,7 +36,7 @@ type rest struct {
 
 // Idle reports whether nobody has asked this server lately, and its lease is long enough for any event to be a little late.
 func (s *Server) Idle() bool {
-	return !s.lastAsked.Within(idleAfter, s.now) && s.pacingLease() >= lease.AdaptiveCap
+	return !s.lastAsked.Within(s.config.IdleAfter, s.now) && s.pacingLease() >= lease.AdaptiveCap
 }
 
 // rouse has an idle server act as if it had been asked, and makes its next routine round due at once.
@@ -59,9 +59,9 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 		return
 	}
 	idleness := msg.Idleness{Awaited: c.rest.awaited}
-	if !s.lastAsked.Within(idleAfter, s.now) {
+	if !s.lastAsked.Within(s.config.IdleAfter, s.now) {
 		idleness.Roused = s.estimator.Length(s.now, min(c.holder.Delay(s.now), s.now.Sub(c.registered)), 1)
-		if !max(c.registered, s.troubled).Within(lease.TroublePeriod, s.now) && s.hasNothingToDo() && !s.isSentinel() {
+		if !c.registered.Within(s.config.IdleAfter, s.now) && s.hasNothingToDo() && !s.isSentinel() {
 			idleness.Rest, idleness.Passed = lease.Rest, s.skipToRealTime()
 		}
 	}
@@ -114,7 +114,7 @@ func (s *Server) takeSharedRaise(grant *msg.Grant) {
 // hasNothingToDo reports whether nobody asks this server, and it awaits nothing from the store, nor the store from it.
 func (s *Server) hasNothingToDo() bool {
 	c, l := &s.current, &s.store
-	unasked := !s.lastAsked.Within(idleAfter, s.now) && len(s.census.watched) == 0
+	unasked := !s.lastAsked.Within(s.config.IdleAfter, s.now) && len(s.census.watched) == 0
 	staysAsItIs := s.leave == staying && !c.stopped && len(c.sealed) == 0
 	storeWorks := l.upstream != nil && l.upstream.canCommit && s.heardRecently(l.upstream) && l.untimedSince == 0 && c.unansweredSince == 0
 	upToDate := l.behindSince == 0 && c.fenced == s.view.Changed && s.markWait() == markInterval

@@ -56,13 +56,15 @@ func (m *Member) rouse(c *detector.Server) {
 	}
 }
 
-// askRestingClocks does not wait for renewals to ask for servers' clocks, since a jump of the members' must be opposed at once.
-func (m *Member) askRestingClocks() {
-	if !m.clocks.Disagree(m.now) {
-		return
-	}
+// tickRests reaches the servers whose next renewals would come too late. A Rouse may have been lost, and a jump of the members' clocks
+// must be opposed at once.
+func (m *Member) tickRests() {
+	disagree := m.clocks.Disagree(m.now)
 	for _, c := range m.detector.All() {
-		if c.Resting(m.now) {
+		switch {
+		case c.BeingRoused(m.now):
+			m.replica.Send(c.Address, &msg.Message{Rouse: true})
+		case disagree && c.Resting(m.now):
 			m.askClock(m.contacts.byIncarnation[c.Incarnation])
 		}
 	}

@@ -20,7 +20,12 @@ func (c *Server) Awake() clock.Instant { return c.Heard.Add(c.rest) }
 
 // Resting reports whether a server may still be in the rest that it has announced.
 func (c *Server) Resting(now clock.Instant) bool {
-	return c.rest > 0 && now < c.Awake().Add(lease.Interval(c.Length))
+	return c.rest > 0 && c.roused > 0 && c.Awake().Within(lease.Interval(c.Length), now)
+}
+
+// BeingRoused reports whether a server has been roused, and may be resting all the same.
+func (c *Server) BeingRoused(now clock.Instant) bool {
+	return c.rest > 0 && c.roused == 0 && c.Heard.Within(lease.Rest+lease.Interval(lease.AdaptiveCap), now)
 }
 
 // TryRouse takes in that somebody waits for a server, or that it may have died. If it returns true, the server must be sent a Rouse.

@@ -1,0 +1,79 @@
+/* An idle server rests between its renewals, and a member rouses it once somebody waits for it.
+ *
+ * Time passes in renewal intervals. One message may be lost, and the member may be cut off from all servers, for any time. The server
+ * may die. It judges no timestamp, since no answer relies on a lease: see confirm.pml. It judges that a live server is never
+ * suspected, and that a dead one is suspected soon after somebody waits for it. */
+
+#include "judge.pml"
+
+mtype = {
+	granted_rests, /* A server rests only after a round that the member has granted. */
+	deaf_in_rests, /* That the member heard others during a rest does not count against the server. */
+	rouses_again,  /* The member repeats its message until the server renews. */
+	ends_rest      /* To rouse a server ends its rest, and shortens the silence that is borne. */
+};
+
+#define REST   7
+#define LONG   6 /* The silence that is borne of an idle server, */
+#define ROUSED 3 /* and of one that has been roused. */
+
+bool dead, cut, lost, awaited;
+byte sleep; /* The server's intervals until its next renewal. */
+
+/* The member. Others is for how long it has heard a sentinel, since the server's last renewal or since it roused that. */
+byte quiet, others, rest, borne = LONG;
+bool rousing, suspects;
+byte waited; /* For a dead server, while the member was not cut off. */
+
+bool arrives, rests;
+
+inline transmit() {
+	if
+	:: cut -> arrives = false
+	:: !cut -> arrives = true
+	:: !cut && !lost -> arrives = false; lost = true
+	fi
+}
+
+active proctype world() {
+end:	do
+	:: atomic {
+		!suspects ->
+		if :: cut = true :: cut = false fi;
+		if :: dead = true :: skip fi;
+		if
+		:: !cut && !awaited ->
+			awaited = true;
+			if
+			:: kept(ends_rest) && quiet + ROUSED < rest + LONG -> quiet = 0; others = 0; rest = 0; borne = ROUSED; rousing = true
+			:: else
+			fi
+		:: skip
+		fi;
+		if
+		:: rousing -> transmit(); sleep = (arrives -> 0 : sleep); rousing = kept(rouses_again)
+		:: else
+		fi;
+
+		if
+		:: !dead && sleep == 0 ->
+			if :: rests = !awaited :: rests = false fi;
+			transmit();
+			sleep = (rests && (arrives || !kept(granted_rests)) -> REST : 0);
+			if
+			:: arrives -> quiet = 0; others = 0; rest = (rests -> REST : 0); borne = (awaited -> ROUSED : LONG); rousing = false
+			:: else
+			fi
+		:: else -> sleep = (sleep > 0 -> sleep - 1 : 0)
+		fi;
+
+		suspects = quiet >= rest + borne && others >= (kept(deaf_in_rests) -> rest : 0) + borne;
+		assert(dead || !suspects);
+		assert(suspects || waited < ROUSED || borne == LONG && quiet >= rest + LONG);
+		quiet = min(quiet + 1, REST + LONG);
+		others = min(others + !cut, REST + LONG);
+		waited = min(waited + (dead && awaited && !cut), ROUSED);
+		arrives = false; rests = false
+	}
+	od
+}
