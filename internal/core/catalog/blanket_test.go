@@ -44,3 +44,33 @@ func TestBlanketSaysNothingOfWhatAGroupHasPassedThatItsServerHasYetToHearOf(t *t
 		t.Errorf("the groups have passed %d and %d; want %d and %d", known, unknown, s.now, before)
 	}
 }
+
+func TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed(t *testing.T) {
+	for v, works := range map[version.Cluster]bool{version.Fourth: false, version.Rests: true} {
+		s := smallAt(t, v)
+		seen := s.Changed.Revision
+		s.do(handover("s2", 3))
+		s.wait(stamp.Second)
+		before := s.Groups[3].Passed
+		var raise SharedRaise
+		raise.Add(s.Servers["s1"].Incarnation, s.Changed.Revision, s.now)
+		raise.Add(s.Servers["s2"].Incarnation, seen, s.now-1)
+		raise.Add(404, s.Changed.Revision, s.now)
+		s.wait(10 * stamp.Second)
+		result := s.commit(Command{SharedRaise: &raise})
+		for id, g := range s.Groups {
+			if raised := g.Ceiling == s.Time+Lead; raised != (works && (g.Primary == "s1" || g.Primary == "s2")) {
+				t.Errorf("at version %d, group %d was raised: %t", v, id, raised)
+			}
+		}
+		if !works {
+			continue
+		}
+		if len(result.Shared) != 2 || result.Blanket != s.Time+Lead || result.Delta != nil {
+			t.Errorf("the result is %s", show(result))
+		}
+		if known, unknown := s.Groups[2].Passed, s.Groups[3].Passed; known != s.now-10*stamp.Second-1 || unknown != before {
+			t.Errorf("the groups have passed %d and %d; want %d and %d", known, unknown, s.now-10*stamp.Second-1, before)
+		}
+	}
+}

@@ -20,6 +20,8 @@ func (r *SharedRaise) Add(incarnation ids.Incarnation, seen ids.Revision, passed
 	if len(r.Incarnations) == 0 {
 		r.View, r.Passed = seen, passed
 	}
+	//plant:shared-raise-by-most value3 = max(r.Passed, passed)
+	//plant:shared-raise-by-latest-view value2 = max(r.View, seen)
 	r.Incarnations, r.View, r.Passed = append(r.Incarnations, incarnation), min(r.View, seen), min(r.Passed, passed)
 }
 

@@ -116,6 +116,8 @@ type Server struct {
 	Ready     bool        `json:"ready"`      // Alive, says that it can serve, and keeps up with the catalog.
 	SilenceMS int64       `json:"silence_ms"` // The time since the server's last lease renewal.
 	LeaseMS   int64       `json:"lease_ms"`   // The length that the server last asked for, or that --lease has fixed.
+	// Resting says that the server is idle, and renews so seldom that its silence may be longer than its lease.
+	Resting bool `json:"resting,omitempty"`
 	// Trouble, one of Troubles, says that the store keeps load from a server for its stalls or queues. Evidence says why, in words.
 	Trouble  string `json:"trouble,omitempty"`
 	Evidence string `json:"evidence,omitempty"`

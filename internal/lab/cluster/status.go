@@ -44,6 +44,7 @@ type Server struct {
 	Alive     bool   `json:"alive"`
 	Primaries int    `json:"primaries"`
 	LeaseMS   int64  `json:"lease_ms"`
+	Resting   bool   `json:"resting"`
 }
 
 // Group is a tenant group in a Status.

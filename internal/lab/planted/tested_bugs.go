@@ -111,6 +111,10 @@ var testedBugs = []bug{
 		caughtBy("internal/core/catalog", "TestBlanketSaysNothingOfWhatAGroupHasPassedThatItsServerHasYetToHearOf"),
 	plant("blanket-covers-later-groups", "a server takes a blanket raise for the groups that it has gained since").
 		caughtBy("internal/core/server", "TestBlanketThatComesLateLiftsNoGroupThatTheServerHasGainedSince"),
+	plant("shared-raise-by-most", "a shared raise says of all its servers what one of them has passed").
+		caughtBy("internal/core/catalog", "TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed"),
+	plant("shared-raise-by-latest-view", "a shared raise says what a group has passed that its server has yet to hear of").
+		caughtBy("internal/core/catalog", "TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed"),
 	plant("stray-brief", "a server takes a brief delta that was made for another").
 		caughtBy("internal/core/server", "TestPrimaryTakesNoBriefThatWasMadeForAnotherServer"),
 	plant("inherited-seal", "a successor keeps a seal whose end it was not told").

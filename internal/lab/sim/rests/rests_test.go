@@ -1,4 +1,3 @@
-// Package rests has the scenarios in which idle servers rest between their renewals.
 package rests
 
 import (
@@ -279,5 +278,35 @@ func TestRestingServersOpposeAJumpOfEveryMembersClock(t *testing.T) {
 		_, value := f.call(f.Clients[0], f.tenantOf(m))
 		lead := value.Time().Sub(sim.Origin.Add(f.Now()))
 		f.Expect(lead < time.Second, "a timestamp is %v ahead", lead)
+	}
+}
+
+func TestRestingServerIsNotDismissedThoughTheFirstMessagesThatRouseItAreLost(t *testing.T) {
+	f := newFleet(t)
+	resting, _ := f.resting()
+	defer f.keeps()()
+	for _, m := range resting[:3] {
+		f.Cut([]*sim.Machine{m}, f.Others(append(slices.Clone(f.Members), m)...))
+		lost := 0
+		f.Disturb(f.Members, []*sim.Machine{m}, sim.Noise{Loss: 1, Only: func(message *msg.Message) bool {
+			if message == nil || !message.Rouse {
+				return false
+			}
+			lost++
+			return lost <= len(f.Members)
+		}})
+		f.Get(f.Clients[0], f.tenantOf(m))
+		f.HealNetwork()
+		f.Run(11 * time.Second)
+	}
+}
+
+func TestSeededRunsInWhichServersRestKeepEveryPromise(t *testing.T) {
+	if testing.Short() {
+		t.Skip("20 seeded runs")
+	}
+	t.Parallel()
+	for seed := range uint64(20) {
+		scene.MustPass(t, sim.Run(1000+seed, sim.Size{Rests: true}, nil))
 	}
 }
