@@ -40,6 +40,9 @@ func firstCalls(ctx context.Context, c *cluster.Cluster, calls, pauses int) {
 			first, second = append(first, timeCall(g)), append(second, timeCall(g))
 			time.Sleep(20 * time.Millisecond)
 		case len(paused) < pauses:
+			status, err := c.Status(ctx) // Earlier failovers may have moved the group.
+			check(err)
+			g = status.Group(g.ID)
 			c.Process(g.Primary).Pause()
 			paused = append(paused, timeCall(g))
 			time.Sleep(1500 * time.Millisecond)
