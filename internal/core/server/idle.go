@@ -15,7 +15,7 @@ import (
 // any other moment. When somebody does wait, members rouse the server: see rest.go in package detector. spec/rests.pml models this.
 
 const (
-	// idleAfter is how long after its last request a server is idle, and after its registration may rest.
+	// idleAfter is how long after its last request a server is idle.
 	idleAfter = 10 * time.Second
 	// Sentinels is how many servers never rest. A member suspects a server only while it hears others, and judges it by them. So some
 	// must be heard all the time, though as many may fail as a group can lose.
@@ -61,7 +61,9 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 	idleness := msg.Idleness{Awaited: c.rest.awaited}
 	if !s.lastAsked.Within(s.config.IdleAfter, s.now) {
 		idleness.Roused = s.estimator.Length(s.now, min(c.holder.Delay(s.now), s.now.Sub(c.registered)), 1)
-		if !c.registered.Within(s.config.IdleAfter, s.now) && s.hasNothingToDo() && !s.isSentinel() {
+		// A new server may be about to get its first requests. But a large fleet that starts has no CPU to spare for that.
+		isNew := c.registered.Within(s.config.IdleAfter, s.now) && len(s.view.Servers) < lease.GatherFrom
+		if !isNew && s.hasNothingToDo() && !s.isSentinel() {
 			idleness.Rest, idleness.Passed = lease.Rest, s.skipToRealTime()
 		}
 	}
@@ -119,7 +121,8 @@ func (s *Server) hasNothingToDo() bool {
 	storeWorks := l.upstream != nil && l.upstream.canCommit && s.heardRecently(l.upstream) && l.untimedSince == 0 && c.unansweredSince == 0
 	upToDate := l.behindSince == 0 && c.fenced == s.view.Changed && s.markWait() == markInterval
 	needs := func(m *member) bool { return m.clockQuery != nil || c.exclusive < m.history.countsFrom }
-	return unasked && staysAsItIs && storeWorks && upToDate && len(s.view.Groups) > 0 && !slices.ContainsFunc(l.members, needs)
+	recollects := len(s.view.Groups) == 0 && len(s.config.Memories) > 0
+	return unasked && staysAsItIs && storeWorks && upToDate && !recollects && !slices.ContainsFunc(l.members, needs)
 }
 
 // isSentinel reports whether this server is among the available ones with the lowest incarnations, which are random.
