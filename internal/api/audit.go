@@ -118,7 +118,7 @@ func describe(p *tsov1.ChangeRequest) string {
 		}
 		if value := operation.Get(field); field.IsList() {
 			words = append(words, describeList(value.List()))
-		} else if field.Kind() != protoreflect.BoolKind {
+		} else if field.Kind() != protoreflect.BoolKind && field.Kind() != protoreflect.BytesKind {
 			words = append(words, value.String())
 		}
 	}

@@ -16,7 +16,7 @@ var chapters = []struct {
 }{
 	{"Run a cluster:", []string{"dev", "store", "serve", "agent", "init", "cert", "node-zone"}},
 	{"Look at one:", []string{"status", "top", "events", "get", "bounds", "decode"}},
-	{"Change one:", []string{"tenant", "group", "server", "member", "rebalance", "balancer", "upgrade", "backup", "restore"}},
+	{"Change one:", []string{"tenant", "group", "server", "member", "cell", "rebalance", "balancer", "upgrade", "backup", "restore"}},
 	{"Put it to the test:", []string{"bench", "check"}},
 }
 

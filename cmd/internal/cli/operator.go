@@ -45,7 +45,9 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 		defer cancel()
 		store, disconnect := store.Connected()
 		defer disconnect()
-		go showProgress(ctx, cmd.ErrOrStderr(), store, cmd.Name() == "restore")
+		if cmd.Name() != "transfer" { // That shows its own.
+			go showProgress(ctx, cmd.ErrOrStderr(), store, cmd.Name() == "restore")
+		}
 		r, err := run(ctx, store, args)
 		return r, advise(err, *timeout)
 	})

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -180,7 +181,7 @@ func pauseAfter(err error, waited time.Duration) time.Duration {
 // needsSecondMember reports whether a response is too harmful, if false, to be taken on one member's word.
 func needsSecondMember(response any) bool {
 	switch response.(type) {
-	case *tsov1.ChangeResponse, *tsov1.RestoreResponse, *tsov1.BackupResponse:
+	case *tsov1.ChangeResponse, *tsov1.RestoreResponse, *tsov1.BackupResponse, *tsov1.ExchangeResponse:
 		return true
 	}
 	return false
@@ -211,6 +212,16 @@ func refuse(format string, args ...any) error { return refusal(fmt.Sprintf(forma
 
 func (r refusal) Error() string { return string(r) }
 func (refusal) Unwrap() error   { return ErrRefused }
+
+// Refusal returns an ErrRefused that reads as some words.
+func Refusal(words string) error { return refusal(words) }
+
+// ErrMoved is matched by the refusal of a command on a tenant that has gone to another cell.
+var ErrMoved = errors.New("the tenant has moved to another cell")
+
+func (r refusal) Is(target error) bool {
+	return target == ErrMoved && strings.Contains(string(r), catalog.MovedProblem)
+}
 
 // ErrUnreachable means that the call failed at every address, and no address answered as a store member.
 var ErrUnreachable = errors.New("no store member can be reached")

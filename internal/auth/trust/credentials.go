@@ -44,6 +44,7 @@ type Credentials struct {
 
 	current atomic.Pointer[contents]
 	callers callers
+	cells   atomic.Pointer[[]*x509.Certificate] // See cells.go. Nil until there has been one.
 
 	revokedFile revokedFile
 
@@ -156,9 +157,9 @@ func chainsOf(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKey
 // health probe, but refuses a certificate that has expired or is from an unknown authority.
 func (c *Credentials) Accepting() *tls.Config {
 	config := c.config()
-	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, config.RootCAs
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, c.clientAuthorities(config.RootCAs)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := Peer(state)
+		_, err := c.peer(state)
 		return err
 	}
 	return config
@@ -198,25 +199,17 @@ func (c *Credentials) processAt(at string, roles Role, chain []*x509.Certificate
 	return id, nil
 }
 
-// Peer returns who is at the other end of a connection made with Accepting. It does not check for revocation.
-func Peer(state tls.ConnectionState) (Identity, error) {
-	if len(state.VerifiedChains) == 0 {
-		return Identity{Role: Unauthenticated}, nil
-	}
-	return identifyChains(state.VerifiedChains)
-}
-
-// Accepted is like Peer, but a revoked certificate counts as no certificate. Its holder can then be told why its calls
-// are refused, which a failed handshake could not do.
+// Accepted returns who is at the other end of a connection made with Accepting. A revoked certificate counts as no certificate.
+// Its holder can then be told why its calls are refused, which a failed handshake could not do.
 func (c *Credentials) Accepted(state tls.ConnectionState) (Identity, error) {
-	id, err := Peer(state)
+	id, err := c.peer(state)
 	switch {
 	case err != nil:
 		return Identity{}, err
 	//plant:revoked-handshake cond = false
 	case c.Revoked.Covers(id):
 		return Identity{Role: Unauthenticated, Revoked: true}, nil
-	case !id.Role.In(Process | Unauthenticated):
+	case !id.Role.In(Process | Cell | Unauthenticated):
 		c.callers.note(time.Now(), id)
 	}
 	return id, nil

@@ -29,17 +29,18 @@ const (
 	Operator
 	Viewer // Reads what an operator may read of the cluster's state, and changes nothing.
 	Issuer // A certificate authority. No connection has this role.
+	Cell   // A store member of another authority. No certificate bears this role: see cells.go.
 
 	Process   = Store | Server
 	Certified = Process | Client | Operator | Viewer
 	Anyone    = Certified | Unauthenticated
 )
 
-var roleNames = map[Role]string{Unauthenticated: "unauthenticated", Store: "store", Server: "server", Client: "client", Operator: "operator", Viewer: "viewer", Issuer: "authority"}
+var roleNames = map[Role]string{Unauthenticated: "unauthenticated", Store: "store", Server: "server", Client: "client", Operator: "operator", Viewer: "viewer", Issuer: "authority", Cell: "cell"}
 
 func (r Role) String() string {
 	var names []string
-	for one := Unauthenticated; one <= Issuer; one <<= 1 {
+	for one := Unauthenticated; one != 0; one <<= 1 {
 		if r.In(one) {
 			names = append(names, roleNames[one])
 		}

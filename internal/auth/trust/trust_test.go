@@ -37,7 +37,7 @@ func meet(t *testing.T, dialer *tls.Config, acceptor *Credentials) (Identity, er
 	if err := cmp.Or(<-dialed, acceptErr); err != nil {
 		return Identity{}, err
 	}
-	return Peer(accepted.ConnectionState())
+	return acceptor.peer(accepted.ConnectionState())
 }
 
 func TestOnlyACurrentCertificateOfOurAuthorityIsAnyone(t *testing.T) {

@@ -125,7 +125,7 @@ func (c *Catalog) archiveOffsets() {
 	count, awaited := c.archive.Len(), c.awaited()
 	for _, tenant := range sortedSet(slices.AppendSeq(c.change.toArchive, maps.Keys(c.change.Offsets))) {
 		record := c.Offsets[tenant]
-		if record.Announced != 0 || c.Owners.Of(tenant) != 0 || awaited(tenant) {
+		if record.Announced != 0 || c.Owners.Of(tenant) != 0 || awaited(tenant) || c.Cells.Withheld.Has(tenant) || c.Cells.Expects(tenant) {
 			continue
 		}
 		if c.archive.Of(tenant) == 0 {

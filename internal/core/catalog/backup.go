@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/core/view"
@@ -70,6 +71,8 @@ type Backup struct {
 	RevokedKeys []ids.RevokedKey            `cbor:"12,keyasint,omitempty"`
 	Limits      map[ids.TenantID]view.Rates `cbor:"20,keyasint,omitempty"`
 	Servers     []SavedServer               `cbor:"21,keyasint,omitempty"`
+
+	Cells cells.State `cbor:"170,keyasint,omitzero" since:"5"`
 }
 
 // Detach makes b a backup for a drill. A cluster that is restored from it has the same tenants, but does not take the old
@@ -77,7 +80,7 @@ type Backup struct {
 // No entry has term zero. The file's digest takes the revision's place, so that a drill of another file is no repeat.
 func (b *Backup) Detach(digest uint64) {
 	b.Peers, b.FormerMembers, b.Predecessors, b.Founder, b.Term, b.Revision = nil, nil, nil, 0, 0, ids.Revision(digest)
-	b.LineIsLonger = false
+	b.LineIsLonger, b.Cells = false, cells.State{}
 	b.Servers, b.Groups = nil, slices.Clone(b.Groups) // Members call the servers that they have records of.
 	for i := range b.Groups {
 		b.Groups[i].Members = nil
@@ -143,6 +146,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	for tenant, record := range c.Offsets {
 		b.Offsets[tenant] = max(record.InUse, record.Announced)
 	}
+	c.saveMoves(b)
 	return b, nil
 }
 
@@ -157,7 +161,7 @@ func (b *Backup) Tenants() int {
 
 // ApproximateBytes is about the size of the backup's encoding, unless its groups list their tenants.
 func (b *Backup) ApproximateBytes() int {
-	return b.Owners.Table().Bytes() + b.archive().Bytes() + view.OffsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits)) + b.Lineage.Bytes()
+	return b.Owners.Table().Bytes() + b.Cells.Bytes() + b.archive().Bytes() + view.OffsetBytes*(len(b.Groups)+len(b.Offsets)+len(b.Limits)) + b.Lineage.Bytes()
 }
 
 // owners returns the backup's tenants as a table, and by group, in whichever form it holds them.
@@ -251,6 +255,7 @@ func (b *Backup) CheckCoversClocks(advancedTo stamp.Timestamp) *Error {
 func (b *Backup) Outline() *Backup {
 	outline := *b
 	outline.Groups, outline.Owners, outline.Archive, outline.Offsets, outline.Limits = b.Groups[:min(len(b.Groups), 1)], nil, nil, nil, nil
+	outline.Cells = cells.State{}
 	return &outline
 }
 
@@ -264,7 +269,7 @@ func (b *Backup) valid() bool {
 		return false
 	case len(b.Servers) > ids.MaxServers || slices.ContainsFunc(b.Servers, badAddress):
 		return false
-	case b.Owners != nil && b.Version < version.PackedOwners:
+	case b.Owners != nil && b.Version < version.PackedOwners, !b.Cells.IsZero() && b.Version < version.Cells, !b.Cells.Valid():
 		return false
 	case b.Archive != nil && (b.Version < version.ArchivedOffsets || b.archive().Len() > MaxArchived || badOffset(b.archive().highest())):
 		return false
@@ -361,11 +366,15 @@ func (c *Catalog) restore(op Operation) {
 	c.drainAgain(b.Servers)
 	c.layOut(b.Groups, b.Servers)
 	table, lists := b.owners()
+	if c.foundCell(op, b.Cells, table) {
+		table, lists = owners.Table{}, nil
+	}
 	c.populate(table, func(id ids.GroupID) owners.List { return lists[id] })
 	c.LastGroup = b.LastGroup
 	for tenant, rates := range b.Limits {
 		c.setLimits([]ids.TenantID{tenant}, rates)
 	}
+	c.settleMoves()
 }
 
 // drainAgain repeats a backup's drains. An address that has no server gets the record of one that has stopped, since a

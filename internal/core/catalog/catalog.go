@@ -168,6 +168,8 @@ type Result struct {
 	Blanket  stamp.Timestamp   // Likewise. No group that the server leads has a lower ceiling.
 	Shared   []ids.Incarnation // The servers that a SharedRaise has given that Blanket.
 	Outcomes []Outcome         // One for each submission that ended in this entry.
+
+	decidesMove bool // A tenant has left for another cell. To lose the entry would be as bad as to lose a command.
 }
 
 // Apply applies the log entry at a position. The zero Command advances the position and changes nothing else.

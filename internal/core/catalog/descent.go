@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/cells"
 )
 
 // Descent says where a cluster's tenants came from. Members tell it to servers, which keep it: see server/ancestry.go.
@@ -14,11 +15,22 @@ type Descent struct {
 	Ancestry Ancestry        `cbor:"2,keyasint,omitempty"`
 	Restored stamp.Timestamp `cbor:"3,keyasint,omitempty"` // When the cluster was restored, by its own clocks.
 	Partial  bool            `cbor:"4,keyasint,omitempty"` // See FounderUnknown.
+
+	// Cells are some of the other cells, and Line is this one's ID. They tell a restore whom to ask, if its backup is older than the link.
+	Cells []cells.Contact `cbor:"170,keyasint,omitempty" since:"5"`
+	Line  ids.ClusterID   `cbor:"171,keyasint,omitempty" since:"5"`
 }
+
+// cellsInDescent keeps a Descent to a small datagram. Each of those cells names the rest.
+const cellsInDescent = 3
 
 // Descent returns the cluster's.
 func (c *Catalog) Descent() Descent {
-	return Descent{Live: len(c.Groups) > 0 && !c.IsDrill(), Ancestry: c.Ancestry(), Restored: c.Horizon.RestoredAt, Partial: c.FounderUnknown()}
+	d := Descent{Live: len(c.Groups) > 0 && !c.IsDrill(), Ancestry: c.Ancestry(), Restored: c.Horizon.RestoredAt, Partial: c.FounderUnknown()}
+	if others := c.Cells.Others(); d.Live && len(others) > 0 {
+		d.Cells, d.Line = others[:min(len(others), cellsInDescent)], c.Line()
+	}
+	return d
 }
 
 // Line returns the ID of the first cluster in the line of restores that led to this one, which may be this one itself.

@@ -125,6 +125,9 @@ func (c *Catalog) CheckVersionOf(op Operation) *Error {
 	if b := op.Backup; b != nil && b.Version > c.Version {
 		return refuse("restore it into a new cluster of a newer build", "the backup is of cluster version %d, and this cluster is at version %d", b.Version, c.Version)
 	}
+	if op.is(AddCell, RemoveCell, Offer, Exchange) && !c.hasCells() {
+		return c.CheckCellsWork()
+	}
 	if op.MustChange && c.Version < version.CommandOutcomes {
 		return refuse("run `tso upgrade finalize` first", "a cluster at version %d cannot demand that tenants be new, or exist", c.Version)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/view"
 )
@@ -26,6 +27,7 @@ func (c *Catalog) initialize(initial Initial) {
 		groups[i].ID = ids.GroupID(i + 1)
 	}
 	c.layOut(groups, nil)
+	c.foundCell(Operation{}, cells.State{}, owners.Table{})
 	c.populate(owners.RoundRobin(initial.Tenants, initial.Groups), func(id ids.GroupID) owners.List {
 		count := (initial.Tenants + initial.Groups - uint64(id)) / initial.Groups
 		return owners.Spaced(ids.TenantID(id), ids.TenantID(initial.Groups), int(count))

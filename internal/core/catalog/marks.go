@@ -17,15 +17,15 @@ import (
 func (c *Catalog) ApplyEntry(at ids.Position, cmd *Command, data []byte) Result {
 	result := c.Apply(at, cmd)
 	if c.Version >= version.Witnesses {
-		c.extendTrail(cmd, data)
+		c.extendTrail(cmd, data, result.decidesMove)
 	}
 	return result
 }
 
-func (c *Catalog) extendTrail(cmd *Command, data []byte) {
+func (c *Catalog) extendTrail(cmd *Command, data []byte, decidesMove bool) {
 	command := c.Trail.Command
 	step := c.Trail.Extend(c.Applied, data, cmd.Proposal != nil)
-	if cmd.Submit != nil && cmd.Submit.Request != 0 || cmd.Saved != nil || cmd.Membership != nil { // The balancer makes no request.
+	if cmd.Submit != nil && cmd.Submit.Request != 0 || cmd.Saved != nil || cmd.Membership != nil || decidesMove { // The balancer makes no request.
 		c.Trail.Command = step
 	}
 	if c.Version >= version.Lineages {

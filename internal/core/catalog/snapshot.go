@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/view"
 )
@@ -149,7 +150,11 @@ func (c *Catalog) SnapshotBound() int {
 
 // GrowthBound errs high on what an operation adds to a snapshot.
 func (op *Operation) GrowthBound() int {
-	return view.RecordBytes*(4+len(op.Groups)) + commandTenantBytes*len(op.Tenants)
+	tenants := len(op.Tenants)
+	if op.Cell != nil {
+		tenants += cells.Records(op.Cell.Call, op.Cell.Answer)
+	}
+	return view.RecordBytes*(4+len(op.Groups)) + commandTenantBytes*tenants
 }
 
 // GrowthBound is the sum for all the operations of an entry.
@@ -199,6 +204,9 @@ func (c *Catalog) verifyRecords() error {
 		shares := t != nil && t.Kind == Delete && seals[t.Source] == t.Sealed
 		if t == nil || t.Sealed != 0 && (c.Groups[t.Source] == nil || seals[t.Source] != 0 && !shares) {
 			return errors.New("a transfer has no source of its own")
+		}
+		if t.Kind == Depart && (t.Cell == nil || int(t.Cell.To) >= len(c.Cells.Cells)) {
+			return errors.New("a transfer leads to no cell")
 		}
 		if t.Sealed != 0 {
 			seals[t.Source] = t.Sealed

@@ -13,7 +13,7 @@ func (c *Catalog) checkLimit(op Operation) *Error {
 			limited++
 		}
 	}
-	if limited > MaxLimits {
+	if limited > len(c.Limits) && limited+c.Cells.Expected() > MaxLimits {
 		return refuse("remove the limits of some others", "a cluster can limit %d tenants at most", MaxLimits)
 	}
 	return nil

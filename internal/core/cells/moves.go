@@ -91,9 +91,20 @@ func (c Column) Get(tenant ids.TenantID) uint64 { return uint64(c.Of(tenant)) }
 // Has reports whether a tenant has a row.
 func (c Column) Has(tenant ids.TenantID) bool { return c.Of(tenant) != 0 }
 
+// First returns the lowest tenants, up to so many.
+func (c Column) First(most int) (tenants []ids.TenantID) {
+	for tenant := range c.From(0) {
+		if len(tenants) == most {
+			break
+		}
+		tenants = append(tenants, tenant)
+	}
+	return tenants
+}
+
 // Put gives some tenants a number. Zero removes them.
 func (c *Column) Put(tenants []ids.TenantID, number uint64) {
-	if number == 0 && c.Len() == 0 {
+	if len(tenants) == 0 || number == 0 && c.Len() == 0 {
 		return
 	}
 	rows := make([]owners.Row, len(tenants))

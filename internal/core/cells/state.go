@@ -25,7 +25,7 @@ const (
 	// MaxCells is how many cells one can know, itself and removed ones included. Each has a bit in Move.Visited.
 	MaxCells = 64
 	// Batch is how many tenants are on their way from one cell to another at once. They all wait for the slowest of their fences.
-	Batch = 256
+	Batch = 512
 )
 
 // Index is a cell's place in State.Cells. It means nothing to another cell.
@@ -71,6 +71,8 @@ type Cell struct {
 	Advertised []ids.Address `cbor:"3,keyasint,omitempty"`
 	// Floor is a group value there that puts every tenant which is known to have gone there above its past.
 	Floor stamp.Timestamp `cbor:"4,keyasint,omitempty"`
+	// Seeks is the cell that it was calling, if it has called this store before that had groups.
+	Seeks ids.ClusterID `cbor:"5,keyasint,omitempty"`
 
 	// As the destination of this cell's moves.
 	Offered Column       `cbor:"10,keyasint,omitzero"` // The tenants that are to go there, and are still served here.
@@ -78,6 +80,7 @@ type Cell struct {
 	Turn    ids.Position `cbor:"12,keyasint,omitzero"` // Of the latest call to it. Only the answer to that one counts.
 	Placed  Placement    `cbor:"13,keyasint,omitzero"`
 	Leaving []Departure  `cbor:"14,keyasint,omitempty"` // The moves that it has yet to confirm.
+	Open    bool         `cbor:"15,keyasint,omitempty"` // It may have IDs reserved, and must be told when their offers end.
 
 	// As the source of moves to this cell.
 	Heard    ids.Position   `cbor:"20,keyasint,omitzero"`  // The turn of its latest call.
@@ -97,7 +100,7 @@ type Cell struct {
 type Placement struct {
 	_     struct{}        `cbor:",toarray"`
 	Clock stamp.Timestamp // The destination's.
-	At    stamp.Timestamp // This cell's, when the word came.
+	At    stamp.Timestamp // This cell's, when it made the offers. Zero if there is no such word.
 }
 
 // Departure is a move that has been decided.
@@ -117,14 +120,16 @@ type State struct {
 	// Due holds the tenants that the catalog has yet to create or delete, so as to agree with their moves.
 	Due Column `cbor:"3,keyasint,omitzero"`
 
-	// Every tenant that is here counts as having come by a move of number Rank, if its own is earlier [outranks]. While the cell
-	// asks, it is SavedRank, which is the backup's.
+	// Every tenant that is here counts as having come by a move of number Rank, if its own is earlier [outranks]. SavedRank is
+	// the one from before the restore, and so is Rank while Withholding.
 	Rank      uint64 `cbor:"4,keyasint,omitempty"`
 	SavedRank uint64 `cbor:"5,keyasint,omitempty"`
 
 	// While Withholding, the restored tenants and their groups are in Withheld, where no server sees them [asks_all].
 	Withholding bool   `cbor:"6,keyasint,omitempty"`
 	Withheld    Column `cbor:"7,keyasint,omitzero"`
+
+	Authorities []Authority `cbor:"8,keyasint,omitempty"` // Never changed in place.
 }
 
 // IsZero lets an encoder leave out the state of a cell that is alone.
@@ -143,6 +148,9 @@ func (s *State) Bytes() int {
 	for i := range s.Cells {
 		c := &s.Cells[i]
 		bytes += cellBytes + c.Offered.Bytes() + c.Refused.Bytes() + departureBytes*len(c.Leaving) + idBytes*len(c.Reserved)
+	}
+	for _, a := range s.Authorities {
+		bytes += cellBytes + len(a.Certificates)
 	}
 	return bytes
 }
@@ -197,6 +205,15 @@ func (s *State) Find(tenant ids.TenantID) Whereabouts {
 // Expects reports whether a tenant's ID is reserved, or its move has come and the tenant is yet to be created.
 func (s *State) Expects(tenant ids.TenantID) bool {
 	return s.reserver(tenant) != Here || s.Due.Has(tenant) && s.Moves.Of(tenant).To == Here
+}
+
+// Expected counts the tenants that Expects holds for, and errs high.
+func (s *State) Expected() int {
+	n := s.Due.Len()
+	for i := range s.Cells {
+		n += len(s.Cells[i].Reserved)
+	}
+	return n
 }
 
 // reserver returns the cell for which an ID is reserved, or Here if there is none.

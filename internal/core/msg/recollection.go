@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/cells"
 )
 
 const (
@@ -23,6 +24,10 @@ type Recollection struct {
 	Advanced    []Advanced      `cbor:"5,keyasint,omitempty"`
 
 	RevokedKeys []ids.RevokedKey `cbor:"7,keyasint,omitempty"` // It may leave out those that the new store lists.
+
+	// Cells are as in catalog.Descent, and Line is the first cluster of that descent.
+	Cells []cells.Contact `cbor:"170,keyasint,omitempty" since:"5"`
+	Line  ids.ClusterID   `cbor:"171,keyasint,omitempty" since:"5"`
 }
 
 // Advanced is a tenant, and an offset that it has had in use.

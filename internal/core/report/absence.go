@@ -1,6 +1,7 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,15 @@ func NoTenant(id ids.TenantID, deleted stamp.Timestamp) (problem, next string) {
 	}
 	return fmt.Sprintf("there is no tenant %d: it was deleted at %s", id, deleted.Time().UTC().Format(time.RFC3339)),
 		"if its database has moved, ask the oracle that it moved to, and bring it back only as docs/migration.md says"
+}
+
+// Absence is the error for the tenant that an outline was asked for, and lacks.
+func (r Status) Absence(id ids.TenantID) error {
+	if r.Elsewhere != "" {
+		return errors.New(r.Elsewhere)
+	}
+	problem, next := NoTenant(id, r.DeletedAt)
+	return fmt.Errorf("%s; %s", problem, next)
 }
 
 // NoTenantHere is NoTenant for a process that does not have the store's record of deletions.

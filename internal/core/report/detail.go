@@ -52,8 +52,7 @@ func (r Status) Detail(s Subject) (Detail, error) {
 func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return slices.Contains(g.Tenants, id) })
 	if at < 0 {
-		problem, next := NoTenant(id, r.DeletedAt)
-		return Detail{}, cmp.Or(r.mayBeBehind(fmt.Sprint("tenant ", id)), fmt.Errorf("%s; %s", problem, next))
+		return Detail{}, cmp.Or(r.mayBeBehind(fmt.Sprint("tenant ", id)), r.Absence(id))
 	}
 	d := r.groupDetail(r.Groups[at])
 	d.Transfers = where(d.Transfers, func(t Transfer) bool {

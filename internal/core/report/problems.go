@@ -81,6 +81,7 @@ func (r Status) problems() []string {
 	if r.Store.Waiting != "" {
 		p = append(p, fmt.Sprintf("Store member %s says: %s.", r.Store.Reporter, r.Store.Waiting))
 	}
+	p = append(p, r.cellProblems()...)
 	if r.Store.MemberChange != "" {
 		p = append(p, "The "+r.Store.MemberChange+".")
 	}

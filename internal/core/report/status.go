@@ -37,11 +37,19 @@ type Status struct {
 	SameZoneRate  uint64 `json:"same_zone_rate"`
 	CrossZoneRate uint64 `json:"cross_zone_rate"`
 
+	Cells []Cell `json:"cells,omitempty"`
+	// Withholding says that the cluster has been restored, and serves none of its Withheld tenants until other cells have answered.
+	Withholding bool `json:"withholding,omitempty"`
+	Withheld    int  `json:"withheld,omitempty"`
+	Due         int  `json:"due,omitempty"` // Tenants whose moves are known here, and that have yet to be created or dropped.
+
 	// Unconfirmed says that no leader answered the operator's client, so that this is only what one member last knew.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
 	// DeletedAt is when the tenant that an outline was asked for was deleted, if the store remembers that.
 	DeletedAt stamp.Timestamp `json:"deleted_at,omitempty,string"`
+	// Elsewhere words where that tenant is, if it has moved to another cell.
+	Elsewhere string `json:"elsewhere,omitempty"`
 
 	Partial bool    `json:"partial,omitempty"` // Some lists are cut short: see partial.go.
 	Whole   *Totals `json:"totals,omitempty"`  // Of the whole status that this one was cut from.

@@ -47,6 +47,7 @@ func (r Status) Text(all bool) string {
 		})
 		table(w, r.Failovers, all)
 		excerpt(w, r.Transfers, totals.Transfers, all)
+		table(w, r.Cells, all)
 		table(w, r.Store.Members, all)
 		table(w, servers, all)
 		excerpt(w, WorstFirst(r.Groups), totals.Groups, all)

@@ -79,5 +79,9 @@ func (m Memory) recollection() *msg.Recollection {
 	for _, a := range m.Advanced {
 		m.Offset = max(m.Offset, a.Offset) // It may only have been announced when the file was saved.
 	}
-	return &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced, RevokedKeys: m.RevokedKeys}
+	r := &msg.Recollection{Cluster: m.Cluster, Limit: m.Mark.Limit, Offset: m.Offset, LeastOffset: m.LeastOffset, Advanced: m.Advanced, RevokedKeys: m.RevokedKeys}
+	if m.Descent != nil {
+		r.Cells, r.Line = m.Descent.Cells, m.Descent.Line
+	}
+	return r
 }

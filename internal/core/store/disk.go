@@ -37,7 +37,8 @@ func (m *Member) hasLessRoom(p *peers.Peer, bytes int) bool {
 // small commands that mend a cluster pass, and so do the balancer's. A store without groups has no service to lose.
 func (m *Member) refuseForRoom(op catalog.Operation) *catalog.Error {
 	mends := []catalog.Kind{catalog.AddMember, catalog.RemoveMember, catalog.RevokeKeys, catalog.Drain, catalog.RemoveServer}
-	if op.Automatic || slices.Contains(mends, op.Kind) || len(m.catalog.Groups) == 0 || m.catalog.Carries(op) {
+	goesOn := op.Kind == catalog.Exchange && (op.Cell.Call == nil || len(op.Cell.Call.Offers) == 0) // Tenants that have left must arrive.
+	if op.Automatic || goesOn || slices.Contains(mends, op.Kind) || len(m.catalog.Groups) == 0 || m.catalog.Carries(op) {
 		return nil
 	}
 	size := m.CatalogBytes() + op.GrowthBound()

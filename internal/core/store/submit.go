@@ -296,7 +296,7 @@ func (m *Member) proposeWaiting() {
 			s.waiting = slices.Delete(s.waiting, 0, 1)
 			continue
 		}
-		next.Operations[0] = m.withMemberBuilds(m.catalog.Trim(next.Operations[0]))
+		next.Operations[0] = m.withRecollectedCells(m.withMemberBuilds(m.catalog.Trim(next.Operations[0])))
 		if next.Operations[0].Kind == catalog.Restore && (len(s.proposed) > 0 || !m.caughtUp()) {
 			return // The log may hold a copy of this restore already, and has room for only one whole backup.
 		}

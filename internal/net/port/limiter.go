@@ -146,7 +146,7 @@ func (p *Pools) Connections() map[string]share.Usage {
 func (p *Pools) Dispatch(c *Conn, listeners Listeners, admit func(share.Party)) {
 	to := listeners.choose(c.Opening, c.Who)
 	switch {
-	case c.Who.Role.In(trust.Client | trust.Viewer | trust.Server): // Without TLS, everyone has this role. A server needs only links.
+	case c.Who.Role.In(trust.Client | trust.Viewer | trust.Server | trust.Cell): // Without TLS, everyone has this role. A server needs only links.
 		p.settle(c, p.clients)
 	case c.Who.Role.In(trust.Certified):
 		p.settle(c, p.Cluster)

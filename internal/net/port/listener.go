@@ -24,7 +24,7 @@ const HTTP2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 // Listeners divide the HTTP and gRPC connections that arrive at one address. Every connection has the methods
 // Identity, Charge and CloseWrite.
 type Listeners struct {
-	// gRPC has one limit on the size of a server's messages, and only operators may send large ones. So their
+	// gRPC has one limit on the size of a server's messages, and only operators and other cells may send large ones. So their
 	// connections, and all gRPC connections without TLS, go to OperatorGRPC instead of GRPC.
 	HTTP, GRPC, OperatorGRPC *protocolListener
 
@@ -46,7 +46,7 @@ func (l Listeners) choose(opening []byte, from trust.Identity) *protocolListener
 	switch {
 	case string(opening) != HTTP2Preface:
 		return l.HTTP
-	case from.Role.In(trust.Operator):
+	case from.Role.In(trust.Operator | trust.Store | trust.Cell):
 		return l.OperatorGRPC
 	}
 	return l.GRPC

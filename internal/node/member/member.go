@@ -51,7 +51,8 @@ const (
 // Node is a store member's core with its shell and its disk.
 type Node struct {
 	node.Shell
-	self ids.Address
+	self        ids.Address
+	credentials *trust.Credentials // Nil without TLS.
 	//plant:grant-dated-by-tick after ticked clock.Instant
 	member *store.Member
 	// To the goroutine that saves. Sending never blocks: the core has one batch outstanding at most.
@@ -60,6 +61,7 @@ type Node struct {
 
 	submitted map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
 	repeat    repeater
+	cells     cellLinks
 	ticketing ticketing
 	status    shared[report.Status]
 	busiest   shared[[]report.Usage]
@@ -98,6 +100,7 @@ func Run(ctx context.Context, network node.Network, dir string, config store.Con
 	}
 	n := &Node{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.renewalWaits, n.repeat = dial.NewSignal(), newRepeater()
+	n.credentials, n.cells.changed = network.Credentials, dial.NewSignal()
 	forwarder.Members = func() (members []ids.Address) {
 		n.Do(func(clock.Instant) { members = n.member.Members() })
 		return members
@@ -138,10 +141,11 @@ func Run(ctx context.Context, network node.Network, dir string, config store.Con
 		}
 	}()
 	go n.passRenewals(n.Running)
+	go n.tendCells(n.Running)
 	go n.callPredecessors(n.Running, network.Credentials)
 	n.Log.Info("store member started", "address", config.Self, "data", dir)
 	services := api.Config{Oracle: n, Cluster: n.ownCluster, Store: n, Member: n, Forward: n.whileCurrent(forwarder.Forward), Tickets: n.Keyring, Page: page.New(n)}
-	services.Supersede = n.hearSuccessor
+	services.Supersede, services.Cells = n.hearSuccessor, n
 	return n.Serve(ctx, services, n.resign, started)
 }
 
@@ -180,6 +184,7 @@ func (n *Node) takeEffects() {
 		n.conclude(outcome.Request, submission{outcome: outcome})
 	}
 	m.Outcomes = nil
+	n.followCells()
 	if !m.Leading() {
 		for request := range n.submitted {
 			//plant:deposed-confirms err = m.Err()

@@ -21,6 +21,398 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExchangeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeRequest) Reset() {
+	*x = ExchangeRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeRequest) ProtoMessage() {}
+
+func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ExchangeRequest) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+type ExchangeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answer        []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeResponse) Reset() {
+	*x = ExchangeResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeResponse) ProtoMessage() {}
+
+func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExchangeResponse) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+// AddCell tells the cluster of another cell, to which it may then transfer tenants. See docs/cells.md.
+type AddCell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The members of that cell's store.
+	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Under TLS, that cell's ca.crt, if it is not this one's. Its members may then make transfers here, and nothing else.
+	// The change succeeds though that cell does not trust this one yet, and the two are linked once it does.
+	Authority     []byte `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddCell) Reset() {
+	*x = AddCell{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddCell) ProtoMessage() {}
+
+func (x *AddCell) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddCell.ProtoReflect.Descriptor instead.
+func (*AddCell) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AddCell) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddCell) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *AddCell) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+// RemoveCell ends all dealings with a cell.
+type RemoveCell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Needed if it has not confirmed some arrivals, or has not answered this cluster since a restore.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveCell) Reset() {
+	*x = RemoveCell{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveCell) ProtoMessage() {}
+
+func (x *RemoveCell) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveCell.ProtoReflect.Descriptor instead.
+func (*RemoveCell) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RemoveCell) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveCell) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+// TransferTenants sends tenants to another cell. The change is complete once the store has undertaken that, which it
+// then does by itself. AwaitTransfer says when they are served there.
+type TransferTenants struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenants []uint64               `protobuf:"varint,1,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
+	// The cell's name. If it is empty, those of the tenants that have not left yet stay.
+	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferTenants) Reset() {
+	*x = TransferTenants{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferTenants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferTenants) ProtoMessage() {}
+
+func (x *TransferTenants) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferTenants.ProtoReflect.Descriptor instead.
+func (*TransferTenants) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TransferTenants) GetTenants() []uint64 {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *TransferTenants) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+type AwaitTransferRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenants       []uint64               `protobuf:"varint,1,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitTransferRequest) Reset() {
+	*x = AwaitTransferRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitTransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitTransferRequest) ProtoMessage() {}
+
+func (x *AwaitTransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitTransferRequest.ProtoReflect.Descriptor instead.
+func (*AwaitTransferRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AwaitTransferRequest) GetTenants() []uint64 {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *AwaitTransferRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+type AwaitTransferResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many are served by that cell, and how many are not yet.
+	Arrived  uint64 `protobuf:"varint,1,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	UnderWay uint64 `protobuf:"varint,2,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
+	// Those that will not get there, in the order of the request, and why the first will not.
+	Stayed []uint64 `protobuf:"varint,3,rep,packed,name=stayed,proto3" json:"stayed,omitempty"`
+	Reason string   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// What holds up the others, if anything does.
+	Delay         string `protobuf:"bytes,5,opt,name=delay,proto3" json:"delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitTransferResponse) Reset() {
+	*x = AwaitTransferResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitTransferResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitTransferResponse) ProtoMessage() {}
+
+func (x *AwaitTransferResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitTransferResponse.ProtoReflect.Descriptor instead.
+func (*AwaitTransferResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AwaitTransferResponse) GetArrived() uint64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
+}
+
+func (x *AwaitTransferResponse) GetUnderWay() uint64 {
+	if x != nil {
+		return x.UnderWay
+	}
+	return 0
+}
+
+func (x *AwaitTransferResponse) GetStayed() []uint64 {
+	if x != nil {
+		return x.Stayed
+	}
+	return nil
+}
+
+func (x *AwaitTransferResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *AwaitTransferResponse) GetDelay() string {
+	if x != nil {
+		return x.Delay
+	}
+	return ""
+}
+
 type SupersedeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster that has been replaced, and had the address that is called.
@@ -44,7 +436,7 @@ type SupersedeRequest struct {
 
 func (x *SupersedeRequest) Reset() {
 	*x = SupersedeRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -56,7 +448,7 @@ func (x *SupersedeRequest) String() string {
 func (*SupersedeRequest) ProtoMessage() {}
 
 func (x *SupersedeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -69,7 +461,7 @@ func (x *SupersedeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersedeRequest.ProtoReflect.Descriptor instead.
 func (*SupersedeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SupersedeRequest) GetReplaced() uint64 {
@@ -131,7 +523,7 @@ type SupersedeResponse struct {
 
 func (x *SupersedeResponse) Reset() {
 	*x = SupersedeResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +535,7 @@ func (x *SupersedeResponse) String() string {
 func (*SupersedeResponse) ProtoMessage() {}
 
 func (x *SupersedeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +548,7 @@ func (x *SupersedeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersedeResponse.ProtoReflect.Descriptor instead.
 func (*SupersedeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SupersedeResponse) GetCluster() uint64 {
@@ -175,7 +567,7 @@ type ForgetReplaced struct {
 
 func (x *ForgetReplaced) Reset() {
 	*x = ForgetReplaced{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +579,7 @@ func (x *ForgetReplaced) String() string {
 func (*ForgetReplaced) ProtoMessage() {}
 
 func (x *ForgetReplaced) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +592,7 @@ func (x *ForgetReplaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetReplaced.ProtoReflect.Descriptor instead.
 func (*ForgetReplaced) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type OverruleRequest struct {
@@ -214,7 +606,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +618,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +631,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OverruleRequest) GetAddresses() []string {
@@ -264,7 +656,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +668,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +681,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 // NotLeader is the detail of a refusal that only the store's leader could avoid.
@@ -303,7 +695,7 @@ type NotLeader struct {
 
 func (x *NotLeader) Reset() {
 	*x = NotLeader{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +707,7 @@ func (x *NotLeader) String() string {
 func (*NotLeader) ProtoMessage() {}
 
 func (x *NotLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +720,7 @@ func (x *NotLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
 func (*NotLeader) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NotLeader) GetLeader() string {
@@ -348,7 +740,7 @@ type Unconfirmed struct {
 
 func (x *Unconfirmed) Reset() {
 	*x = Unconfirmed{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +752,7 @@ func (x *Unconfirmed) String() string {
 func (*Unconfirmed) ProtoMessage() {}
 
 func (x *Unconfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +765,7 @@ func (x *Unconfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unconfirmed.ProtoReflect.Descriptor instead.
 func (*Unconfirmed) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type PositionRequest struct {
@@ -384,7 +776,7 @@ type PositionRequest struct {
 
 func (x *PositionRequest) Reset() {
 	*x = PositionRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +788,7 @@ func (x *PositionRequest) String() string {
 func (*PositionRequest) ProtoMessage() {}
 
 func (x *PositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +801,7 @@ func (x *PositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRequest.ProtoReflect.Descriptor instead.
 func (*PositionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type PositionResponse struct {
@@ -425,7 +817,7 @@ type PositionResponse struct {
 
 func (x *PositionResponse) Reset() {
 	*x = PositionResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +829,7 @@ func (x *PositionResponse) String() string {
 func (*PositionResponse) ProtoMessage() {}
 
 func (x *PositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +842,7 @@ func (x *PositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionResponse.ProtoReflect.Descriptor instead.
 func (*PositionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PositionResponse) GetPosition() *Position {
@@ -482,7 +874,7 @@ type RevokedRequest struct {
 
 func (x *RevokedRequest) Reset() {
 	*x = RevokedRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +886,7 @@ func (x *RevokedRequest) String() string {
 func (*RevokedRequest) ProtoMessage() {}
 
 func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +899,7 @@ func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedRequest.ProtoReflect.Descriptor instead.
 func (*RevokedRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type RevokedResponse struct {
@@ -519,7 +911,7 @@ type RevokedResponse struct {
 
 func (x *RevokedResponse) Reset() {
 	*x = RevokedResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +923,7 @@ func (x *RevokedResponse) String() string {
 func (*RevokedResponse) ProtoMessage() {}
 
 func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +936,7 @@ func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedResponse.ProtoReflect.Descriptor instead.
 func (*RevokedResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokedResponse) GetRevocations() *Revocations {
@@ -597,6 +989,9 @@ type ChangeRequest struct {
 	//	*ChangeRequest_RemoveServer
 	//	*ChangeRequest_ForgetReplaced
 	//	*ChangeRequest_RevokeCertificate
+	//	*ChangeRequest_AddCell
+	//	*ChangeRequest_RemoveCell
+	//	*ChangeRequest_TransferTenants
 	Operation     isChangeRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -604,7 +999,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +1011,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +1024,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeRequest) GetDryRun() bool {
@@ -901,6 +1296,33 @@ func (x *ChangeRequest) GetRevokeCertificate() *RevokeCertificate {
 	return nil
 }
 
+func (x *ChangeRequest) GetAddCell() *AddCell {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_AddCell); ok {
+			return x.AddCell
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetRemoveCell() *RemoveCell {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_RemoveCell); ok {
+			return x.RemoveCell
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetTransferTenants() *TransferTenants {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_TransferTenants); ok {
+			return x.TransferTenants
+		}
+	}
+	return nil
+}
+
 type isChangeRequest_Operation interface {
 	isChangeRequest_Operation()
 }
@@ -1013,6 +1435,18 @@ type ChangeRequest_RevokeCertificate struct {
 	RevokeCertificate *RevokeCertificate `protobuf:"bytes,18,opt,name=revoke_certificate,json=revokeCertificate,proto3,oneof"`
 }
 
+type ChangeRequest_AddCell struct {
+	AddCell *AddCell `protobuf:"bytes,170,opt,name=add_cell,json=addCell,proto3,oneof"`
+}
+
+type ChangeRequest_RemoveCell struct {
+	RemoveCell *RemoveCell `protobuf:"bytes,171,opt,name=remove_cell,json=removeCell,proto3,oneof"`
+}
+
+type ChangeRequest_TransferTenants struct {
+	TransferTenants *TransferTenants `protobuf:"bytes,172,opt,name=transfer_tenants,json=transferTenants,proto3,oneof"`
+}
+
 func (*ChangeRequest_Init) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_CreateTenants) isChangeRequest_Operation() {}
@@ -1065,6 +1499,12 @@ func (*ChangeRequest_ForgetReplaced) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_RevokeCertificate) isChangeRequest_Operation() {}
 
+func (*ChangeRequest_AddCell) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_RemoveCell) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_TransferTenants) isChangeRequest_Operation() {}
+
 type ChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The group that a split made.
@@ -1091,7 +1531,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1543,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1556,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeResponse) GetGroup() uint64 {
@@ -1180,7 +1620,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1632,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1645,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Init) GetGroups() uint64 {
@@ -1238,7 +1678,7 @@ type CreateTenants struct {
 
 func (x *CreateTenants) Reset() {
 	*x = CreateTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1690,7 @@ func (x *CreateTenants) String() string {
 func (*CreateTenants) ProtoMessage() {}
 
 func (x *CreateTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1703,7 @@ func (x *CreateTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenants.ProtoReflect.Descriptor instead.
 func (*CreateTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateTenants) GetTenants() []uint64 {
@@ -1304,7 +1744,7 @@ type DeleteTenants struct {
 
 func (x *DeleteTenants) Reset() {
 	*x = DeleteTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1756,7 @@ func (x *DeleteTenants) String() string {
 func (*DeleteTenants) ProtoMessage() {}
 
 func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1769,7 @@ func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenants.ProtoReflect.Descriptor instead.
 func (*DeleteTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteTenants) GetTenants() []uint64 {
@@ -1350,7 +1790,7 @@ type MoveTenants struct {
 
 func (x *MoveTenants) Reset() {
 	*x = MoveTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1802,7 @@ func (x *MoveTenants) String() string {
 func (*MoveTenants) ProtoMessage() {}
 
 func (x *MoveTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1815,7 @@ func (x *MoveTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTenants.ProtoReflect.Descriptor instead.
 func (*MoveTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveTenants) GetTenants() []uint64 {
@@ -1406,7 +1846,7 @@ type AdvanceTenant struct {
 
 func (x *AdvanceTenant) Reset() {
 	*x = AdvanceTenant{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1858,7 @@ func (x *AdvanceTenant) String() string {
 func (*AdvanceTenant) ProtoMessage() {}
 
 func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1871,7 @@ func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceTenant.ProtoReflect.Descriptor instead.
 func (*AdvanceTenant) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdvanceTenant) GetTenant() uint64 {
@@ -1468,7 +1908,7 @@ type LimitTenants struct {
 
 func (x *LimitTenants) Reset() {
 	*x = LimitTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1920,7 @@ func (x *LimitTenants) String() string {
 func (*LimitTenants) ProtoMessage() {}
 
 func (x *LimitTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1933,7 @@ func (x *LimitTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTenants.ProtoReflect.Descriptor instead.
 func (*LimitTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LimitTenants) GetTenants() []uint64 {
@@ -1528,7 +1968,7 @@ type MergeGroups struct {
 
 func (x *MergeGroups) Reset() {
 	*x = MergeGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1980,7 @@ func (x *MergeGroups) String() string {
 func (*MergeGroups) ProtoMessage() {}
 
 func (x *MergeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1993,7 @@ func (x *MergeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeGroups.ProtoReflect.Descriptor instead.
 func (*MergeGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MergeGroups) GetSources() []uint64 {
@@ -1581,7 +2021,7 @@ type SplitGroup struct {
 
 func (x *SplitGroup) Reset() {
 	*x = SplitGroup{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +2033,7 @@ func (x *SplitGroup) String() string {
 func (*SplitGroup) ProtoMessage() {}
 
 func (x *SplitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +2046,7 @@ func (x *SplitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitGroup.ProtoReflect.Descriptor instead.
 func (*SplitGroup) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SplitGroup) GetGroup() uint64 {
@@ -1635,7 +2075,7 @@ type HandOverGroups struct {
 
 func (x *HandOverGroups) Reset() {
 	*x = HandOverGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +2087,7 @@ func (x *HandOverGroups) String() string {
 func (*HandOverGroups) ProtoMessage() {}
 
 func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +2100,7 @@ func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverGroups.ProtoReflect.Descriptor instead.
 func (*HandOverGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HandOverGroups) GetGroups() []uint64 {
@@ -1688,7 +2128,7 @@ type RevokeCertificate struct {
 
 func (x *RevokeCertificate) Reset() {
 	*x = RevokeCertificate{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +2140,7 @@ func (x *RevokeCertificate) String() string {
 func (*RevokeCertificate) ProtoMessage() {}
 
 func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +2153,7 @@ func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificate.ProtoReflect.Descriptor instead.
 func (*RevokeCertificate) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeCertificate) GetDer() []byte {
@@ -1733,7 +2173,7 @@ type PinGroups struct {
 
 func (x *PinGroups) Reset() {
 	*x = PinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +2185,7 @@ func (x *PinGroups) String() string {
 func (*PinGroups) ProtoMessage() {}
 
 func (x *PinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +2198,7 @@ func (x *PinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinGroups.ProtoReflect.Descriptor instead.
 func (*PinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PinGroups) GetGroups() []uint64 {
@@ -1778,7 +2218,7 @@ type UnpinGroups struct {
 
 func (x *UnpinGroups) Reset() {
 	*x = UnpinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2230,7 @@ func (x *UnpinGroups) String() string {
 func (*UnpinGroups) ProtoMessage() {}
 
 func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2243,7 @@ func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinGroups.ProtoReflect.Descriptor instead.
 func (*UnpinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UnpinGroups) GetGroups() []uint64 {
@@ -1823,7 +2263,7 @@ type DrainServer struct {
 
 func (x *DrainServer) Reset() {
 	*x = DrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +2275,7 @@ func (x *DrainServer) String() string {
 func (*DrainServer) ProtoMessage() {}
 
 func (x *DrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +2288,7 @@ func (x *DrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServer.ProtoReflect.Descriptor instead.
 func (*DrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainServer) GetAddress() string {
@@ -1868,7 +2308,7 @@ type UndrainServer struct {
 
 func (x *UndrainServer) Reset() {
 	*x = UndrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2320,7 @@ func (x *UndrainServer) String() string {
 func (*UndrainServer) ProtoMessage() {}
 
 func (x *UndrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2333,7 @@ func (x *UndrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainServer.ProtoReflect.Descriptor instead.
 func (*UndrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UndrainServer) GetAddress() string {
@@ -1912,7 +2352,7 @@ type PauseBalancer struct {
 
 func (x *PauseBalancer) Reset() {
 	*x = PauseBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2364,7 @@ func (x *PauseBalancer) String() string {
 func (*PauseBalancer) ProtoMessage() {}
 
 func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2377,7 @@ func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseBalancer.ProtoReflect.Descriptor instead.
 func (*PauseBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 // ResumeBalancer starts automatic placement again.
@@ -1949,7 +2389,7 @@ type ResumeBalancer struct {
 
 func (x *ResumeBalancer) Reset() {
 	*x = ResumeBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2401,7 @@ func (x *ResumeBalancer) String() string {
 func (*ResumeBalancer) ProtoMessage() {}
 
 func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2414,7 @@ func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeBalancer.ProtoReflect.Descriptor instead.
 func (*ResumeBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 // Rebalance runs the balancer until it has nothing left to do, even while it is paused,
@@ -1987,7 +2427,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2439,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2452,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 // FinalizeUpgrade raises the cluster's version to the newest that its processes can run. It fails if some cannot, or if a
@@ -2025,7 +2465,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2477,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2490,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type StatusRequest struct {
@@ -2071,7 +2511,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2523,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2536,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -2162,7 +2602,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2614,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2627,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Outline) GetTenant() uint64 {
@@ -2223,7 +2663,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2675,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2688,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Summary) GetServer() string {
@@ -2268,7 +2708,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2720,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2733,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusResponse) GetJson() string {
@@ -2318,7 +2758,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2770,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2783,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListRequest) GetLeaderOnly() bool {
@@ -2387,7 +2827,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2839,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2852,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListResponse) GetJson() []byte {
@@ -2437,7 +2877,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2889,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2902,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type BackupResponse struct {
@@ -2474,7 +2914,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2926,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2939,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2533,7 +2973,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2985,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2998,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -2611,7 +3051,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +3063,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +3076,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type ActivityRequest struct {
@@ -2659,7 +3099,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +3111,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +3124,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ActivityRequest) GetLeaderOnly() bool {
@@ -2747,7 +3187,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3199,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3212,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ActivityResponse) GetJson() string {
@@ -2794,7 +3234,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3246,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3259,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AddMember) GetAddress() string {
@@ -2851,7 +3291,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3303,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3316,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RemoveMember) GetAddress() string {
@@ -2910,7 +3350,7 @@ type RemoveServer struct {
 
 func (x *RemoveServer) Reset() {
 	*x = RemoveServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3362,7 @@ func (x *RemoveServer) String() string {
 func (*RemoveServer) ProtoMessage() {}
 
 func (x *RemoveServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3375,7 @@ func (x *RemoveServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
 func (*RemoveServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RemoveServer) GetAddress() string {
@@ -2949,7 +3389,31 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"\xca\x01\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"%\n" +
+	"\x0fExchangeRequest\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\fR\x04call\"*\n" +
+	"\x10ExchangeResponse\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\"Y\n" +
+	"\aAddCell\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1c\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority\"6\n" +
+	"\n" +
+	"RemoveCell\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\";\n" +
+	"\x0fTransferTenants\x12\x18\n" +
+	"\atenants\x18\x01 \x03(\x04R\atenants\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"@\n" +
+	"\x14AwaitTransferRequest\x12\x18\n" +
+	"\atenants\x18\x01 \x03(\x04R\atenants\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\x94\x01\n" +
+	"\x15AwaitTransferResponse\x12\x18\n" +
+	"\aarrived\x18\x01 \x01(\x04R\aarrived\x12\x1b\n" +
+	"\tunder_way\x18\x02 \x01(\x04R\bunderWay\x12\x16\n" +
+	"\x06stayed\x18\x03 \x03(\x04R\x06stayed\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05delay\x18\x05 \x01(\tR\x05delay\"\xca\x01\n" +
 	"\x10SupersedeRequest\x12\x1a\n" +
 	"\breplaced\x18\x01 \x01(\x06R\breplaced\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\x06R\tsuccessor\x12\x16\n" +
@@ -2975,7 +3439,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\bclock_ns\x18\x03 \x01(\x04R\aclockNs\"\x10\n" +
 	"\x0eRevokedRequest\"S\n" +
 	"\x0fRevokedResponse\x12@\n" +
-	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xa1\x10\n" +
+	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xf0\x11\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
 	"\x02id\x18\x11 \x01(\x06R\x02id\x126\n" +
@@ -3010,7 +3474,11 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x0ereplace_member\x18f \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\rreplaceMember\x12F\n" +
 	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12L\n" +
 	"\x0fforget_replaced\x18R \x01(\v2!.ledgerline.tso.v1.ForgetReplacedH\x00R\x0eforgetReplaced\x12U\n" +
-	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
+	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificate\x128\n" +
+	"\badd_cell\x18\xaa\x01 \x01(\v2\x1a.ledgerline.tso.v1.AddCellH\x00R\aaddCell\x12A\n" +
+	"\vremove_cell\x18\xab\x01 \x01(\v2\x1d.ledgerline.tso.v1.RemoveCellH\x00R\n" +
+	"removeCell\x12P\n" +
+	"\x10transfer_tenants\x18\xac\x01 \x01(\v2\".ledgerline.tso.v1.TransferTenantsH\x00R\x0ftransferTenantsB\v\n" +
 	"\toperation\"\xc3\x01\n" +
 	"\x0eChangeResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
@@ -3120,7 +3588,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\x12 \n" +
 	"\vreplacement\x18\x03 \x01(\tR\vreplacement\"(\n" +
 	"\fRemoveServer\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress2\xbc\x06\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress2\xf5\a\n" +
 	"\x05Admin\x12M\n" +
 	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12I\n" +
 	"\x04List\x12\x1e.ledgerline.tso.v1.ListRequest\x1a\x1f.ledgerline.tso.v1.ListResponse0\x01\x12S\n" +
@@ -3131,7 +3599,9 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x06Backup\x12 .ledgerline.tso.v1.BackupRequest\x1a!.ledgerline.tso.v1.BackupResponse\x12R\n" +
 	"\aRestore\x12!.ledgerline.tso.v1.RestoreRequest\x1a\".ledgerline.tso.v1.RestoreResponse(\x01\x12S\n" +
 	"\bOverrule\x12\".ledgerline.tso.v1.OverruleRequest\x1a#.ledgerline.tso.v1.OverruleResponse\x12V\n" +
-	"\tSupersede\x12#.ledgerline.tso.v1.SupersedeRequest\x1a$.ledgerline.tso.v1.SupersedeResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
+	"\tSupersede\x12#.ledgerline.tso.v1.SupersedeRequest\x1a$.ledgerline.tso.v1.SupersedeResponse\x12b\n" +
+	"\rAwaitTransfer\x12'.ledgerline.tso.v1.AwaitTransferRequest\x1a(.ledgerline.tso.v1.AwaitTransferResponse\x12S\n" +
+	"\bExchange\x12\".ledgerline.tso.v1.ExchangeRequest\x1a#.ledgerline.tso.v1.ExchangeResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
 
 var (
 	file_ledgerline_tso_v1_admin_proto_rawDescOnce sync.Once
@@ -3145,115 +3615,129 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
-	(*SupersedeRequest)(nil),  // 0: ledgerline.tso.v1.SupersedeRequest
-	(*SupersedeResponse)(nil), // 1: ledgerline.tso.v1.SupersedeResponse
-	(*ForgetReplaced)(nil),    // 2: ledgerline.tso.v1.ForgetReplaced
-	(*OverruleRequest)(nil),   // 3: ledgerline.tso.v1.OverruleRequest
-	(*OverruleResponse)(nil),  // 4: ledgerline.tso.v1.OverruleResponse
-	(*NotLeader)(nil),         // 5: ledgerline.tso.v1.NotLeader
-	(*Unconfirmed)(nil),       // 6: ledgerline.tso.v1.Unconfirmed
-	(*PositionRequest)(nil),   // 7: ledgerline.tso.v1.PositionRequest
-	(*PositionResponse)(nil),  // 8: ledgerline.tso.v1.PositionResponse
-	(*RevokedRequest)(nil),    // 9: ledgerline.tso.v1.RevokedRequest
-	(*RevokedResponse)(nil),   // 10: ledgerline.tso.v1.RevokedResponse
-	(*ChangeRequest)(nil),     // 11: ledgerline.tso.v1.ChangeRequest
-	(*ChangeResponse)(nil),    // 12: ledgerline.tso.v1.ChangeResponse
-	(*Init)(nil),              // 13: ledgerline.tso.v1.Init
-	(*CreateTenants)(nil),     // 14: ledgerline.tso.v1.CreateTenants
-	(*DeleteTenants)(nil),     // 15: ledgerline.tso.v1.DeleteTenants
-	(*MoveTenants)(nil),       // 16: ledgerline.tso.v1.MoveTenants
-	(*AdvanceTenant)(nil),     // 17: ledgerline.tso.v1.AdvanceTenant
-	(*LimitTenants)(nil),      // 18: ledgerline.tso.v1.LimitTenants
-	(*MergeGroups)(nil),       // 19: ledgerline.tso.v1.MergeGroups
-	(*SplitGroup)(nil),        // 20: ledgerline.tso.v1.SplitGroup
-	(*HandOverGroups)(nil),    // 21: ledgerline.tso.v1.HandOverGroups
-	(*RevokeCertificate)(nil), // 22: ledgerline.tso.v1.RevokeCertificate
-	(*PinGroups)(nil),         // 23: ledgerline.tso.v1.PinGroups
-	(*UnpinGroups)(nil),       // 24: ledgerline.tso.v1.UnpinGroups
-	(*DrainServer)(nil),       // 25: ledgerline.tso.v1.DrainServer
-	(*UndrainServer)(nil),     // 26: ledgerline.tso.v1.UndrainServer
-	(*PauseBalancer)(nil),     // 27: ledgerline.tso.v1.PauseBalancer
-	(*ResumeBalancer)(nil),    // 28: ledgerline.tso.v1.ResumeBalancer
-	(*Rebalance)(nil),         // 29: ledgerline.tso.v1.Rebalance
-	(*FinalizeUpgrade)(nil),   // 30: ledgerline.tso.v1.FinalizeUpgrade
-	(*StatusRequest)(nil),     // 31: ledgerline.tso.v1.StatusRequest
-	(*Outline)(nil),           // 32: ledgerline.tso.v1.Outline
-	(*Summary)(nil),           // 33: ledgerline.tso.v1.Summary
-	(*StatusResponse)(nil),    // 34: ledgerline.tso.v1.StatusResponse
-	(*ListRequest)(nil),       // 35: ledgerline.tso.v1.ListRequest
-	(*ListResponse)(nil),      // 36: ledgerline.tso.v1.ListResponse
-	(*BackupRequest)(nil),     // 37: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),    // 38: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 39: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 40: ledgerline.tso.v1.RestoreResponse
-	(*ActivityRequest)(nil),   // 41: ledgerline.tso.v1.ActivityRequest
-	(*ActivityResponse)(nil),  // 42: ledgerline.tso.v1.ActivityResponse
-	(*AddMember)(nil),         // 43: ledgerline.tso.v1.AddMember
-	(*RemoveMember)(nil),      // 44: ledgerline.tso.v1.RemoveMember
-	(*RemoveServer)(nil),      // 45: ledgerline.tso.v1.RemoveServer
-	(*Position)(nil),          // 46: ledgerline.tso.v1.Position
-	(*Revocations)(nil),       // 47: ledgerline.tso.v1.Revocations
+	(*ExchangeRequest)(nil),       // 0: ledgerline.tso.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),      // 1: ledgerline.tso.v1.ExchangeResponse
+	(*AddCell)(nil),               // 2: ledgerline.tso.v1.AddCell
+	(*RemoveCell)(nil),            // 3: ledgerline.tso.v1.RemoveCell
+	(*TransferTenants)(nil),       // 4: ledgerline.tso.v1.TransferTenants
+	(*AwaitTransferRequest)(nil),  // 5: ledgerline.tso.v1.AwaitTransferRequest
+	(*AwaitTransferResponse)(nil), // 6: ledgerline.tso.v1.AwaitTransferResponse
+	(*SupersedeRequest)(nil),      // 7: ledgerline.tso.v1.SupersedeRequest
+	(*SupersedeResponse)(nil),     // 8: ledgerline.tso.v1.SupersedeResponse
+	(*ForgetReplaced)(nil),        // 9: ledgerline.tso.v1.ForgetReplaced
+	(*OverruleRequest)(nil),       // 10: ledgerline.tso.v1.OverruleRequest
+	(*OverruleResponse)(nil),      // 11: ledgerline.tso.v1.OverruleResponse
+	(*NotLeader)(nil),             // 12: ledgerline.tso.v1.NotLeader
+	(*Unconfirmed)(nil),           // 13: ledgerline.tso.v1.Unconfirmed
+	(*PositionRequest)(nil),       // 14: ledgerline.tso.v1.PositionRequest
+	(*PositionResponse)(nil),      // 15: ledgerline.tso.v1.PositionResponse
+	(*RevokedRequest)(nil),        // 16: ledgerline.tso.v1.RevokedRequest
+	(*RevokedResponse)(nil),       // 17: ledgerline.tso.v1.RevokedResponse
+	(*ChangeRequest)(nil),         // 18: ledgerline.tso.v1.ChangeRequest
+	(*ChangeResponse)(nil),        // 19: ledgerline.tso.v1.ChangeResponse
+	(*Init)(nil),                  // 20: ledgerline.tso.v1.Init
+	(*CreateTenants)(nil),         // 21: ledgerline.tso.v1.CreateTenants
+	(*DeleteTenants)(nil),         // 22: ledgerline.tso.v1.DeleteTenants
+	(*MoveTenants)(nil),           // 23: ledgerline.tso.v1.MoveTenants
+	(*AdvanceTenant)(nil),         // 24: ledgerline.tso.v1.AdvanceTenant
+	(*LimitTenants)(nil),          // 25: ledgerline.tso.v1.LimitTenants
+	(*MergeGroups)(nil),           // 26: ledgerline.tso.v1.MergeGroups
+	(*SplitGroup)(nil),            // 27: ledgerline.tso.v1.SplitGroup
+	(*HandOverGroups)(nil),        // 28: ledgerline.tso.v1.HandOverGroups
+	(*RevokeCertificate)(nil),     // 29: ledgerline.tso.v1.RevokeCertificate
+	(*PinGroups)(nil),             // 30: ledgerline.tso.v1.PinGroups
+	(*UnpinGroups)(nil),           // 31: ledgerline.tso.v1.UnpinGroups
+	(*DrainServer)(nil),           // 32: ledgerline.tso.v1.DrainServer
+	(*UndrainServer)(nil),         // 33: ledgerline.tso.v1.UndrainServer
+	(*PauseBalancer)(nil),         // 34: ledgerline.tso.v1.PauseBalancer
+	(*ResumeBalancer)(nil),        // 35: ledgerline.tso.v1.ResumeBalancer
+	(*Rebalance)(nil),             // 36: ledgerline.tso.v1.Rebalance
+	(*FinalizeUpgrade)(nil),       // 37: ledgerline.tso.v1.FinalizeUpgrade
+	(*StatusRequest)(nil),         // 38: ledgerline.tso.v1.StatusRequest
+	(*Outline)(nil),               // 39: ledgerline.tso.v1.Outline
+	(*Summary)(nil),               // 40: ledgerline.tso.v1.Summary
+	(*StatusResponse)(nil),        // 41: ledgerline.tso.v1.StatusResponse
+	(*ListRequest)(nil),           // 42: ledgerline.tso.v1.ListRequest
+	(*ListResponse)(nil),          // 43: ledgerline.tso.v1.ListResponse
+	(*BackupRequest)(nil),         // 44: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),        // 45: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),        // 46: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),       // 47: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),       // 48: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),      // 49: ledgerline.tso.v1.ActivityResponse
+	(*AddMember)(nil),             // 50: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),          // 51: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),          // 52: ledgerline.tso.v1.RemoveServer
+	(*Position)(nil),              // 53: ledgerline.tso.v1.Position
+	(*Revocations)(nil),           // 54: ledgerline.tso.v1.Revocations
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
-	46, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
-	47, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	46, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
-	46, // 3: ledgerline.tso.v1.ChangeRequest.began:type_name -> ledgerline.tso.v1.Position
-	13, // 4: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
-	14, // 5: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	15, // 6: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	14, // 7: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	15, // 8: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	14, // 9: ledgerline.tso.v1.ChangeRequest.create_tenants_above:type_name -> ledgerline.tso.v1.CreateTenants
-	16, // 10: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
-	17, // 11: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
-	18, // 12: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
-	19, // 13: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
-	20, // 14: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
-	21, // 15: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
-	23, // 16: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
-	24, // 17: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
-	25, // 18: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
-	26, // 19: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
-	27, // 20: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
-	28, // 21: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	29, // 22: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	30, // 23: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	43, // 24: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	44, // 25: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	44, // 26: ledgerline.tso.v1.ChangeRequest.replace_member:type_name -> ledgerline.tso.v1.RemoveMember
-	45, // 27: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
-	2,  // 28: ledgerline.tso.v1.ChangeRequest.forget_replaced:type_name -> ledgerline.tso.v1.ForgetReplaced
-	22, // 29: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	32, // 30: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
-	33, // 31: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
-	31, // 32: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	35, // 33: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
-	41, // 34: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
-	7,  // 35: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	9,  // 36: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
-	11, // 37: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	37, // 38: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	39, // 39: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	3,  // 40: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
-	0,  // 41: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
-	34, // 42: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	36, // 43: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
-	42, // 44: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	8,  // 45: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	10, // 46: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
-	12, // 47: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	38, // 48: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	40, // 49: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	4,  // 50: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
-	1,  // 51: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
-	42, // [42:52] is the sub-list for method output_type
-	32, // [32:42] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	53, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
+	54, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	53, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
+	53, // 3: ledgerline.tso.v1.ChangeRequest.began:type_name -> ledgerline.tso.v1.Position
+	20, // 4: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
+	21, // 5: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	22, // 6: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	21, // 7: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	22, // 8: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	21, // 9: ledgerline.tso.v1.ChangeRequest.create_tenants_above:type_name -> ledgerline.tso.v1.CreateTenants
+	23, // 10: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
+	24, // 11: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
+	25, // 12: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
+	26, // 13: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
+	27, // 14: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
+	28, // 15: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
+	30, // 16: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
+	31, // 17: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
+	32, // 18: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
+	33, // 19: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
+	34, // 20: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
+	35, // 21: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
+	36, // 22: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	37, // 23: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	50, // 24: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	51, // 25: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	51, // 26: ledgerline.tso.v1.ChangeRequest.replace_member:type_name -> ledgerline.tso.v1.RemoveMember
+	52, // 27: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	9,  // 28: ledgerline.tso.v1.ChangeRequest.forget_replaced:type_name -> ledgerline.tso.v1.ForgetReplaced
+	29, // 29: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	2,  // 30: ledgerline.tso.v1.ChangeRequest.add_cell:type_name -> ledgerline.tso.v1.AddCell
+	3,  // 31: ledgerline.tso.v1.ChangeRequest.remove_cell:type_name -> ledgerline.tso.v1.RemoveCell
+	4,  // 32: ledgerline.tso.v1.ChangeRequest.transfer_tenants:type_name -> ledgerline.tso.v1.TransferTenants
+	39, // 33: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
+	40, // 34: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
+	38, // 35: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	42, // 36: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
+	48, // 37: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	14, // 38: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
+	16, // 39: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
+	18, // 40: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	44, // 41: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	46, // 42: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	10, // 43: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
+	7,  // 44: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
+	5,  // 45: ledgerline.tso.v1.Admin.AwaitTransfer:input_type -> ledgerline.tso.v1.AwaitTransferRequest
+	0,  // 46: ledgerline.tso.v1.Admin.Exchange:input_type -> ledgerline.tso.v1.ExchangeRequest
+	41, // 47: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	43, // 48: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
+	49, // 49: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	15, // 50: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
+	17, // 51: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
+	19, // 52: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	45, // 53: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	47, // 54: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	11, // 55: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
+	8,  // 56: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
+	6,  // 57: ledgerline.tso.v1.Admin.AwaitTransfer:output_type -> ledgerline.tso.v1.AwaitTransferResponse
+	1,  // 58: ledgerline.tso.v1.Admin.Exchange:output_type -> ledgerline.tso.v1.ExchangeResponse
+	47, // [47:59] is the sub-list for method output_type
+	35, // [35:47] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -3262,7 +3746,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		return
 	}
 	file_ledgerline_tso_v1_oracle_proto_init()
-	file_ledgerline_tso_v1_admin_proto_msgTypes[11].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[18].OneofWrappers = []any{
 		(*ChangeRequest_Init)(nil),
 		(*ChangeRequest_CreateTenants)(nil),
 		(*ChangeRequest_DeleteTenants)(nil),
@@ -3289,8 +3773,11 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_RemoveServer)(nil),
 		(*ChangeRequest_ForgetReplaced)(nil),
 		(*ChangeRequest_RevokeCertificate)(nil),
+		(*ChangeRequest_AddCell)(nil),
+		(*ChangeRequest_RemoveCell)(nil),
+		(*ChangeRequest_TransferTenants)(nil),
 	}
-	file_ledgerline_tso_v1_admin_proto_msgTypes[31].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[38].OneofWrappers = []any{
 		(*StatusRequest_Outline)(nil),
 		(*StatusRequest_Summary)(nil),
 	}
@@ -3300,7 +3787,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

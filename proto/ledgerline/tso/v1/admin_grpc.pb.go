@@ -19,16 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName    = "/ledgerline.tso.v1.Admin/Status"
-	Admin_List_FullMethodName      = "/ledgerline.tso.v1.Admin/List"
-	Admin_Activity_FullMethodName  = "/ledgerline.tso.v1.Admin/Activity"
-	Admin_Position_FullMethodName  = "/ledgerline.tso.v1.Admin/Position"
-	Admin_Revoked_FullMethodName   = "/ledgerline.tso.v1.Admin/Revoked"
-	Admin_Change_FullMethodName    = "/ledgerline.tso.v1.Admin/Change"
-	Admin_Backup_FullMethodName    = "/ledgerline.tso.v1.Admin/Backup"
-	Admin_Restore_FullMethodName   = "/ledgerline.tso.v1.Admin/Restore"
-	Admin_Overrule_FullMethodName  = "/ledgerline.tso.v1.Admin/Overrule"
-	Admin_Supersede_FullMethodName = "/ledgerline.tso.v1.Admin/Supersede"
+	Admin_Status_FullMethodName        = "/ledgerline.tso.v1.Admin/Status"
+	Admin_List_FullMethodName          = "/ledgerline.tso.v1.Admin/List"
+	Admin_Activity_FullMethodName      = "/ledgerline.tso.v1.Admin/Activity"
+	Admin_Position_FullMethodName      = "/ledgerline.tso.v1.Admin/Position"
+	Admin_Revoked_FullMethodName       = "/ledgerline.tso.v1.Admin/Revoked"
+	Admin_Change_FullMethodName        = "/ledgerline.tso.v1.Admin/Change"
+	Admin_Backup_FullMethodName        = "/ledgerline.tso.v1.Admin/Backup"
+	Admin_Restore_FullMethodName       = "/ledgerline.tso.v1.Admin/Restore"
+	Admin_Overrule_FullMethodName      = "/ledgerline.tso.v1.Admin/Overrule"
+	Admin_Supersede_FullMethodName     = "/ledgerline.tso.v1.Admin/Supersede"
+	Admin_AwaitTransfer_FullMethodName = "/ledgerline.tso.v1.Admin/AwaitTransfer"
+	Admin_Exchange_FullMethodName      = "/ledgerline.tso.v1.Admin/Exchange"
 )
 
 // AdminClient is the client API for Admin service.
@@ -81,6 +83,11 @@ type AdminClient interface {
 	// hears it from two of them does not restart until an operator overrules them. If it is running, and was stopped during
 	// the restore, it halts. See docs/recovery.md.
 	Supersede(ctx context.Context, in *SupersedeRequest, opts ...grpc.CallOption) (*SupersedeResponse, error)
+	// AwaitTransfer says how far the tenants of a TransferTenants have got. It returns once none is left on its way, or
+	// after a second.
+	AwaitTransfer(ctx context.Context, in *AwaitTransferRequest, opts ...grpc.CallOption) (*AwaitTransferResponse, error)
+	// Exchange is called by the leader of another cell, to transfer tenants. Its messages are no interface.
+	Exchange(ctx context.Context, in *ExchangeRequest, opts ...grpc.CallOption) (*ExchangeResponse, error)
 }
 
 type adminClient struct {
@@ -203,6 +210,26 @@ func (c *adminClient) Supersede(ctx context.Context, in *SupersedeRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) AwaitTransfer(ctx context.Context, in *AwaitTransferRequest, opts ...grpc.CallOption) (*AwaitTransferResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AwaitTransferResponse)
+	err := c.cc.Invoke(ctx, Admin_AwaitTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Exchange(ctx context.Context, in *ExchangeRequest, opts ...grpc.CallOption) (*ExchangeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExchangeResponse)
+	err := c.cc.Invoke(ctx, Admin_Exchange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -253,6 +280,11 @@ type AdminServer interface {
 	// hears it from two of them does not restart until an operator overrules them. If it is running, and was stopped during
 	// the restore, it halts. See docs/recovery.md.
 	Supersede(context.Context, *SupersedeRequest) (*SupersedeResponse, error)
+	// AwaitTransfer says how far the tenants of a TransferTenants have got. It returns once none is left on its way, or
+	// after a second.
+	AwaitTransfer(context.Context, *AwaitTransferRequest) (*AwaitTransferResponse, error)
+	// Exchange is called by the leader of another cell, to transfer tenants. Its messages are no interface.
+	Exchange(context.Context, *ExchangeRequest) (*ExchangeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -292,6 +324,12 @@ func (UnimplementedAdminServer) Overrule(context.Context, *OverruleRequest) (*Ov
 }
 func (UnimplementedAdminServer) Supersede(context.Context, *SupersedeRequest) (*SupersedeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Supersede not implemented")
+}
+func (UnimplementedAdminServer) AwaitTransfer(context.Context, *AwaitTransferRequest) (*AwaitTransferResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitTransfer not implemented")
+}
+func (UnimplementedAdminServer) Exchange(context.Context, *ExchangeRequest) (*ExchangeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -476,6 +514,42 @@ func _Admin_Supersede_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AwaitTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitTransferRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AwaitTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AwaitTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AwaitTransfer(ctx, req.(*AwaitTransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Exchange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExchangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Exchange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Exchange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Exchange(ctx, req.(*ExchangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -514,6 +588,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Supersede",
 			Handler:    _Admin_Supersede_Handler,
+		},
+		{
+			MethodName: "AwaitTransfer",
+			Handler:    _Admin_AwaitTransfer_Handler,
+		},
+		{
+			MethodName: "Exchange",
+			Handler:    _Admin_Exchange_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,0 +1,200 @@
+package api
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/address"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/net/convert"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// Cells is a store member's dealings with other cells.
+type Cells interface {
+	// Answer answers another cell's call, if admit accepts the authorities that are trusted now.
+	Answer(ctx context.Context, call *cells.Call, admit func([]cells.Authority) error) (*cells.Answer, error)
+	// Greet asks which cell is at some addresses, trusting some authorities, or with nil this cluster's own.
+	Greet(ctx context.Context, members []ids.Address, authorities []byte) (*cells.Answer, error)
+	// Trouble says why the latest call to a cell has failed, if it has.
+	Trouble(cell ids.ClusterID) string
+}
+
+const (
+	// awaitLimit is how long an AwaitTransfer waits. It looks again after awaitPause, and awaitPausePerTenant for each that it names.
+	awaitLimit          = time.Second
+	awaitPause          = 5 * time.Millisecond
+	awaitPausePerTenant = 5 * time.Microsecond
+)
+
+var decodeCall = codec.DecoderUpTo(1 << 16)
+
+func (s *adminService) Exchange(ctx context.Context, p *tsov1.ExchangeRequest) (*tsov1.ExchangeResponse, error) {
+	call := new(cells.Call)
+	if err := errors.Join(decodeCall(p.Call, call), call.Check()); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	answer, err := s.cells.Answer(ctx, call, func(trusted []cells.Authority) error { return admitCell(identityOf(ctx), call, trusted) })
+	if errors.Is(err, errCellNotTrusted) {
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	} else if err != nil {
+		return nil, adminError(err)
+	}
+	return &tsov1.ExchangeResponse{Answer: codec.Encode(answer)}, nil
+}
+
+var errCellNotTrusted = errors.New("no operator there has trusted this cell's authority; run `tso cell add` there, with --authority")
+
+// admitCell lets a member of another authority speak only for the cell that an operator has trusted that authority for. Until
+// that cell has answered, it may only ask who is here.
+func admitCell(who trust.Identity, call *cells.Call, trusted []cells.Authority) error {
+	if who.Role != trust.Cell {
+		return nil
+	}
+	for _, a := range trusted {
+		//plant:cell-speaks-for-another cond = false
+		if call.To != 0 && a.ID != call.Header[0].ID {
+			continue
+		}
+		authorities, _ := trust.ParseAuthorities(a.Certificates)
+		if slices.ContainsFunc(authorities, func(c *x509.Certificate) bool { return who.DependsOn(trust.KeyOf(c)) }) {
+			return nil
+		}
+	}
+	return errCellNotTrusted
+}
+
+// addCell completes an AddCell with the other cell's answer. With an authority, it first records that by itself, since the other
+// cell answers only once both operators have spoken.
+func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *catalog.Operation) error {
+	add := p.GetAddCell()
+	members, err := address.ParseList(address.StorePort, add.Addresses...)
+	if err := errors.Join(err, cells.CheckName(add.Name), s.checkAuthority(add.Authority)); err != nil || len(members) == 0 {
+		return status.Error(codes.InvalidArgument, fmt.Sprint(errOr(err, "give the addresses of the cell's members")))
+	}
+	op.Members = convert.Strings[ids.Address](members)
+	authority := add.Authority
+	err = s.store.Read(func(c *catalog.Catalog) *catalog.Error {
+		if len(authority) == 0 {
+			authority = c.Cells.AuthorityOf(0, add.Name)
+		}
+		return c.CheckCellsWork()
+	})
+	if err != nil {
+		return adminError(err)
+	}
+	if len(authority) > 0 {
+		op.Cell.Authority = authority
+	}
+	answer, err := s.cells.Greet(ctx, op.Members, authority)
+	refusedThere := errors.Is(err, trust.ErrRejected) && !errors.Is(err, ErrUnknownAuthority) || err != nil && strings.Contains(err.Error(), errCellNotTrusted.Error())
+	switch {
+	case err == nil && answer.Problem == "":
+		op.Cell.Answer = &cells.Answer{Header: answer.Header}
+	case err == nil:
+		return status.Errorf(codes.FailedPrecondition, "the cluster at %s cannot be a cell yet: %s", strings.Join(members, ","), answer.Problem)
+	case ctx.Err() != nil:
+		return adminError(ctx.Err())
+	case refusedThere && len(authority) > 0:
+	case errors.Is(err, ErrUnknownAuthority) || refusedThere && s.credentials != nil:
+		return status.Errorf(codes.FailedPrecondition, "nothing was added: the two cells do not trust each other. "+
+			"If they have different authorities, an operator of each must give --authority, with the other's %s: %v", trust.AuthorityFile, err)
+	default:
+		return status.Errorf(codes.FailedPrecondition, "nothing was added: the leader of this store cannot call that cell: %v", err)
+	}
+	return nil
+}
+
+// ErrUnknownAuthority is wrapped by the error of a call to a cell whose certificate no trusted authority has signed.
+var ErrUnknownAuthority = errors.New("its certificates are of an authority that is not trusted here")
+
+func errOr(err error, otherwise string) error {
+	if err == nil {
+		return errors.New(otherwise)
+	}
+	return err
+}
+
+func (s *adminService) checkAuthority(file []byte) error {
+	switch _, err := trust.ParseAuthorities(file); {
+	case len(file) == 0:
+		return nil
+	case s.credentials == nil:
+		return errors.New("this cluster runs without TLS, so it has no use for an authority")
+	case len(file) > cells.MaxAuthorityBytes:
+		return fmt.Errorf("the authority's file has over %d bytes", cells.MaxAuthorityBytes)
+	case err != nil:
+		return fmt.Errorf("the authority's file: %w", err)
+	}
+	return nil
+}
+
+func (s *adminService) AwaitTransfer(ctx context.Context, p *tsov1.AwaitTransferRequest) (*tsov1.AwaitTransferResponse, error) {
+	for began := time.Now(); ; {
+		var state cells.State
+		var here owners.Table
+		var to cells.Index
+		err := s.store.Read(func(c *catalog.Catalog) (err *catalog.Error) {
+			state, here = c.Cells.Frozen(), c.Owners
+			to, err = c.CellNamed(p.To)
+			return err
+		})
+		if err != nil {
+			return nil, adminError(err)
+		}
+		progress := progressOf(&state, here, to, convert.IDs[ids.TenantID](p.Tenants)) // Outside the core's lock.
+		if progress.UnderWay == 0 {
+			return progress, nil
+		}
+		if time.Since(began) > awaitLimit || !dial.Sleep(ctx, awaitPause+time.Duration(len(p.Tenants))*awaitPausePerTenant) {
+			progress.Delay = s.cells.Trouble(state.Cells[to].ID)
+			if unanswered := state.Unanswered(); progress.Delay == "" && len(unanswered) > 0 {
+				progress.Delay = "this cluster has been restored, and has yet to hear from cell " + strings.Join(unanswered, " and ")
+			}
+			return progress, nil
+		}
+	}
+}
+
+func progressOf(state *cells.State, here owners.Table, to cells.Index, tenants []ids.TenantID) *tsov1.AwaitTransferResponse {
+	progress, stageOf := new(tsov1.AwaitTransferResponse), state.StageOf(to)
+	for _, tenant := range tenants {
+		switch stage := stageOf(tenant); {
+		case to == cells.Here && here.Of(tenant) != 0, to != cells.Here && stage == cells.Arrived:
+			progress.Arrived++
+		case stage == cells.Offered || stage == cells.Leaving:
+			progress.UnderWay++
+		default:
+			progress.Stayed = append(progress.Stayed, uint64(tenant))
+		}
+	}
+	if len(progress.Stayed) == 0 {
+		return progress
+	}
+	first, cell := ids.TenantID(progress.Stayed[0]), &state.Cells[to]
+	switch w := state.Find(first); {
+	case cell.Refused.Has(first):
+		progress.Reason = fmt.Sprintf("cell %s refuses tenant %d, since %v", cell.Label(), first, cells.Refusal(cell.Refused.Get(first)))
+	case here.Of(first) != 0:
+		progress.Reason = fmt.Sprintf("another command has called off the transfer of tenant %d, or sent it elsewhere", first)
+	case w.Left:
+		progress.Reason = fmt.Sprintf("another command has moved tenant %d to cell %s", first, w.Cell.Label())
+	default:
+		progress.Reason = fmt.Sprintf("tenant %d has been deleted", first)
+	}
+	return progress
+}

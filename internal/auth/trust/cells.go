@@ -1,0 +1,97 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A cluster may be told the authorities of other cells. They never join its own. A store member that one of them vouches for has
+// the role Cell here, whatever name it bears, and every other certificate of theirs is refused.
+
+// ParseAuthorities reads the contents of an AuthorityFile.
+func ParseAuthorities(file []byte) (authorities []*x509.Certificate, _ error) {
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			return nil, fmt.Errorf("it holds a %s, and should hold only certificates, as %s does", block.Type, AuthorityFile)
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		if !certificate.IsCA {
+			return nil, fmt.Errorf("it holds a certificate that is no authority's; give %s", AuthorityFile)
+		}
+		authorities = append(authorities, certificate)
+	}
+	if len(authorities) == 0 {
+		return nil, errors.New("it holds no certificate; give " + AuthorityFile)
+	}
+	return authorities, nil
+}
+
+// AcceptCells replaces the authorities whose store members may connect as a Cell.
+func (c *Credentials) AcceptCells(authorities []*x509.Certificate) {
+	if len(authorities) > 0 || c.cells.Load() != nil {
+		c.cells.Store(&authorities)
+	}
+}
+
+// ForCell returns credentials that show the present certificate, and trust only another cell's authorities.
+func (c *Credentials) ForCell(authorities []*x509.Certificate) *Credentials {
+	files := *c.reload()
+	files.config = files.config.Clone()
+	files.config.RootCAs = withAuthorities(x509.NewCertPool(), authorities)
+	foreign := new(Credentials)
+	foreign.current.Store(&files)
+	return foreign
+}
+
+func withAuthorities(pool *x509.CertPool, authorities []*x509.Certificate) *x509.CertPool {
+	for _, authority := range authorities {
+		pool.AddCert(authority)
+	}
+	return pool
+}
+
+// clientAuthorities returns all the authorities whose certificates may pass a handshake.
+func (c *Credentials) clientAuthorities(own *x509.CertPool) *x509.CertPool {
+	if cells := c.cells.Load(); cells != nil && len(*cells) > 0 {
+		return withAuthorities(own.Clone(), *cells)
+	}
+	return own
+}
+
+// peer returns who is at the other end of a connection made with Accepting. It does not check for revocation.
+func (c *Credentials) peer(state tls.ConnectionState) (Identity, error) {
+	if len(state.VerifiedChains) == 0 {
+		return Identity{Role: Unauthenticated}, nil
+	}
+	//plant:cell-authority-is-own cond = true
+	if c.cells.Load() == nil {
+		return identifyChains(state.VerifiedChains)
+	}
+	roots := c.current.Load().config.RootCAs
+	own := slices.DeleteFunc(slices.Clone(state.VerifiedChains), func(chain []*x509.Certificate) bool {
+		_, err := chainsOf(chain[len(chain)-1:], roots, x509.ExtKeyUsageAny) // This checks no signature, if it is in the pool.
+		return err != nil
+	})
+	if len(own) > 0 {
+		return identifyChains(own)
+	}
+	id, err := identifyChains(state.VerifiedChains)
+	if err == nil && id.Role != Store {
+		return Identity{}, fmt.Errorf("the certificate of %v is another cell's, of which only store members are trusted here", id)
+	}
+	id.Role = Cell
+	return id, err
+}
+
+// IsOfUnknownAuthority reports whether a Rejection is the caller's own, of the certificate that it was shown.
+func IsOfUnknownAuthority(err error) bool {
+	return errors.Is(err, ErrRejected) && strings.Contains(err.Error(), lacksAuthority)
+}

@@ -1,0 +1,80 @@
+package cells
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// MaxAuthorityBytes bounds the certificates of one Authority.
+const MaxAuthorityBytes = 16 << 10
+
+// Authority is an operator's word that the members which some certificate authorities vouch for are those of one cell. They may
+// make that cell's calls, and nothing else.
+type Authority struct {
+	Name         string `cbor:"1,keyasint"`
+	Certificates []byte `cbor:"2,keyasint"` // As in a ca.crt.
+	// ID is the cell's, or zero until it has answered at Members. It answers only once its own operator trusts this cell.
+	ID      ids.ClusterID `cbor:"3,keyasint,omitempty"`
+	Members []ids.Address `cbor:"4,keyasint,omitempty"`
+}
+
+// authorityNamed returns the place of an authority, or -1.
+func (s *State) authorityNamed(name string) int {
+	return slices.IndexFunc(s.Authorities, func(a Authority) bool { return strings.EqualFold(a.Name, name) })
+}
+
+// AuthorityOf returns the certificates that vouch for the cell with an ID, or else a name. Nil stands for this cell's own.
+func (s *State) AuthorityOf(id ids.ClusterID, name string) []byte {
+	at := slices.IndexFunc(s.Authorities, func(a Authority) bool { return a.ID == id && id != 0 })
+	if id == 0 {
+		at = s.authorityNamed(name)
+	}
+	if at < 0 {
+		return nil
+	}
+	return s.Authorities[at].Certificates
+}
+
+// Awaits reports whether a name is that of a trusted cell which has not answered yet.
+func (s *State) Awaits(name string) bool {
+	at := s.authorityNamed(name)
+	return at >= 0 && s.Authorities[at].ID == 0
+}
+
+// HasRoomToTrust reports whether Trust may be called.
+func (s *State) HasRoomToTrust(a Authority) bool {
+	return len(a.Certificates) <= MaxAuthorityBytes && validAddresses(a.Members) && (len(s.Authorities) < MaxCells || s.authorityNamed(a.Name) >= 0)
+}
+
+// Trust records an authority, in place of any other of its name.
+func (s *State) Trust(h Host, a Authority) {
+	s.begin(h)
+	s.Distrust(a.Name, 0)
+	if at, found := s.Named(a.Name); found && at != Here && s.Cells[at].Standing == Linked {
+		a.ID = s.Cells[at].ID
+	}
+	s.Authorities = append(s.Authorities, a)
+}
+
+// Distrust drops the authorities of a name, and of a cell.
+func (s *State) Distrust(name string, id ids.ClusterID) {
+	var rest []Authority
+	for _, a := range s.Authorities {
+		if !strings.EqualFold(a.Name, name) && (id == 0 || a.ID != id) {
+			rest = append(rest, a)
+		}
+	}
+	s.Authorities = rest
+}
+
+// bindAuthority notes which cell has been added under a name.
+func (s *State) bindAuthority(name string, id ids.ClusterID) {
+	if at := s.authorityNamed(name); at >= 0 {
+		a := s.Authorities[at]
+		a.ID = id
+		s.Distrust(name, id)
+		s.Authorities = append(s.Authorities, a)
+	}
+}

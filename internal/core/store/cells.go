@@ -1,0 +1,88 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/core/report"
+)
+
+// maxTroubleBytes bounds what another cell can put in this one's status.
+const maxTroubleBytes = 600
+
+// NoteCellTrouble takes in how the leader's latest call to another cell has ended.
+func (m *Member) NoteCellTrouble(cell ids.ClusterID, err error) {
+	was := m.cellTroubles[cell]
+	delete(m.cellTroubles, cell)
+	if err == nil {
+		return
+	}
+	if m.cellTroubles == nil {
+		m.cellTroubles = map[ids.ClusterID]string{}
+	}
+	trouble := strings.ReplaceAll(strings.Replace(err.Error(), "\n  ", ": ", 1), "\n  ", "; ")
+	m.cellTroubles[cell] = trouble[:min(len(trouble), maxTroubleBytes)]
+	if was == "" {
+		m.config.Log.Warn("cannot deal with another cell", "cell", cell.Hex(), "why", m.cellTroubles[cell])
+	}
+}
+
+// CellTrouble returns what NoteCellTrouble was last told, if this member leads.
+func (m *Member) CellTrouble(cell ids.ClusterID) string {
+	if !m.Leading() {
+		return ""
+	}
+	return m.cellTroubles[cell]
+}
+
+func (m *Member) describeCells(status *report.Status) {
+	s := &m.catalog.Cells
+	status.Withheld, status.Withholding, status.Due = s.Withheld.Len(), s.Withholding, s.Due.Len()
+	for i, c := range s.Cells {
+		if i == int(cells.Here) || c.Standing != cells.Linked && c.AskFrom == 0 {
+			continue
+		}
+		status.Cells = append(status.Cells, report.Cell{
+			Name: c.Label(), ID: c.ID.Hex(), Members: c.Members, Trouble: m.CellTrouble(c.ID), Unasked: c.AskFrom != 0,
+			Offered: c.Offered.Len(), Leaving: len(c.Leaving), Reserved: len(c.Reserved), Sent: c.Sent, Received: c.Received,
+		})
+	}
+	for _, a := range s.Authorities {
+		if a.ID == 0 {
+			status.Cells = append(status.Cells, report.Cell{Name: a.Name, Members: a.Members, Trouble: report.AwaitsTrust})
+		}
+	}
+}
+
+// withRecollectedCells adds to a Restore the cells that servers' files name for the backup's line of clusters. The backup may be
+// older than the link with them. A false word only makes the restored cluster wait for an operator.
+func (m *Member) withRecollectedCells(op catalog.Operation) catalog.Operation {
+	if op.Kind != catalog.Restore || op.Backup == nil || len(op.Backup.Peers) == 0 || m.catalog.CheckCellsWork() != nil {
+		return op
+	}
+	var named []cells.Contact
+	ancestry := op.Backup.Ancestry()
+	for _, address := range slices.Sorted(maps.Keys(m.recollections)) {
+		said := m.recollections[address].said
+		for _, cluster := range slices.Sorted(maps.Keys(said)) {
+			r := said[cluster]
+			if !ancestry.HasAny(cluster, r.Line) {
+				continue
+			}
+			for _, c := range r.Cells {
+				known := func(other cells.Contact) bool { return other.ID == c.ID && other.Generation >= c.Generation }
+				if len(named) < cells.MaxCells && !slices.ContainsFunc(named, known) {
+					named = append(named, c)
+				}
+			}
+		}
+	}
+	if len(named) > 0 {
+		op.Cell = &catalog.CellOperands{Recollected: named}
+	}
+	return op
+}

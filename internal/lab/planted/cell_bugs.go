@@ -1,0 +1,51 @@
+package main
+
+const cellsPackage = "internal/core/cells"
+
+// cellBugs break the rules by which tenants move between cells: see package cells.
+var cellBugs = []bug{
+	plant("cells-source-serves-on", "a source goes on serving a tenant whose move it has decided").
+		caughtBy(cellsPackage, "TestAnyScheduleLeavesEachTenantInOneCell"),
+	plant("cells-no-bound", "a move carries no bound").
+		caughtBy(cellsPackage, "TestAnyScheduleLeavesEachTenantInOneCell"),
+	plant("cells-arrives-below", "an arrival lifts no group").
+		caughtBy(cellsPackage, "TestAnyScheduleLeavesEachTenantInOneCell"),
+	plant("cells-offset-left-behind", "a tenant arrives without its offset").
+		caughtBy(cellsPackage, "TestAnyScheduleLeavesEachTenantInOneCell"),
+	plant("cells-earlier-move", "a cell takes a move that is earlier than the one that it knows").
+		caughtBy(cellsPackage, "TestAnyScheduleLeavesEachTenantInOneCell"),
+	plant("cells-created-twice", "a tenant is created though it lives elsewhere, or is on its way").
+		caughtBy(cellsPackage, "TestAnyScheduleLeavesEachTenantInOneCell"),
+	plant("cells-restore-asks-nobody", "a restored cell serves at once").
+		caughtBy(cellsPackage, "TestAnyScheduleLeavesEachTenantInOneCell"),
+	plant("cells-late-call", "a late call ends the reservations of a later one").
+		caughtBy(cellsPackage, "TestLateCallEndsNoLaterReservation"),
+	plant("cells-late-answer", "a source decides on the answer to an earlier call").
+		caughtBy(cellsPackage, "TestLateAnswerDecidesNothing"),
+	plant("cells-call-overtakes-seal", "a new leader calls while tenants are sealed on the last answer").
+		caughtBy(cellsPackage, "TestNewLeaderKeepsTheReservationOfASealedTenant"),
+	plant("cells-decision-unmarked", "the entry that decides a move is no command in the trail").
+		caughtBy(cellsPackage, "TestDecisionCountsAsACommand"),
+	plant("cells-unfenced", "a cell heeds a cluster that a restore has replaced").
+		caughtBy(cellsPackage, "TestReplacedSourceIsNotHeeded"),
+	plant("cells-stale-placement", "a source decides on a replaced cluster's reservation").
+		caughtBy(cellsPackage, "TestSourceDecidesNothingOnTheWordOfAReplacedDestination"),
+	plant("cells-ask-once", "a restored cell does not ask again after news of another restore").
+		caughtBy(cellsPackage, "TestRestoredCellAsksAgainAfterNewsOfAnotherRestore"),
+	plant("cells-no-rank", "a restored cell's tenants outrank no move").
+		caughtBy(cellsPackage, "TestRestoredCellsTenantOutranksAMoveThatALaterRestoreRemembers"),
+	plant("cells-nothing-handed-on", "a restored cell hands on no move").
+		caughtBy(cellsPackage, "TestRestoredCellHandsOnAMoveThatItsDestinationHasLost"),
+	plant("cells-backup-holds-move", "a backup holds a move that has not arrived").
+		caughtBy(cellsPackage, "TestBackupHoldsATenantWhoseArrivalIsUnconfirmed"),
+	plant("cells-seeker-forgotten", "a restore forgets the cells that have called the empty store").
+		caughtBy(cellsPackage, "TestBackupFromBeforeTheLinkBringsBackNoTenant"),
+	plant("cells-late-link-unasked", "a restored cell does not ask one that it meets later").
+		caughtBy(cellsPackage, "TestCellThatWasRestoredWithoutEvidenceDropsTheTenantOnceTheyMeet"),
+	plant("cells-namesake-dropped", "a restore takes another tenant's move for that of its own").
+		caughtBy(cellsPackage, "TestRestoreKeepsACellsOwnTenantThoughAnotherOfThatIDHasMoved"),
+	plant("cell-authority-is-own", "another cell's authority counts as the cluster's own").
+		caughtBy("internal/auth/trust", "TestAnotherCellsAuthorityVouchesOnlyForItsMembersAndOnlyAsACell"),
+	plant("cell-speaks-for-another", "a trusted cell's member may speak for any cell").
+		caughtBy("internal/api", "TestTrustedCellSpeaksOnlyForItself"),
+}
