@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
 	"github.com/ledgerline/tso/internal/net/clientconn"
 	"github.com/ledgerline/tso/internal/net/highwater"
@@ -57,7 +58,8 @@ type cell struct {
 	// failures holds why connections have failed, since the last reply from any process. See failures.go.
 	failures map[ids.Address]error
 	// misled says that a member which has since been revoked may have made up the cluster's descent. See succession.go.
-	misled bool
+	misled    bool
+	inquiries inquiries
 
 	stepBackLogged clock.Instant
 	slow           slowCalls
@@ -74,6 +76,7 @@ func (c *cell) dial(ctx context.Context, s settings) error {
 	config.Rand, config.IgnoresForwarders, config.AmongCells = entropy.NewRand(), dial.IsDirect(ctx), len(c.all) > 1
 	config.Handshakes, config.ExplainsWaits = credentials != nil, s.log.Handler() != slog.DiscardHandler
 	c.config, c.core, c.log, c.unguarded = config, client.New(config), s.log, dial.IsUnguarded(ctx)
+	c.inquiries.id = wire.RequestID(entropy.NewRand().Uint64())
 	c.failures = map[ids.Address]error{}
 	c.identity.Store(unrestored(config.Cluster))
 	c.timer, c.timerAt = time.AfterFunc(time.Hour, c.tick), clock.Never

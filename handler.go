@@ -48,7 +48,8 @@ func (h handler) ReceiveStreamed(from ids.Address, who *trust.Identity, reply wi
 		h.conn.NoteStreamed(from)
 	}
 	h.conn.ReceiveIP(&reply)
-	if h.core.Asked(reply.ID) == from {
+	inquired := h.takeInquiryAnswer(from, who == nil || who.Role == trust.Store, &reply)
+	if !inquired && h.core.Asked(reply.ID) == from {
 		clear(h.failures)
 		h.receive(now, from, &reply, true)
 	}
@@ -63,6 +64,9 @@ func (h handler) receive(now clock.Instant, from ids.Address, reply *wire.Reply,
 	}
 	if from != "" && !putOff && reply.Verdict != wire.WrongCluster {
 		h.contact = clientconn.Contact{Address: from, Member: byStore, Streamed: streamed, Heard: now}
+	}
+	if from != "" && !byStore && reply.Verdict == wire.WrongCluster {
+		h.noteStranger(now, from)
 	}
 	if byStore && !putOff && !h.core.Unchanged(reply) {
 		h.conn.NoteWord(h.source, from)

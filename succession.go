@@ -3,6 +3,7 @@ package tso
 import (
 	"slices"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
@@ -29,7 +30,9 @@ func (c *cell) noteDescent(reply *wire.Reply) {
 	c.noteCluster(c.core.Cluster())
 	own := c.identity.Load()
 	if reply.Descent != nil && reply.Cluster == own.Cluster && *reply.Descent != own.Descent {
-		c.identity.Store(&async.Identity{Cluster: own.Cluster, Descent: *reply.Descent, Former: own.Former})
+		next := *own
+		next.Descent = *reply.Descent
+		c.identity.Store(&next)
 	}
 }
 
@@ -57,8 +60,9 @@ func (c *cell) follows(reply *wire.Reply, from ids.Address) bool {
 	next.Former = append(slices.DeleteFunc(slices.Clone(own.Former), func(id ids.ClusterID) bool { return id == next.Cluster }), own.Cluster)
 	c.identity.Store(next)
 	c.served.Store(uint64(next.Cluster))
-	c.misled = false
+	c.misled, c.inquiries.stranger = false, ""
 	c.replaceCore(next.Cluster, c.withConfigured(c.core.Store()))
+	c.core.LocateAt(clock.Now(), from, c.tenant) // Most of the other addresses may be dead.
 	c.log.Warn("the timestamp oracle's cluster was restored, and the client follows it", "from", own.Cluster.Hex(), "to", next.Cluster.Hex())
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,4 +110,54 @@ func expectManaged(t *testing.T, agent *cluster.Process, call string, want int) 
 		t.Errorf("%s got %d %s; want %d", call, response.StatusCode, body, want)
 	}
 	return string(body)
+}
+
+func TestCallersFindASuccessorThroughTheOldServers(t *testing.T) {
+	rig.LongTest(t)
+	f := startFleet(t, 1, rig.Shape{Groups: 2, Tenants: 4})
+	callers := []rig.PlainCall{byGo(f.dialAll()), openFrames(f.Rig, f.runAgent(), 0).next}
+	callEach(f.Rig, callers, 1)
+	next := f.ReplaceBy(rig.StartCluster(t, cluster.Config{Servers: 1}))
+	for _, p := range f.Servers() {
+		p.Args[slices.Index(p.Args, "--store")+1] = next.StoreFlag()
+		f.Must(p.Start())
+		f.Must(p.WaitReady(rig.Deadline(t, rig.Patience)))
+	}
+	callEach(f.Rig, callers, 1, 2)
+	f.ContinuesOn(next.Cluster)
+}
+
+func TestCallersFindASuccessorAtAddressesThatTheOldStoreHadLeftUnderTLS(t *testing.T) {
+	rig.LongTest(t)
+	f := startFleet(t, 1, rig.Shape{Config: rig.Secure, Groups: 2, Tenants: 4})
+	first, agent := f.Members(), f.runAgent()
+	caller := []rig.PlainCall{openFrames(f.Rig, agent, 0).next}
+	callEach(f.Rig, caller, 1)
+	args := make([][]string, len(first))
+	for i, p := range first {
+		args[i] = slices.Clone(p.Args)
+		f.Must(f.ReplaceMember(rig.Deadline(t, rig.Patience), p))
+	}
+	rig.Eventually(t, "the agent has left the first addresses", func() bool {
+		callEach(f.Rig, caller, 1)
+		log := agent.Log()
+		latest, _, _ := strings.Cut(log[strings.LastIndex(log, "new members")+1:], "\n")
+		return strings.HasPrefix(latest, "ew members") && !slices.ContainsFunc(first, func(p *cluster.Process) bool { return strings.Contains(latest, p.Address) })
+	})
+	file, server := f.TakeBackup(), assert.Must(f.AddServer(rig.Deadline(t, rig.Patience))) // No client knows of that server.
+	rig.KillAll(f.Processes())
+
+	var store []string
+	for i, p := range first {
+		p.Args, store = args[i], append(store, p.Address)
+		f.Must(os.RemoveAll(p.DataDir))
+		f.Must(p.Start())
+	}
+	server.Args[slices.Index(server.Args, "--store")+1] = strings.Join(store, ",")
+	f.Must(os.RemoveAll(rig.StateDirOf(server)))
+	f.Must(server.Start())
+	f.Must(server.WaitReady(rig.Deadline(t, rig.Patience)))
+	f.Operate(rig.RestoreCommand+" --store %s", file, "none", strings.Join(store, ","))
+	callEach(f.Rig, caller, 1, 2)
+	f.Tenants = nil
 }

@@ -1,6 +1,12 @@
 package store
 
-import "github.com/ledgerline/tso/internal/core/wire"
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
 
 // absence returns the answer for a tenant that a current catalog lacks. Package cellsearch relies on its first two cases.
 func (m *Member) absence(request wire.Request) wire.Reply {
@@ -14,4 +20,10 @@ func (m *Member) absence(request wire.Request) wire.Reply {
 		return wire.Reply{Verdict: wire.UnknownTenant, Reason: wire.NoPrimary}
 	}
 	return wire.Reply{Verdict: wire.UnknownTenant}
+}
+
+// isLinkedTo reports whether an ID is that of a cell with which this one exchanges tenants.
+func (m *Member) isLinkedTo(cluster ids.ClusterID) bool {
+	named := func(c cells.Contact) bool { return c.ID == cluster || c.Cluster == cluster }
+	return !m.catalog.IsDrill() && slices.ContainsFunc(m.catalog.Cells.Others(), named)
 }

@@ -16,6 +16,8 @@ type Cell interface {
 	Relay
 	// Identity takes no lock, so a Receiver may call it.
 	Identity() *Identity
+	// Inquire asks the store whether an ID is that of a cell which it is linked to. If so, the ID appears in a later Identity.
+	Inquire(name ids.ClusterID)
 	// Explain returns the error of a call that ended, for some cause, while it waited for this cell. The reason may be zero.
 	Explain(tenant ids.TenantID, cause error, refused wire.Reason) error
 }
@@ -36,11 +38,12 @@ type Identity struct {
 	Cluster ids.ClusterID // Zero until the store has answered.
 	Descent wire.Descent
 	Former  []ids.ClusterID // The clusters that the client has followed this one from.
+	Linked  []ids.ClusterID // See Cell.Inquire.
 }
 
-// Has reports whether an ID is that of the cluster, or of one whose place it is known to have taken.
+// Has reports whether an ID is that of the cluster, of one whose place it is known to have taken, or of a linked cell.
 func (i *Identity) Has(cluster ids.ClusterID) bool {
-	return cluster == i.Cluster || cluster == i.Descent.Founder || slices.Contains(i.Former, cluster)
+	return cluster == i.Cluster || cluster == i.Descent.Founder || slices.Contains(i.Former, cluster) || slices.Contains(i.Linked, cluster)
 }
 
 // Describe tells a call what its context says of its caller.

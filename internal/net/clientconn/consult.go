@@ -51,6 +51,13 @@ func (c *Conn) AskForIP(process ids.Address) {
 	}
 }
 
+// Inquire sends a request of the shell's own on a stream, unless that would take one dial too many.
+func (c *Conn) Inquire(to ids.Address, member bool, request wire.Request) {
+	if c.streams.Has(to, RoleOf(member)) || c.mayDial() {
+		c.streams.Send(to, RoleOf(member), request)
+	}
+}
+
 // ReceiveIP takes in a reply, and reports whether it was to AskForIP.
 func (c *Conn) ReceiveIP(reply *wire.Reply) bool {
 	if reply.ID != c.resolveID {

@@ -50,5 +50,15 @@ func (n *names) answerAs(named, usual ids.ClusterID) (_ ids.ClusterID, sure bool
 		}
 		sure = sure && identity.Cluster != 0
 	}
+	if !sure {
+		go n.inquire(named)
+	}
 	return usual, sure
+}
+
+// inquire asks the cells that are up whether a name is that of one which is down. A library that has outlived an earlier agent may have only that name.
+func (n *names) inquire(named ids.ClusterID) {
+	for _, c := range n.cells {
+		c.Inquire(named)
+	}
 }

@@ -206,6 +206,8 @@ const (
 	Reason_REASON_MOVED Reason = 19
 	// The tenant is on its way from another cell.
 	Reason_REASON_ARRIVING Reason = 20
+	// With VERDICT_WRONG_CLUSTER, from a store member: the request names another cell, which this one is linked to.
+	Reason_REASON_OTHER_CELL Reason = 21
 )
 
 // Enum value maps for Reason.
@@ -232,6 +234,7 @@ var (
 		18: "REASON_REPEATED",
 		19: "REASON_MOVED",
 		20: "REASON_ARRIVING",
+		21: "REASON_OTHER_CELL",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -255,6 +258,7 @@ var (
 		"REASON_REPEATED":        18,
 		"REASON_MOVED":           19,
 		"REASON_ARRIVING":        20,
+		"REASON_OTHER_CELL":      21,
 	}
 )
 
@@ -1380,7 +1384,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
 	"\x0eVERDICT_PARKED\x10\b\x12\x13\n" +
-	"\x0fVERDICT_BOUNDED\x10\t*\xde\x03\n" +
+	"\x0fVERDICT_BOUNDED\x10\t*\xf5\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -1403,7 +1407,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\fREASON_DRILL\x10\x11\x12\x13\n" +
 	"\x0fREASON_REPEATED\x10\x12\x12\x10\n" +
 	"\fREASON_MOVED\x10\x13\x12\x13\n" +
-	"\x0fREASON_ARRIVING\x10\x142\x91\x02\n" +
+	"\x0fREASON_ARRIVING\x10\x14\x12\x15\n" +
+	"\x11REASON_OTHER_CELL\x10\x152\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +
