@@ -1,6 +1,7 @@
 package tso
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 const (
 	// scoutAfter is shorter than any restore, and longer than the outages after which a crowd's handshakes would do harm.
 	scoutAfter = 12 * time.Second
-	// inquiryGap is the least time between two inquiries about a name.
+	// inquiryGap is the least time between two inquiries for one cause.
 	inquiryGap = 250 * time.Millisecond
 )
 
@@ -26,6 +27,7 @@ type inquiries struct {
 	id wire.RequestID // Random. An inquiry's ID is that plus its kind.
 
 	stranger ids.Address   // The last of the client's servers to have said that it is of another cluster.
+	startled clock.Instant // When such a word last made the client ask around.
 	leads    []ids.Address // That cluster's members.
 	turn     int
 
@@ -54,16 +56,17 @@ func (c *cell) scout(now clock.Instant) {
 		c.inquire(q.stranger, forMembers, 0)
 	}
 	if left := c.notInUse(c.config.Store); len(left) > 0 {
-		q.turn++
-		c.inquire(left[q.turn%len(left)], forDescent, c.core.Cluster())
+		c.inquire(left[rand.IntN(len(left))], forDescent, c.core.Cluster())
 	}
 }
 
-// noteStranger takes in that a server is of another cluster. The first such word need not wait for a poll.
+// noteStranger takes in that a server is of another cluster. The core would go on asking its servers for 5 s, since they answer.
 func (c *cell) noteStranger(now clock.Instant, server ids.Address) {
-	first := c.inquiries.stranger == ""
-	c.inquiries.stranger = server
-	if first {
+	q := &c.inquiries
+	q.stranger = server
+	if c.core.Cluster() != 0 && c.config.Cluster == 0 && q.startled.TryReset(inquiryGap, now) {
+		q.turn++
+		c.core.LocateAt(now, c.core.Store()[q.turn%len(c.core.Store())], c.tenant)
 		c.scout(now)
 	}
 }
@@ -101,7 +104,7 @@ func (c *cell) takeInquiryAnswer(from ids.Address, byMember bool, reply *wire.Re
 			found = q.leads
 		}
 		c.core.SetStore(slices.Concat(c.notInUse(found), c.core.Store()))
-		c.core.LocateAt(clock.Now(), from, c.tenant)
+		c.core.LocateAt(clock.Now(), from, c.tenant).Stream = true // The ticket may be the old cluster's.
 	case about >= forName && reply.Cluster == own.Cluster && reply.Reason == wire.OtherCell:
 		next := *own
 		next.Linked = append(slices.Clip(own.Linked), q.name)
