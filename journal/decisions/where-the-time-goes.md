@@ -29,3 +29,7 @@ The peak's aims did not hold, for want of packets. But the target's counts load 
 
 5. **Do this build's members bear the target's counts through the faults?** That takes 100 servers and 50,000 whole clients.
    Half of the target's rate is enough, since the members' load does not depend on it.
+
+They served, but fell behind when the zone returned, and changed their leader four times after the blackout.
+
+6. **What keeps the members busy then?** Keep the counts, and take profiles. A tenth of the target's rate will do, on small machines.

@@ -25,6 +25,8 @@ var metrics = map[string]metric{
 	"tso_datagram_requests_total":                {"requests", 1, false},
 	"tso_datagrams_total":                        {"datagrams", 1, false},
 	"tso_server_forwarded_total":                 {"forwarded", 1, false},
+	"tso_handshakes_total":                       {"handshakes", 1, false},
+	"tso_store_revision":                         {"entries", 1, false},
 	"tso_shed_total":                             {"shed", 1, false},
 	"tso_socket_overflows_total":                 {"overflows", 1, false},
 	"tso_server_parked_seconds_sum":              {"parked_ms", 1000, false},
