@@ -14,6 +14,7 @@ type stateMachine struct{ m *Member }
 func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result catalog.Result) {
 	m := s.m
 	m.duties.applied(command)
+	m.noteCommand(command)
 	if command.Proposal != nil {
 		m.servers().NoteClaimant(command.Proposal)
 	}
@@ -23,6 +24,9 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	}
 	if result.Delta != nil {
 		m.publish(result.Delta)
+	}
+	if len(result.Outcomes) > 0 && m.Leading() {
+		m.confirmSaved()
 	}
 	if command.Dismissing != nil || len(entry.Data) == 0 {
 		m.tickAt = m.now // A failover's next step is this member's release of the server, or a new leader's proposal.

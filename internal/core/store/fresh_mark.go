@@ -74,7 +74,7 @@ func (m *Member) tickMarkQuery() {
 
 func (m *Member) handleMarkAnswer(from ids.Address, answer *msg.MarkAnswer) {
 	if answer.Query == msg.SavedMark {
-		m.handleSavedMark(from, answer.Mark.Position)
+		m.handleSavedMark(from, answer.Mark)
 	}
 	//plant:bounds-by-old-mark drop term1
 	if answer.Query == m.markQuery.token && m.catalog.Signed(answer.Mark) {

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/core/view"
 )
 
@@ -18,26 +20,24 @@ const saveWait = 500 * time.Millisecond
 
 // savedMarks is a leader's wait for the servers' files.
 type savedMarks struct {
-	byServer map[ids.Address]ids.Revision
+	byServer map[ids.Address]trail.Mark
 	awaited  ids.Revision // The last announcement when the wait began, or zero.
 	since    clock.Instant
 }
 
-func (m *Member) handleSavedMark(from ids.Address, entry ids.Position) {
-	saved := &m.duties.savedMarks
-	if !m.Leading() || m.catalog.Servers[from] == nil || ids.EraOf(entry.Term) != m.catalog.Era {
+func (m *Member) handleSavedMark(from ids.Address, mark trail.Mark) {
+	saved, c := &m.duties.savedMarks, &m.duties.confirmations
+	before, after := saved.byServer[from].Position.Revision, mark.Position.Revision
+	if !m.Leading() || m.catalog.Servers[from] == nil || ids.EraOf(mark.Position.Term) != m.catalog.Era || after <= before {
 		return
 	}
 	if saved.byServer == nil {
-		saved.byServer = map[ids.Address]ids.Revision{}
+		saved.byServer = map[ids.Address]trail.Mark{}
 	}
-	before, round := saved.byServer[from], &m.duties.confirmations
-	saved.byServer[from] = max(before, entry.Revision)
-	if before < round.awaited && round.awaited <= entry.Revision {
-		round.unsaved--
-		if round.unsaved <= 0 {
-			m.confirmSaved()
-		}
+	saved.byServer[from] = mark
+	fleet, committee := c.fleet.noteSaved(before, after), slices.Contains(c.committee.servers, from) && c.committee.noteSaved(before, after)
+	if fleet || committee {
+		m.confirmSaved()
 	}
 }
 
@@ -54,23 +54,29 @@ func (m *Member) useAnnouncedOffsets() {
 	case saved.awaited == 0:
 		saved.awaited, saved.since = m.catalog.LastAnnouncement(), m.now
 	}
-	if m.savesLacking(saved.awaited) <= 0 || !saved.since.Within(saveWait, m.now) {
+	if m.savesLacking(nil, saved.awaited) <= 0 || !saved.since.Within(saveWait, m.now) {
 		m.proposeOnce(&m.duties.saved, &catalog.Command{Saved: &catalog.Saved{ByEnough: saved.awaited}})
 		saved.awaited = 0
 	}
 }
 
-// savesLacking returns how many more live servers must save a mark of a revision, for most to have.
-func (m *Member) savesLacking(revision ids.Revision) int {
-	live, saved := 0, 0
-	for address, s := range m.catalog.Servers {
-		if s.State != view.Live {
-			continue
-		}
-		live++
-		if m.duties.savedMarks.byServer[address] >= revision {
-			saved++
+// savesLacking returns how many more of some servers must save a mark of a revision, for most to have. Nil stands for all that are live.
+func (m *Member) savesLacking(servers []ids.Address, revision ids.Revision) int {
+	servers = m.orAllLive(servers)
+	lacking := min(len(servers)/2+1, len(servers))
+	for _, server := range servers {
+		if m.duties.savedMarks.byServer[server].Position.Revision >= revision {
+			lacking--
 		}
 	}
-	return min(live/2+1, live) - saved
+	return lacking
+}
+
+func (m *Member) orAllLive(servers []ids.Address) []ids.Address {
+	if servers == nil {
+		for _, s := range m.catalog.ServersWhere(func(s *view.Server) bool { return s.State == view.Live }) {
+			servers = append(servers, s.Address)
+		}
+	}
+	return servers
 }

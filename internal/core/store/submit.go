@@ -117,6 +117,7 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	default:
 		outcome.Request = request
 		m.conclude(*outcome)
+		m.confirmSaved()
 		return nil
 	}
 	if op.Kind == catalog.RemoveServer && m.keepsRenewing(op) {

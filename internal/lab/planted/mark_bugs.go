@@ -18,6 +18,12 @@ var markBugs = []bug{
 		caughtBy(simulator+"recovery", "TestTwoOldDisksAndSlowClocksSendNothingBack"),
 	plant("no-operator", "a mark's lost command needs no operator").
 		caughtBy(simulator+"recovery", "TestRestartedServersKeepTwoOldDisksFromUndoingAnAdvance"),
+	plant("committee-for-any-command", "the committee confirms a command that is not routine").
+		caughtBy(simulator+"recovery", "TestMostServersSaveACommandThatIsNoPartOfAStream"),
+	plant("committee-after-a-lull", "the committee confirms a command long after the last that most servers have saved").
+		caughtBy(simulator+"recovery", "TestMostServersSaveACommandThatIsNoPartOfAStream"),
+	plant("committee-need-not-save", "a command in a stream waits for no file").
+		caughtBy(simulator+"recovery", "TestEachCommandOfAStreamIsInFiveFilesAndOneOfTheLastSecondInMost"),
 	plant("mark-file-ignored", "a server that starts ignores the mark in its file").
 		caughtBy("test/recovery", "TestStoreThatHasLostAnAdvanceIsRestoredAboveIt"),
 }
