@@ -9,11 +9,11 @@ import (
 	"github.com/ledgerline/tso/internal/core/view"
 )
 
-// BenchmarkFailover times each step that the tenants of a dead server wait for, if it led a sixth of 20,000 groups.
+// BenchmarkFailover times each step that the tenants of a dead server wait for, if it led a sixth of 66,000 groups.
 func BenchmarkFailover(b *testing.B) {
 	s := formed(b, "a", "b", "c", "a", "b", "c")
 	s.apply = s.Apply
-	s.do(Operation{Kind: Init, Initial: Initial{Groups: 20_000, Tenants: 20_000}})
+	s.do(Operation{Kind: Init, Initial: Initial{Groups: 66_000, Tenants: 66_000}})
 	dead := &Dismissal{Incarnations: []ids.Incarnation{s.ServersWhere(nil)[0].Incarnation}}
 	next := func(c *Catalog, command Command) *view.Delta {
 		command.Time = c.Time
