@@ -6,7 +6,7 @@
 #include "judge.pml"
 
 mtype = {
-	own_records, /* A server takes no brief that omits a group which it leads. */
+	own_records, /* A server takes no brief that was made for another. */
 	new_floor    /* The delta that names a primary is never brief, and has the floor. */
 };
 

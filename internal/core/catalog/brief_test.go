@@ -40,7 +40,7 @@ func (w *checker) briefedAgree(d *view.Delta) {
 		if len(b.unsent) > 0 {
 			brief := new(view.Delta)
 			w.demand(codec.Decode(codec.Encode(view.Brief(b.unsent, address)), brief) == nil, "a brief cannot be read")
-			w.demand(!b.IsForAnother(brief, address) && b.Follow(brief), "%s does not take its brief", address)
+			w.demand(!brief.IsForAnother(address) && b.Follow(brief), "%s does not take its brief", address)
 			b.unsent = nil
 		}
 		w.demand(d.Local() || b.Follow(d), "a delta does not follow the brief before it")

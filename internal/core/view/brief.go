@@ -1,10 +1,6 @@
 package view
 
-import (
-	"slices"
-
-	"github.com/ledgerline/tso/internal/base/ids"
-)
+import "github.com/ledgerline/tso/internal/base/ids"
 
 // A tenant's creation or deletion changes its group's floor or seal, which only the primary uses. To send that record to every
 // server would be nine tenths of the bytes of such a change. So a delta that names no primary and moves no standby is Local, and
@@ -29,20 +25,16 @@ func (d *Delta) HasOnlyGroupsAndOwners() bool {
 func Brief(run []*Delta, server ids.Address) *Delta {
 	brief := *run[len(run)-1]
 	brief.Previous, brief.Groups, brief.Owners = run[0].Previous, nil, make([]Owned, 0, len(run))
-	brief.local, brief.Joined = false, len(run) > 1
+	brief.local, brief.For, brief.Joined = false, server, len(run) > 1
 	for _, d := range run {
 		brief.Owners = append(brief.Owners, d.Owners...)
 		for i := range d.Groups {
 			g := &d.Groups[i]
 			if g.Primary == server {
 				brief.Groups = append(brief.Groups, *g) // A later record overrides an earlier one.
-			} else {
-				brief.Omitted = append(brief.Omitted, g.ID)
 			}
 		}
 	}
-	slices.Sort(brief.Omitted)
-	brief.Omitted = slices.Compact(brief.Omitted)
 	return &brief
 }
 
@@ -52,7 +44,5 @@ func (d *Delta) passesThrough(view ids.Position) bool {
 	return d.Joined && view.Term == d.Position.Term && d.Previous.Before(view) && view.Before(d.Position)
 }
 
-// IsForAnother reports whether d omits a group that a server leads. Such a delta was made for another server, and has gone astray.
-func (v *View) IsForAnother(d *Delta, server ids.Address) bool {
-	return slices.ContainsFunc(d.Omitted, func(id ids.GroupID) bool { return v.Groups[id] != nil && v.Groups[id].Primary == server })
-}
+// IsForAnother reports whether d is a brief that has gone astray. It may omit a group that the server leads.
+func (d *Delta) IsForAnother(server ids.Address) bool { return d.For != "" && d.For != server }

@@ -47,9 +47,9 @@ type Delta struct {
 	Successions []Succession `cbor:"21,keyasint,omitempty" since:"3"` // Of a failover. Applied before Groups too.
 
 	// See brief.go.
-	local   bool
-	Omitted []ids.GroupID `cbor:"23,keyasint,omitempty" since:"5"`
-	Joined  bool          `cbor:"24,keyasint,omitempty" since:"5"`
+	local  bool
+	For    ids.Address `cbor:"23,keyasint,omitempty" since:"5"`
+	Joined bool        `cbor:"24,keyasint,omitempty" since:"5"`
 }
 
 // ApproximateBytes is about the size of the delta's encoding, if IDs and names are of usual lengths.

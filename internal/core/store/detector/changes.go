@@ -23,6 +23,10 @@ type change struct {
 // NoteChange takes in a change that has just been published, and its transit time.
 func (j Judge) NoteChange(d *view.Delta, transit time.Duration) {
 	j.forgetDeliveredChanges()
+	if !d.Local() || j.rerouted.last != d.Previous {
+		j.rerouted.since = d.Position
+	}
+	j.rerouted.last = d.Position
 	j.changes = append(j.changes, change{position: d.Position, first: d.Table != nil, published: j.now, deliveredBy: j.now.Add(transit)})
 }
 

@@ -26,7 +26,10 @@ func (d *Detector) LastCut() clock.Instant { return d.lastCut }
 // judgeHealth gives package health the symptoms of the servers that are running, and returns those that it would dismiss.
 // Load returns the usual rate of the groups that a server leads.
 func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnation) {
-	maps.DeleteFunc(j.health, func(address ids.Address, _ *health.Server) bool { return j.catalog.Servers[address] == nil })
+	if j.healthSwept != j.routesChanged() {
+		j.healthSwept = j.routesChanged()
+		maps.DeleteFunc(j.health, func(address ids.Address, _ *health.Server) bool { return j.catalog.Servers[address] == nil })
+	}
 	running, machines := make([]*Server, 0, len(j.all)), make([]*health.Server, 0, len(j.all))
 	var failover clock.Instant
 	for _, c := range j.all {
@@ -37,10 +40,9 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 		if s == nil || s.State != view.Live || !c.renewed || !c.Awake().Within(lease.AdaptiveCap, j.now) {
 			continue
 		}
-		machine := j.Health(s)
+		machine := j.machineOf(c, s)
 		j.describe(c, s, machine)
 		machine.Failover = failover
-		j.health[s.Address] = machine
 		running, machines = append(running, c), append(machines, machine)
 	}
 	verdict := health.Judge(j.now, machines, func(i int) uint64 { return load(running[i].Address) })
@@ -57,10 +59,20 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 	return sick
 }
 
+// machineOf is like Health, but begins a record if there is none.
+func (j Judge) machineOf(c *Server, s *view.Server) *health.Server {
+	e := j.entryOf(c)
+	if e.machine == nil {
+		e.machine = j.Health(s)
+		j.health[s.Address] = e.machine
+	}
+	return e.machine
+}
+
 // describe brings the facts about a machine up to date, from its present incarnation.
 func (j Judge) describe(c *Server, s *view.Server, machine *health.Server) {
 	machine.Symptoms, machine.Zone = c.symptoms, s.Zone
-	machine.Busy = j.catalog.Leads(s.Address) > 0 && max(c.recentRate(j.now), c.symptoms.Rate) > harmlessRate
+	machine.Busy = j.entryOf(c).leads > 0 && max(c.recentRate(j.now), c.symptoms.Rate) > harmlessRate
 	machine.Queue = max(machine.Queue, c.path.lateness(c.Heard, lease.Interval(j.LeaseOf(c, s)))-c.roundTrip)
 	machine.RoundTrip = cmp.Or(c.roundTrip, machine.RoundTrip) // A new incarnation has none at first.
 	if !s.Adaptive {                                           // A fixed lease says what stalls and delays its operator accepts.

@@ -54,8 +54,10 @@ func (c *Clocks) median(now clock.Instant) stamp.Timestamp {
 
 // middleClock returns the middle one of the members' clocks that are heard, or the slower of the middle two, within some bounds.
 func (c *Clocks) middleClock(now clock.Instant, least, most stamp.Timestamp) stamp.Timestamp {
+	walls := c.confirmedClocks(now)
+	slices.Sort(walls)
 	//plant:slowest-clock cond = false
-	if walls := slices.Sorted(slices.Values(c.confirmedClocks(now))); len(walls) > 2 {
+	if len(walls) > 2 {
 		return min(max(least, walls[(len(walls)-1)/2]), most)
 	}
 	return least
