@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ var (
 	dir       = flag.String("data", "", "a new directory in which to keep data, logs and profiles")
 	files     = flag.String("files", "", "a directory for the servers' files, as in /dev/shm, so that their syncs do not queue at the members' disk")
 	servers   = flag.Int("servers", 60, "how many servers to start")
+	apart     = flag.Int("apart", 0, "give the members the first so many cores, and the servers the rest")
 	groups    = flag.Int("groups", 20000, "how many groups")
 	tenants   = flag.Int("tenants", 10_000_000, "how many tenants tso init makes")
 	random    = flag.Int("random", 0, "how many more to create with random IDs")
@@ -36,15 +38,19 @@ var (
 	functions = flag.Int("functions", 0, "print this many of the functions that take most CPU, in the steps rest and churn")
 	limit     = flag.Duration("limit", 5*time.Minute, "give up after this long")
 
+	ending   sync.Mutex
 	ctx      = context.Background()
 	fleet    *cluster.Cluster
 	operator *admin.Client
 )
 
 func check(err error) {
-	if err != nil {
+	if err != nil && ending.TryLock() {
 		fmt.Printf("failed: %.300v\n", err)
 		exit(2)
+	}
+	if err != nil {
+		select {} // It is only the end that has caused this.
 	}
 }
 
@@ -70,7 +76,11 @@ func strike(victims []*cluster.Process, then func(*cluster.Process)) {
 
 func start() {
 	var err error
-	fleet, err = cluster.New(cluster.Config{Binary: *binary, Dir: *dir, Members: 6, Servers: *servers, Zones: 3, Secure: true, ServerProcs: 1})
+	config := cluster.Config{Binary: *binary, Dir: *dir, Members: 6, Servers: *servers, Zones: 3, Secure: true, ServerProcs: 1}
+	for cpu := range *apart {
+		config.MemberCPUs = append(config.MemberCPUs, cpu)
+	}
+	fleet, err = cluster.New(config)
 	check(err)
 	operator, err = admin.New(fleet.Store(), admin.WithCertificates(fleet.Credentials().Dir()))
 	check(err)
@@ -79,6 +89,10 @@ func start() {
 		p.Env = append(p.Env, "TSO_PPROF="+profilerOf(i))
 		if *files != "" {
 			p.Env = append(p.Env, "XDG_STATE_HOME="+filepath.Join(*files, p.Name))
+		}
+		if *apart > 0 && p.DataDir == "" {
+			p.Args = append([]string{"-c", fmt.Sprintf("%d-%d", *apart, runtime.NumCPU()-1), p.Binary}, p.Args...)
+			p.Binary = "taskset"
 		}
 		check(p.Start())
 	}
@@ -117,8 +131,9 @@ func main() {
 	debug.SetGCPercent(400)
 	whole := watch()
 	time.AfterFunc(*limit, func() {
+		ending.Lock()
 		fmt.Println("out of time;", watch().after(time.Second).cpu())
-		fmt.Println(whole.commonest(8))
+		fmt.Println(whole.commonest(14))
 		exit(2)
 	})
 	start()

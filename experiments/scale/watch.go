@@ -55,7 +55,7 @@ func (w *window) cpu() string {
 		(all-members).Seconds()/seconds, members.Seconds()/seconds, most.Seconds()/seconds, (end.own-w.own).Seconds()/seconds)
 }
 
-var logLine = regexp.MustCompile(`^time=(\S+) .*?msg="?([^"=]{1,40})`)
+var logLine = regexp.MustCompile(`^time=(\S+) .*?msg="?([^"=]{1,24})`)
 
 // logged returns when each message was logged, in order.
 func (w *window) logged() map[string][]time.Duration {

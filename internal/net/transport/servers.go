@@ -69,6 +69,9 @@ func (e *Endpoint) settlePeer(c *port.Conn) {
 
 // deliverInTurn delivers a link's messages, unless the link is closed before its turn comes.
 func (e *Endpoint) deliverInTurn(c *port.Conn, arrivals []Arrival) {
+	if len(arrivals) == 0 {
+		return
+	}
 	select {
 	case c.Turn <- struct{}{}:
 		e.deliver(arrivals)
