@@ -43,6 +43,7 @@ func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
 	}
 	spread, servers := NewSpread(&c.View, usable), c.ServersWhere(usable)
 	c.makeRoom(len(groups))
+	var lists view.MemberLists
 	for i, saved := range groups {
 		members := []ids.Address{servers[i%len(servers)].Address}
 		if len(saved.Members) > 0 && usable(c.Servers[former[saved.Members[0]].Address]) {
@@ -56,6 +57,7 @@ func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
 		}
 		c.LastGroup = saved.ID - 1
 		g := c.newGroup(spread.Fill(saved.ID, members), members[0])
+		lists.Share(g)
 		g.Touched, g.Pinned, g.SplitFrom = c.Time, saved.Pinned, saved.SplitFrom
 		c.lift(g, c.Watermark)
 	}

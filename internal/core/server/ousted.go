@@ -42,7 +42,12 @@ func (o *oustedServers) follow(followed *view.View, d *view.Delta) {
 	for _, address := range d.RemovedServers {
 		delete(o.addresses, address)
 	}
-	for _, id := range d.ChangedGroups() {
+	for _, s := range d.Successions {
+		if len(s.Members) > 0 {
+			delete(o.addresses, s.Members[0])
+		}
+	}
+	for _, id := range d.ChangedGroupsFor("") {
 		if g := followed.Groups[id]; g != nil && len(g.Members) > 0 {
 			delete(o.addresses, g.Members[0]) // Even if the group is vacant: it has no better route.
 		}

@@ -66,11 +66,23 @@ func (d *Delta) ApproximateBytes() int {
 
 // ChangedGroups lists the groups that a delta names, other than those that it removes. A group may appear twice.
 func (d *Delta) ChangedGroups() []ids.GroupID {
+	return d.changedGroups(func(Succession) bool { return true })
+}
+
+// ChangedGroupsFor is ChangedGroups without those that pass from a dismissed server to any but this one.
+func (d *Delta) ChangedGroupsFor(server ids.Address) []ids.GroupID {
+	return d.changedGroups(func(s Succession) bool { return len(s.Members) > 0 && s.Members[0] == server })
+}
+
+func (d *Delta) changedGroups(counts func(Succession) bool) []ids.GroupID {
 	changed := make([]ids.GroupID, 0, len(d.Resumed)+len(d.Groups))
 	for _, r := range d.Resumed {
 		changed = append(changed, r.Group)
 	}
 	for _, s := range d.Successions {
+		if !counts(s) {
+			continue
+		}
 		for _, r := range s.Groups {
 			changed = append(changed, r.Group)
 		}
@@ -142,7 +154,11 @@ func (v *View) followGroups(d *Delta) {
 	for _, s := range d.Successions {
 		v.followResumed(s.Groups, s.Members)
 	}
+	var lists MemberLists
 	for _, g := range d.Groups {
+		if len(d.Groups) > len(v.Servers) {
+			lists.Share(&g)
+		}
 		v.Groups[g.ID] = &g
 	}
 }
