@@ -17,7 +17,7 @@
 //     majority has applied a change, leases from the old members can only run out. spec/members.pml models this.
 //   - No disk. Every member, and one just removed, must have saved the change, unless the operator has declared its
 //     disk destroyed. Otherwise that disk and old copies of others could restart a second store beside the real
-//     one. spec/disks.pml models this, together with the rules in replica/restart.go.
+//     one. spec/disks.pml models this, together with the rules in package restart.
 package reconfig
 
 import (

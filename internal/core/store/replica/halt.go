@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/life"
 	"github.com/ledgerline/tso/internal/core/store/reads"
+	"github.com/ledgerline/tso/internal/core/store/restart"
 	"github.com/ledgerline/tso/internal/core/store/witness"
 	"github.com/ledgerline/tso/internal/core/trail"
 )
@@ -17,7 +18,7 @@ import (
 
 // SupersedeInterval is how often a member calls each of its cluster's predecessors. It leaves the rest of a restart's wait
 // for the call to connect and arrive.
-const SupersedeInterval = listenTime / 2
+const SupersedeInterval = restart.ListenTime / 2
 
 // Supersede takes in a call from a member of a restored cluster. Once enough of them call, it passes their calls on, since they
 // may reach no other member.

@@ -14,32 +14,17 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/store/restart"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 	"github.com/ledgerline/tso/internal/core/store/walltime"
 )
 
-// When no leader can be elected without members that are not proven, the store restarts from the disks that it has.
-// Forming a cluster is a restart in which every disk is empty. A restart has three steps:
-//
-//  1. Enter. Once a majority is present, each enters Raft under a term in a new era (restart). The term
-//     spreads to every member that hears it and agrees on the latest membership (eras.go).
-//  2. Elect. Even a majority of disks may lack committed entries, so only the latest log within reach may win, and only if
-//     no running process remembers more (electable). A member that holds that log, but does not win, hands it over.
-//  3. Open. When a majority has stopped granting, the leader's Restart entry makes up for what may be lost (OpenEra).
-//
-// spec/quorums.pml, spec/disks.pml, spec/starts.pml, spec/spacing.pml and spec/later.pml model these rules.
+// This file carries out a restart of the store, whose steps and rules are in package restart. The new era's term spreads to every
+// member that hears it and agrees on the latest membership (eras.go). A member that holds the latest log, but does not win, hands
+// it over.
 
-const (
-	// listenTime is how long members listen for witnesses before a restart, when no other log is worth waiting for and
-	// the stop was brief.
-	listenTime = 500 * time.Millisecond
-	// absentWait is how long a majority waits before a restart, for the missing members or for an election that needs
-	// no unproven member. It must also exceed catalog.ClockSkew, or a second restart could set lower floors than the
-	// first.
-	absentWait = 2 * time.Second
-	// handOverTurns is how many turns the holder of the latest log has to win. That is cheaper than copying its log.
-	handOverTurns = 3
-)
+// handOverTurns is how many turns the holder of the latest log has to win. That is cheaper than copying its log.
+const handOverTurns = 3
 
 // beginsEra reports whether a term lies in an era that this member has not seen opened.
 func (r *Replica) beginsEra(term uint64) bool { return ids.EraOf(term) > r.catalog.Era }
@@ -76,25 +61,20 @@ func (r *Replica) tickRestart() {
 
 // restartIfStuck restarts the store if joining it stays impossible.
 func (r *Replica) restartIfStuck() {
-	wait, possible := r.restartWait()
 	// A leader that depends on an unhealthy member comes and goes, so such a leader does not start the wait afresh. Nor
 	// does the leader of a restart, which can admit nobody until it has opened its era, and may fail before then.
 	if len(r.peers.Committing()) > 0 && r.peers.HealthyMajority(peers.Proven) {
 		r.start.stuck = stuck{}
 		return
 	}
-	if !possible {
+	latest, doubt := r.config.Clocks.ForRestart(r.now)
+	verdict := restart.Decide(r.factsOfEntry(doubt))
+	if !verdict.Possible() {
 		r.start.stuck.interrupt(r.now)
 		return
 	}
 	r.start.stuck.since, r.start.stuck.until = cmp.Or(r.start.stuck.since, r.now), r.now
-	// The new era must be above every lost one, though the clock may be slow by doubt. One of any majority was in the lost
-	// era. Either its heartbeat shows that, or it has started since; so the doubt counts from the members' starts.
-	latest, doubt := r.config.Clocks.ForRestart(r.now)
-	outlasted := r.peers.Count(func(p *peers.Peer) bool {
-		return r.peers.Reachable(p) && walltime.Surely(max(p.Heartbeat.SinceStart-wait, 0)) >= doubt
-	})
-	if r.hasWaited(wait) && outlasted >= r.peers.Majority() && r.needsNewcomers(peers.InRaft) && !r.restartAwaitsDisks() {
+	if verdict == restart.Go {
 		r.restart(latest)
 	}
 }
@@ -103,7 +83,7 @@ func (r *Replica) restartIfStuck() {
 type stuck struct {
 	since   clock.Instant // When the present stretch of such time began, or zero between stretches.
 	until   clock.Instant // The last tick of the latest stretch.
-	earlier time.Duration // The sum of the stretches before it, back to the last break of absentWait.
+	earlier time.Duration // The sum of the stretches before it, back to the last break of restart.AbsentWait.
 }
 
 func (s *stuck) interrupt(now clock.Instant) {
@@ -111,60 +91,9 @@ func (s *stuck) interrupt(now clock.Instant) {
 		s.earlier += s.until.Sub(s.since)
 		s.since = 0
 	}
-	if !s.until.Within(absentWait, now) {
+	if !s.until.Within(restart.AbsentWait, now) {
 		s.earlier = 0
 	}
-}
-
-// hasWaited reports whether the wait before a restart is over. A member that keeps stalling breaks every wait, so the
-// stretches between brief breaks add up. Another restart may have ended unseen in a break, too lately for the clock to
-// have passed its floors. So they add up only if a majority has run for the whole wait: one of those would hold its entry.
-func (r *Replica) hasWaited(wait time.Duration) bool {
-	s := &r.start.stuck
-	stretch := r.now.Sub(s.since)
-	ranThroughout := func(p *peers.Peer) bool {
-		return r.peers.Reachable(p) && walltime.Surely(p.Heartbeat.SinceStart) >= wait
-	}
-	addsUp := stretch >= listenTime && s.earlier+stretch >= wait
-	return stretch >= wait || addsUp && r.peers.Count(ranThroughout) >= r.peers.Majority()
-}
-
-// restartWait reports whether a restart can go ahead with this member's disk, and how long to wait first.
-func (r *Replica) restartWait() (wait time.Duration, possible bool) {
-	if r.time() == 0 || !r.latest.Has(r.peers.Self.Address) || r.Outsider() {
-		return 0, false
-	}
-	if r.awaitedOldPeer() != nil {
-		return 0, false
-	}
-	if r.forming() {
-		return listenTime, r.oddStoreRefusal() == nil && len(r.Witnesses()) == 0
-	}
-	disks := r.peers.Count(func(p *peers.Peer) bool { return r.peers.Reachable(p) && p.Heartbeat.Last != storage.Genesis })
-	// Disks from before the cluster formed would form a second cluster, so their members wait to be told its name.
-	//plant:empty-disk-counts drop term2
-	//plant:empty-disk-counts term3.term1 = max($, r.peers.Count(r.peers.Reachable))
-	possible = r.cluster != 0 && !r.blank() && disks >= r.peers.Majority() && !r.awaitsEveryMember()
-	// After an outage a successor may be calling from another region, and each of its calls takes three round trips.
-	hasEveryEntry := r.peers.Every(r.peers.Reachable) || r.needsOneDisk()
-	if hasEveryEntry && r.peers.Count(r.peers.Voter) < r.peers.Majority() && !r.catalog.IsOutAt(r.time()) {
-		return listenTime, possible
-	}
-	return absentWait, possible
-}
-
-// needsOneDisk reports whether the members that have kept running are only one short of a majority, as when a zone is down and
-// one more member starts. Two of them then have each committed entry, or one and this disk, so the missing members have none to add.
-//
-// They must have heard each other without a break. One that was restored from a snapshot of its memory may have forgotten a
-// restart, and by the time that its links are steady again the clock has passed that restart's floors.
-func (r *Replica) needsOneDisk() bool {
-	inTouch := func(p *peers.Peer) bool {
-		return r.peers.Voter(p) && r.peers.Every(func(q *peers.Peer) bool {
-			return q == p || !r.peers.Voter(q) || slices.Contains(q.Heartbeat.Steady, p.Address)
-		})
-	}
-	return r.peers.Count(inTouch) >= r.peers.Majority()-1
 }
 
 // blank reports whether this member's disk is empty, or holds only an attempt to form another cluster than the one that
@@ -237,7 +166,7 @@ func (r *Replica) restartIsUnneeded() bool {
 // unheardByLeader reports whether no member that can commit hears this one, or its leader has not heard it for a while. A brief
 // break in that link is no ground to leave: the leader may be at fault, and the others would need this member to replace it.
 func (r *Replica) unheardByLeader() bool {
-	if leader := r.role.leader; leader != nil && leader != r.peers.Self && !leader.HearsSelf.Within(absentWait, r.now) {
+	if leader := r.role.leader; leader != nil && leader != r.peers.Self && !leader.HearsSelf.Within(restart.AbsentWait, r.now) {
 		return true
 	}
 	return !slices.ContainsFunc(r.peers.All, func(p *peers.Peer) bool { return p.Heartbeat.CanCommit && r.peers.LinkWorks(p, r.peers.Self) })
@@ -260,24 +189,7 @@ func (r *Replica) restartAwaited() bool {
 
 // electable reports whether a candidate whose log ends at last may lead in a term. Outside a restart, Raft's own rule is enough.
 func (r *Replica) electable(term uint64, last ids.Position) bool {
-	switch {
-	case !r.beginsEra(term):
-		return true
-	case !r.latest.Has(r.peers.Self.Address): // A removed member may lack an offset that the others have put in use.
-		return false
-	//plant:strict-skips-added drop term3
-	//plant:strict-skips-log drop term2.term2
-	case r.Strict() && (!r.peers.Every(r.peers.Connected) || !r.peers.Every(r.agrees) || r.lacksLoggedMember()):
-		return false
-	}
-	// A log that holds an entry of this restart began with the latest log. Raft's own rule guards what was added since,
-	// so a leader that cannot get its entries across does not become the only one who may lead.
-	holder := r.holderOfLogAfter(last)
-	ofThisRestart := func(p ids.Position) bool { return ids.EraOf(p.Term) == ids.EraOf(term) }
-	if holder != nil && (!ofThisRestart(last) || !ofThisRestart(holder.Heartbeat.Last)) {
-		return false
-	}
-	return len(r.witnessesAgainst(last)) == 0
+	return !r.beginsEra(term) || restart.Decide(r.factsOfCandidate(term, last)) == restart.Go
 }
 
 // lacksLoggedMember reports whether this member's log adds a member, in an entry that may have been committed, and that member is missing.

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/store/restart"
 )
 
 // Grants need no disk, so a majority serves on while its disks are full. A restart stops those grants, and cannot end
@@ -20,7 +21,7 @@ import (
 // These rules only put a restart off, and no rule of safety asks for one to begin at any time.
 
 // roomTime is how long a test of a disk counts. It outlasts the wait for a restart, and the tests of slower disks.
-const roomTime = 5 * absentWait
+const roomTime = 5 * restart.AbsentWait
 
 // What a restart has every member save: a few entries, and each server's registration and first ceilings. A save that fails is
 // repeated for ever, so a test must need little more than the restart does.
@@ -65,14 +66,14 @@ func (r *Replica) tickRoom() {
 		room.awaitedSince, room.catchUpBytes, room.measured = 0, 0, 0
 		return
 	}
-	if r.restartAwaited() && room.measured.TryReset(listenTime/2, r.now) {
+	if r.restartAwaited() && room.measured.TryReset(restart.ListenTime/2, r.now) {
 		room.catchUpBytes = r.catchUpBytes()
 	}
 	if !r.diskNeedsTest() {
 		return
 	}
 	room.awaitedSince = cmp.Or(room.awaitedSince, r.now)
-	if tests := &r.diskTests; !tests.running && !room.awaitedSince.Within(listenTime, r.now) {
+	if tests := &r.diskTests; !tests.running && !room.awaitedSince.Within(restart.ListenTime, r.now) {
 		size := r.roomNeeded() * 5 / 4 // The others' logs grow meanwhile.
 		tests.running = true
 		r.log.Enqueue(&raftlog.Write{HardState: r.log.Hard(), Padding: size}, func() { tests.running, tests.passed = false, diskTest{r.now, size, r.catalog.Era} })
@@ -134,19 +135,7 @@ func (r *Replica) saveIsStuck() bool {
 	return r.log.SavingFor(peers.StallLimit, r.now)
 }
 
-// restartAwaitsDisks reports whether a majority is in reach, but too few of its disks are beyond doubt. This member's own test
-// must end first in any case, since by then the others have seen the need for theirs. One that has only just been
-// heard for the first time has not.
-func (r *Replica) restartAwaitsDisks() bool {
-	tests := r.grantingMajorityHasNewcomer()
-	saves := func(p *peers.Peer) bool {
-		justHeard := tests && p != r.peers.Self && p.Heartbeat.Origin.Sent.Sub(p.FirstSent) < listenTime
-		return r.peers.Reachable(p) && !p.Heartbeat.DiskInDoubt && !justHeard
-	}
-	return r.diskNeedsTest() || r.peers.Count(r.peers.Reachable) >= r.peers.Majority() && r.peers.Count(saves) < r.peers.Majority()
-}
-
 // restartIsPutOff reports whether the disks hold a restart back, and have had the time for their tests.
 func (r *Replica) restartIsPutOff() bool {
-	return !r.start.room.awaitedSince.Within(absentWait, r.now) && r.restartAwaitsDisks()
+	return !r.start.room.awaitedSince.Within(restart.AbsentWait, r.now) && (r.diskNeedsTest() || r.factsOfMembers().LackRoom())
 }
