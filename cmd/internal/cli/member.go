@@ -55,6 +55,8 @@ other disks is old.`,
 		}
 		return result{text, map[string]any{"overruled": args, "missed": report.OrEmpty(missed)}}, err
 	})
+	// --files lets a cluster be formed though servers remember another. It is off because its tenants may then go back. Turn it on
+	// only if a refusal names it, and that cluster is gone. See journal/bugs/overrule-had-two-meanings.md.
 	overrule.Flags().BoolVar(&files, "files", false, "set aside what these servers' files say of earlier clusters, for an init or a restore")
 	root.AddCommand(family("member", "List, add, remove and replace members of the store", memberList(), memberAdd(), memberRemove(), memberReplace(), overrule, memberForgetReplaced()))
 }

@@ -39,7 +39,7 @@ func serverShow() *cobra.Command {
 // that is a tenant, a group or a server.
 func show(cmd *cobra.Command) *cobra.Command {
 	// --all shows whole lists; there is nothing to measure. It is off because a list can have thousands of entries.
-	// Turn it on when the one that you want was cut off. No journal entry covers it.
+	// Turn it on when the one that you want was cut off. See journal/decisions/looking.md.
 	all := cmd.Flags().Bool("all", false, "cut no list short")
 	return read(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		subject, err := report.ParseSubject(cmd.Parent().Name(), args[0])
