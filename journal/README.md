@@ -240,6 +240,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Tests in five minutes](decisions/quick-tests.md) †
 - [One queue for all of CI](decisions/one-queue.md)
 - [The store is several packages](decisions/store-packages.md)
+- [The catalog, the shells and the transport are split, and one function decides a restart](decisions/splits.md)
 - [Tests in folders by subject, and one meaning for each word](decisions/tests-by-subject.md)
 - [Two tests that failed on busy machines](decisions/busy-machines.md)
 - [Changes before the first release](before-the-first-release.md)
