@@ -33,3 +33,7 @@ The peak's aims did not hold, for want of packets. But the target's counts load 
 They served, but fell behind when the zone returned, and changed their leader four times after the blackout.
 
 6. **What keeps the members busy then?** Keep the counts, and take profiles. A tenth of the target's rate will do, on small machines.
+
+On those small machines, one failover led to the next, with no fault.
+
+7. **Is that new since 0.3.0, and which rule causes it?** Use the same machines, and change one rule at a time.
