@@ -26,9 +26,9 @@ const (
 )
 
 var (
-	// These packages, and the simulator's, are tested only without the race detector. A simulation has one goroutine, so
-	// the detector could find nothing in it, and would make it six times as slow.
-	withoutRace = []string{outsideCheck, "test/browser"}
+	// These packages, and the simulator's, are tested only without the race detector. A simulation has one goroutine, as have
+	// the tests of the client's core. So the detector could find nothing in them, and would make them six times as slow.
+	withoutRace = []string{outsideCheck, "test/browser", "internal/core/client"}
 	// These are tested both ways, since they count allocations, or take the catalog to its limits.
 	bothWays = []string{"test/client", "internal/base/entropy", "internal/core/catalog"}
 )
