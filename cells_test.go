@@ -174,13 +174,14 @@ func awaitRequests(t *testing.T, c *fakeCell, least int) {
 
 func TestTenantThatIsCreatedDuringASearchIsNotUnknownToLaterCalls(t *testing.T) {
 	a, b := startTwoCells(t)
-	b.change(func() { b.down = true })
 	c := dialFakeCells(t, a, b)
-	c.NextAsync(promised(t), 9)
-	awaitRequests(t, a, 6) // It is now asked only seldom, so the other cell's answer comes first.
-	a.arrive(9, 0)
-	late := c.NextAsync(promised(t), 9)
-	b.change(func() { b.down = false })
+	var late *Pending
+	b.change(func() { // It answers only afterwards.
+		c.NextAsync(promised(t), 9)
+		awaitRequests(t, a, 7) // This one is now asked only seldom, so the other's answer comes first.
+		a.arrive(9, 0)
+		late = c.NextAsync(promised(t), 9)
+	})
 	if _, err := late.Wait(); err != nil {
 		t.Error(err)
 	}
@@ -236,9 +237,9 @@ func TestCellThatWasRestoredIntoAnotherIsNeverUsedAgain(t *testing.T) {
 		t.Errorf("an unknown tenant got %v", err)
 	}
 
-	lost.change(func() { lost.down = false })
+	lost.change(func() { lost.down, lost.last = false, 2000 })
 	await(t, "the old cluster has answered", func() (answered bool) {
-		lost.change(func() { answered = lost.last > 1002 })
+		lost.change(func() { answered = lost.last > 2000 })
 		return answered
 	})
 	time.Sleep(50 * time.Millisecond) // For its answer to come first.

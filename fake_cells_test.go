@@ -56,7 +56,9 @@ func startFakeCell(t testing.TB, cluster fakeCluster) *fakeCell {
 			encoder.Reset(packet)
 			c.change(func() {
 				for _, r := range requests {
-					if reply := c.answer(r); !c.down {
+					c.requests++
+					if !c.down {
+						reply := c.answer(r)
 						reply.ID, reply.Cluster = r.ID, c.id
 						encoder.Add(&reply, room)
 					}
@@ -79,7 +81,6 @@ func (c *fakeCell) change(do func()) {
 func (c *fakeCell) become(cluster fakeCluster) { c.change(func() { c.fakeCluster = cluster }) }
 
 func (c *fakeCell) answer(r wire.Request) wire.Reply {
-	c.requests++
 	absent, explained := c.absent[r.Tenant]
 	reply := wire.Reply{Verdict: wire.Redirected, Descent: c.descent}
 	switch {
