@@ -2,6 +2,7 @@ package cells
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -46,6 +47,18 @@ func TestBackupFromBeforeTheLinkBringsBackNoTenant(t *testing.T) {
 		emptyDisks(p.a, false)
 		p.a.Operate(rig.RestoreCommand, backup, "none")
 		p.hasLeft(p.a, 1, "")
+		p.serves(p.a, 2)
+	})
+	t.Run("only the operator's machine remembers", func(t *testing.T) {
+		p, backup := lose(t)
+		home := p.a.OperatorHome()
+		p.a = p.startEmpty()
+		p.a.Must(os.Rename(home, p.a.OperatorHome()))
+		rig.KillAll(p.b.Processes())
+		rig.Rejects(t, p.a.Cluster, fmt.Sprintf(rig.RestoreCommand, backup, "none"), "nothing was restored: the backup is older than the link with cell b")
+		p.b.Restart(p.b.Processes()...)
+		p.a.Operate(rig.RestoreCommand, backup, "none")
+		p.hasLeft(p.a, 1, "b")
 		p.serves(p.a, 2)
 	})
 	t.Run("servers remember a cell that is down", func(t *testing.T) {

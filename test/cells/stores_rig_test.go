@@ -53,6 +53,7 @@ func emptyDisks(r *rig.Rig, keepFiles bool) {
 	for _, member := range r.Members() {
 		r.Must(os.RemoveAll(member.DataDir))
 	}
+	r.Must(os.RemoveAll(r.OperatorHome()))
 	for _, server := range r.Servers() {
 		if !keepFiles {
 			r.Must(os.RemoveAll(rig.StateDirOf(server)))
@@ -121,7 +122,7 @@ func (p *pair) keepAskingBoth(tenants ...uint64) (stop func()) {
 		client := dialAlone(r)
 		asking.Go(func() {
 			defer client.Close()
-			for i := 0; dial.Sleep(ctx, 2*time.Millisecond); i++ {
+			for i := 0; dial.Sleep(ctx, 10*time.Millisecond); i++ {
 				brief, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 				_ = p.next(brief, client, tenants[i%len(tenants)]) // Only one of the cells has it.
 				cancel()

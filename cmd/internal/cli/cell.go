@@ -58,8 +58,9 @@ run this with the other's ca.crt. That trusts its store for transfers alone.`,
 		if err != nil || req.dryRun {
 			return "added cell " + args[0], err
 		}
-		cells, err := req.Cells(req.ctx)
-		if slices.ContainsFunc(cells, func(c public.Cell) bool { return c.Name == args[0] && c.Trouble == report.AwaitsTrust }) {
+		status, err := req.before()
+		noteCell(status, args[0], true)
+		if slices.ContainsFunc(status.Cells, func(c report.Cell) bool { return c.Name == args[0] && c.Trouble == report.AwaitsTrust }) {
 			req.json = map[string]any{"done": true, "linked": false}
 			return fmt.Sprintf("trusted cell %s, which does not trust this one yet\nthe two are linked once `tso cell add` is run there, with this cell's ca.crt as --authority", args[0]), err
 		}
@@ -82,7 +83,14 @@ been emptied, or is lost for good, and remove it from every other cell.`,
 	// tenants which this one would then serve too. Turn it on once it is gone for good. See journal/decisions/cells.md.
 	cmd.Flags().BoolVar(&options.Force, "force", false, "you vouch that it is gone for good, though it has not confirmed arrivals, or answered since a restore")
 	return change(cmd, func(req *draft, args []string) (string, error) {
-		return "removed cell " + args[0], req.RemoveCell(req.ctx, options, args[0])
+		status, err := req.before()
+		if err == nil {
+			err = req.RemoveCell(req.ctx, options, args[0])
+		}
+		if err == nil && !req.dryRun {
+			noteCell(status, args[0], false)
+		}
+		return "removed cell " + args[0], err
 	})
 }
 
@@ -121,6 +129,9 @@ ends early, the two stores finish by themselves. Repeat it to wait again, or giv
 			return "the cluster has no tenants", nil
 		case cancel:
 			return "kept " + report.Some("tenant", tenants), req.CancelTransfer(req.ctx, tenants...)
+		}
+		if status, err := req.before(); err == nil && !req.dryRun {
+			noteCell(status, to, true)
 		}
 		ctx, options, stop := followProgress(cmd)
 		defer stop()

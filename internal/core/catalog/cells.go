@@ -97,6 +97,9 @@ func (c *Catalog) CheckCellsWork() *Error {
 
 func (c *Catalog) hasCells() bool { return c.Version >= version.Cells }
 
+// Line returns the ID of the cell that a restore of b is.
+func (b *Backup) Line() ids.ClusterID { return cmp.Or(b.Founder, b.RestoredFrom.Replaced(), b.Cluster) }
+
 // CellNamed returns the cell that an operator means.
 func (c *Catalog) CellNamed(name string) (cells.Index, *Error) {
 	at, found := c.Cells.Named(name)
@@ -158,6 +161,10 @@ func (c *Catalog) checkOffer(tenants []ids.TenantID, to cells.Index) *Error {
 	if len(tenants) == 0 {
 		return refuse("name at least one", "a transfer needs tenants")
 	}
+	if to != cells.Here && c.movesAsTenants()+c.Owners.Len()+c.offered()+len(tenants) > MaxTenants {
+		return refuse("transfer fewer at a time, or delete some tenants",
+			"the record of the tenants that have moved takes the room of %d, and a cluster has room for %d in all", c.movesAsTenants(), MaxTenants)
+	}
 	if to != cells.Here && c.Cells.Cells[to].Standing != cells.Linked {
 		return refuse("run `tso cell add` for it", "this cluster has no link to cell %s", c.Cells.Cells[to].Label())
 	}
@@ -169,6 +176,20 @@ func (c *Catalog) checkOffer(tenants []ids.TenantID, to cells.Index) *Error {
 		return cmp.Or(c.checkNotElsewhere(Operation{Kind: Offer}, tenant), refuse(next, "%s", problem))
 	}
 	return nil
+}
+
+// movesAsTenants returns how many of the tenants that a cluster can have its record of moves takes the room of. A tenant with a
+// random ID takes tenantBytes, and its move about twice that. Moves of consecutive IDs take next to nothing.
+func (c *Catalog) movesAsTenants() int {
+	const tenantBytes = 9
+	return c.Cells.Moves.Bytes() / tenantBytes
+}
+
+func (c *Catalog) offered() (tenants int) {
+	for i := range c.Cells.Cells {
+		tenants += c.Cells.Cells[i].Offered.Len()
+	}
+	return tenants
 }
 
 func authorityOf(op Operation) cells.Authority {

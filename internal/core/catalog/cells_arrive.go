@@ -15,8 +15,8 @@ import (
 
 func (h host) Prepare(offer cells.Record, far bool) cells.Refusal {
 	expected, terms := h.Cells.Expected()+cells.Batch, offer.Move.Terms
-	switch {
-	case h.Owners.Len()+len(h.queued)+expected > min(h.maxTenants(), len(h.Groups)*MaxGroupTenants):
+	switch tenants := h.Owners.Len() + len(h.queued) + expected; {
+	case tenants > min(h.maxTenants()-h.movesAsTenants(), len(h.Groups)*MaxGroupTenants):
 		return cells.NoRoom
 	case ratesOf(terms) != (view.Rates{}) && len(h.Limits)+expected > MaxLimits:
 		return cells.NoRoomForLimit

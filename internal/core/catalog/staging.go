@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
 )
 
@@ -12,6 +13,9 @@ import (
 
 // partBytes is about the size of one part.
 const partBytes = 512 << 10
+
+// maxStagedBytes is more than the tables of any backup take.
+const maxStagedBytes = 268 << 20
 
 // Staging is the parts of one backup that have come so far.
 type Staging struct {
@@ -23,21 +27,32 @@ type Staging struct {
 type Part struct {
 	Digest uint64 `cbor:"1,keyasint"` // Of the backup's file.
 	Before uint32 `cbor:"2,keyasint"`
-	// OfArchive says, in a Restore, how many of the last parts are of the archive.
-	OfArchive uint32 `cbor:"3,keyasint,omitempty"`
+	// OfArchive says, in a Restore, how many of the last parts are of the archive, not counting those of each column
+	// of the moves between cells, which follow.
+	OfArchive uint32                    `cbor:"3,keyasint,omitempty"`
+	OfMoves   [cells.MoveColumns]uint32 `cbor:"170,keyasint,omitzero" since:"5"`
 }
 
 // InParts returns the operations that carry out a Restore, each of which must succeed before the next. The last is the Restore itself.
 func (op Operation) InParts(digest uint64) (ops []Operation) {
-	if op.Backup.Owners == nil || op.Backup.Owners.Table().Bytes()+op.Backup.archive().Bytes() <= partBytes {
+	b := new(*op.Backup)
+	if b.Owners == nil || b.Owners.Table().Bytes()+b.archive().Bytes()+b.Cells.Moves.Bytes() <= partBytes {
 		return []Operation{op}
 	}
-	ofArchive := op.Backup.archive().Encoded().Split(partBytes)
-	for i, part := range append(op.Backup.Owners.Split(partBytes), ofArchive...) {
-		ops = append(ops, Operation{Kind: Stage, Backup: &Backup{Version: op.Backup.Version, Owners: part}, Part: Part{Digest: digest, Before: uint32(i)}})
+	stage := func(table *owners.Encoded) (count uint32) {
+		for _, part := range table.Split(partBytes) {
+			ops = append(ops, Operation{Kind: Stage, Backup: &Backup{Version: b.Version, Owners: part}, Part: Part{Digest: digest, Before: uint32(len(ops))}})
+			count++
+		}
+		return count
 	}
-	op.Backup, op.Part = new(*op.Backup), Part{Digest: digest, Before: uint32(len(ops)), OfArchive: uint32(len(ofArchive))}
-	op.Backup.Owners, op.Backup.Archive = nil, nil
+	stage(b.Owners)
+	op.Part = Part{Digest: digest, OfArchive: stage(b.archive().Encoded())}
+	for i, column := range b.Cells.Moves.Columns() {
+		op.Part.OfMoves[i] = stage(column.Encoded())
+	}
+	b.Owners, b.Archive, b.Cells.Moves = nil, nil, cells.Moves{}
+	op.Backup, op.Part.Before = b, uint32(len(ops))
 	return append(ops, op)
 }
 
@@ -62,10 +77,14 @@ func (c *Catalog) checkStage(op Operation) *Error {
 	for _, part := range parts {
 		tenants += part.Table().Len()
 	}
+	tooMany := tenants > MaxTenants+MaxArchived
+	if c.hasCells() { // Moves may take many rows and no room.
+		tooMany = Staging{Parts: parts}.bytes()+op.Backup.Owners.Table().Bytes() > maxStagedBytes
+	}
 	switch {
 	case int(op.Part.Before) > len(parts):
 		return partsLost()
-	case op.Backup.Owners.Table().Len() == 0 || tenants > MaxTenants+MaxArchived:
+	case op.Backup.Owners.Table().Len() == 0 || tooMany:
 		return senseless()
 	}
 	return nil
@@ -87,10 +106,28 @@ func (c *Catalog) assembled(op Operation) Operation {
 	if op.Kind != Restore || op.Backup == nil || len(parts) == 0 || len(parts) != int(op.Part.Before) || op.Part.OfArchive > op.Part.Before {
 		return op
 	}
-	ofTenants := op.Part.Before - op.Part.OfArchive
-	if archived := owners.Join(parts[ofTenants:]); archived != nil {
-		op.Backup = new(*op.Backup)
-		op.Backup.Owners, op.Backup.Archive = owners.Join(parts[:ofTenants]), archived
+	takeLast := func(count uint32) *owners.Encoded {
+		if int(count) > len(parts) {
+			return nil
+		}
+		last := parts[len(parts)-int(count):]
+		parts = parts[:len(parts)-len(last)]
+		return owners.Join(last)
+	}
+	b := new(*op.Backup)
+	columns := b.Cells.Moves.Columns()
+	for i, column := range slices.Backward(columns[:]) {
+		joined := takeLast(op.Part.OfMoves[i])
+		if joined == nil {
+			return op
+		}
+		if op.Part.OfMoves[i] > 0 {
+			column.Table = joined.Table()
+		}
+	}
+	if archived := takeLast(op.Part.OfArchive); archived != nil {
+		b.Owners, b.Archive = owners.Join(parts), archived
+		op.Backup = b
 	}
 	return op
 }

@@ -78,8 +78,20 @@ func (m *Moves) Set(records []Record) {
 	set(&m.Limits, func(m Move) uint64 { return uint64(m.Terms.Requests)<<32 | uint64(m.Terms.Values) })
 }
 
-func (m *Moves) bytes() int {
-	return m.Places.Bytes() + m.Visits.Bytes() + m.Offsets.Bytes() + m.Limits.Bytes()
+// Bytes is about the size of the encoding.
+func (m *Moves) Bytes() (bytes int) {
+	for _, c := range m.Columns() {
+		bytes += c.Bytes()
+	}
+	return bytes
+}
+
+// MoveColumns is how many columns Moves has.
+const MoveColumns = 4
+
+// Columns is for sending the moves in parts.
+func (m *Moves) Columns() [MoveColumns]*Column {
+	return [...]*Column{&m.Places, &m.Visits, &m.Offsets, &m.Limits}
 }
 
 // Column is an owners.Table whose rows hold some other number in place of a group. A copy of it costs nothing, and never changes.

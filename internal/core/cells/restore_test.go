@@ -1,6 +1,7 @@
 package cells_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -107,6 +108,25 @@ func TestRestoreKeepsACellsOwnTenantThoughAnotherOfThatIDHasMoved(t *testing.T) 
 		restored.restore(restored.backup())
 		w.heal()
 		w.expect(1, "bc")
+	}
+}
+
+func TestLongRecordOfMovesIsRestoredInParts(t *testing.T) {
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a := w.cells[0]
+	random, records := rand.New(rand.NewPCG(1, 2)), make([]cells.Record, 100_000)
+	for i := range records {
+		records[i] = cells.Record{Tenant: ids.TenantID(random.Uint64()), Move: cells.Move{Number: 1, To: 1, Visited: 3, Terms: cells.Terms{Values: uint32(i % 2)}}}
+	}
+	a.Cells.Moves.Set(records)
+	a.restore(a.backup())
+	for _, r := range records {
+		if got := a.Cells.Moves.Of(r.Tenant); got != r.Move {
+			t.Fatalf("tenant %d has the move %v; want %v", r.Tenant, got, r.Move)
+		}
+	}
+	if !a.Cells.Withheld.Has(1) {
+		t.Error("the tenant is lost")
 	}
 }
 

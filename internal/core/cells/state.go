@@ -144,7 +144,7 @@ func (s State) Frozen() State {
 // Bytes is about the size of the state's encoding.
 func (s *State) Bytes() int {
 	const cellBytes, departureBytes, idBytes = 512, 64, 9
-	bytes := s.Moves.bytes() + s.Due.Bytes() + s.Withheld.Bytes()
+	bytes := s.Moves.Bytes() + s.Due.Bytes() + s.Withheld.Bytes()
 	for i := range s.Cells {
 		c := &s.Cells[i]
 		bytes += cellBytes + c.Offered.Bytes() + c.Refused.Bytes() + departureBytes*len(c.Leaving) + idBytes*len(c.Reserved)

@@ -263,8 +263,13 @@ func (c *cell) restore(b *catalog.Backup) {
 
 func (c *cell) finishRestore(b *catalog.Backup, operands *catalog.CellOperands) {
 	c.w.pass(catalog.RestoreWait)
-	if err := c.submit(catalog.Operation{Kind: catalog.Restore, Backup: b, Waited: catalog.RestoreWait, Cell: operands}).Err; err != nil {
-		c.w.fail("restoring cell %s: %v", c.name, err)
+	for _, op := range (catalog.Operation{Kind: catalog.Restore, Backup: b, Waited: catalog.RestoreWait, Cell: operands}).InParts(1) {
+		if size := len(codec.Encode(op)); size > 600<<10 {
+			c.w.fail("an entry of the restore has %d bytes", size)
+		}
+		if err := c.submit(op).Err; err != nil {
+			c.w.fail("restoring cell %s: %v", c.name, err)
+		}
 	}
 }
 

@@ -37,7 +37,10 @@ type Status struct {
 	SameZoneRate  uint64 `json:"same_zone_rate"`
 	CrossZoneRate uint64 `json:"cross_zone_rate"`
 
-	Cells []Cell `json:"cells,omitempty"`
+	// Cells are the others. If there are any, CellID and CellName are this one's, as in Cell.
+	Cells    []Cell `json:"cells,omitempty"`
+	CellID   string `json:"cell_id,omitempty"`
+	CellName string `json:"cell_name,omitempty"`
 	// Withholding says that the cluster has been restored, and serves none of its Withheld tenants until other cells have answered.
 	Withholding bool `json:"withholding,omitempty"`
 	Withheld    int  `json:"withheld,omitempty"`

@@ -42,6 +42,9 @@ func (m *Member) CellTrouble(cell ids.ClusterID) string {
 func (m *Member) describeCells(status *report.Status) {
 	s := &m.catalog.Cells
 	status.Withheld, status.Withholding, status.Due = s.Withheld.Len(), s.Withholding, s.Due.Len()
+	if len(s.Cells) > 0 && len(m.catalog.Groups) > 0 {
+		status.CellID, status.CellName = s.Cells[cells.Here].ID.Hex(), s.Cells[cells.Here].Label()
+	}
 	for i, c := range s.Cells {
 		if i == int(cells.Here) || c.Standing != cells.Linked && c.AskFrom == 0 {
 			continue

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -34,7 +35,7 @@ func (c *Cluster) RunOn(ctx context.Context, cpus []int, stdout io.Writer, args 
 		list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cpus), "[]"), " ", ",")
 		cmd = exec.CommandContext(ctx, "taskset", append([]string{"-c", list}, cmd.Args...)...)
 	}
-	cmd.Env = append(c.environment(), "TSO_STORE="+c.StoreFlag(), "TSO_TLS="+c.operator.Dir())
+	cmd.Env = append(c.environment(), "TSO_STORE="+c.StoreFlag(), "TSO_TLS="+c.operator.Dir(), "XDG_STATE_HOME="+c.OperatorHome())
 	cmd.Stdout, cmd.Stderr = stdout, &stderr
 	err := Launch(cmd, nil)
 	if err == nil {
@@ -46,6 +47,9 @@ func (c *Cluster) RunOn(ctx context.Context, cpus []int, stdout io.Writer, args 
 	}
 	return peakRSS, err
 }
+
+// OperatorHome is where commands keep their notes, as if each cluster's operator had a machine of their own.
+func (c *Cluster) OperatorHome() string { return filepath.Join(c.config.Dir, "operator") }
 
 // Init creates groups 1..groups, and deals tenants 1..tenants into them.
 func (c *Cluster) Init(ctx context.Context, groups, tenants int) error {

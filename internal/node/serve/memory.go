@@ -134,7 +134,7 @@ func (f memoryFiles) save(memory server.Memory) (path string, err error) {
 	var failures []error
 	for _, dir := range f.dirs {
 		path := filepath.Join(dir, fmt.Sprintf("%s%016x%s", f.prefix(), uint64(memory.Cluster), memorySuffix))
-		err := makeOwnDir(dir)
+		err := MakeOwnDir(dir)
 		if err == nil {
 			err = durable.WriteFile(path, data, 0o600)
 		}

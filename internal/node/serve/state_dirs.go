@@ -45,8 +45,8 @@ func checkOwner(path string) error {
 	return nil
 }
 
-// makeOwnDir makes a directory if there is none, and checks it.
-func makeOwnDir(dir string) error {
+// MakeOwnDir makes a directory if there is none, and checks it.
+func MakeOwnDir(dir string) error {
 	if _, err := os.Stat(dir); err != nil {
 		if err := durable.MkdirAll(dir); err != nil {
 			return err
