@@ -39,6 +39,9 @@ const (
 	awaitLimit          = time.Second
 	awaitPause          = 5 * time.Millisecond
 	awaitPausePerTenant = 5 * time.Microsecond
+
+	// linkLimit outlasts the leader's pause between calls to a cell that has refused it, and one such call.
+	linkLimit = 7 * time.Second
 )
 
 var decodeCall = codec.DecoderUpTo(1 << 16)
@@ -117,6 +120,19 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 		return status.Errorf(codes.FailedPrecondition, "nothing was added: the leader of this store cannot call that cell: %v", err)
 	}
 	return nil
+}
+
+// awaitLink gives a trusted cell a moment to answer, since its operator may only just have trusted this one.
+func (s *adminService) awaitLink(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, linkLimit)
+	defer cancel()
+	for awaits := true; awaits; {
+		err := s.store.Read(func(c *catalog.Catalog) *catalog.Error {
+			awaits = c.Cells.Awaits(name)
+			return nil
+		})
+		awaits = awaits && err == nil && dial.Sleep(ctx, 10*awaitPause)
+	}
 }
 
 // ErrUnknownAuthority is wrapped by the error of a call to a cell whose certificate no trusted authority has signed.

@@ -18,6 +18,8 @@ import (
 	"github.com/ledgerline/tso/test/rig"
 )
 
+// -measure prints the waits of a large transfer; there is no gain to measure. It is off because its figures mean something only on
+// 32 idle cores. Turn it on after a change to transfers between cells. See journal/decisions/cells.md.
 var measure = flag.Bool("measure", false, "run TestFiguresOfEmptyingACell, which needs 32 idle cores")
 
 // TestFiguresOfEmptyingACell prints how long tenants wait while they, or 100,000 others, move. It judges only the answers.

@@ -127,9 +127,8 @@ func TestCellsOfDifferentAuthoritiesNeedAnOperatorOfEach(t *testing.T) {
 	}
 	rig.Rejects(t, p.a.Cluster, "tenant transfer 1 --to b", "does not trust this one yet")
 
-	p.b.Operate("cell add a %s --authority %s", p.a.StoreFlag(), authorityOf(p.a))
-	rig.Eventually(t, "the first cell has the link", func() bool { return cellsOf(p.a)[0].ID != "" })
 	p.serves(p.a, 1)
+	p.b.Operate("cell add a %s --authority %s", p.a.StoreFlag(), authorityOf(p.a))
 	p.a.Operate("tenant transfer 1 --to b")
 	p.serves(p.b, 1)
 	p.b.Operate("tenant transfer 1 --to a")

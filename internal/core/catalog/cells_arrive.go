@@ -79,8 +79,7 @@ func (c *Catalog) settleMoves() {
 	}
 	c.arrive(coming)
 	c.queueDepartures(0, cells.Here, going)
-	c.setLimits(gone, view.Rates{})
-	c.mayArchive(gone...)
+	c.forgetTenants(gone)
 	c.Cells.Settled(gone)
 }
 

@@ -1,11 +1,12 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/view"
 )
 
@@ -45,21 +46,59 @@ func (c *Catalog) tenantsInTransfer() map[ids.TenantID]bool {
 	return named
 }
 
-// depart carries a fenced Depart, and returns the tenants that have left.
-func (c *Catalog) depart(t *Transfer, source *view.Group, closing stamp.Timestamp) (left []ids.TenantID) {
-	if to := t.Cell.To; to != cells.Here {
-		left = c.Cells.Decide(c.host(), to, t.Tenants, source.ID, closing)
-	} else {
-		left = slices.DeleteFunc(slices.Clone(t.Tenants), func(tenant ids.TenantID) bool { return c.Cells.Moves.Of(tenant).To == cells.Here })
-		c.Cells.Settled(left)
+// carryDepartures carries the Departs that are fenced. A batch has a tenant or two in each of hundreds of groups, so they share
+// each change of a table.
+func (c *Catalog) carryDepartures() {
+	for to := range cells.Index(len(c.Cells.Cells)) {
+		var fenced []*Transfer
+		var parts []cells.Sealed
+		for _, t := range c.Transfers {
+			if t.Kind == Depart && t.Cell.To == to && t.Sealed != 0 && c.fenced(t) {
+				fenced, parts = append(fenced, t), append(parts, cells.Sealed{Tenants: t.Tenants, Group: t.Source, Closing: c.closingCeilingOf(t)})
+				c.unseal(t)
+			}
+		}
+		if len(fenced) > 0 {
+			c.depart(to, parts)
+		}
+		for _, t := range fenced {
+			c.end(t, Outcome{})
+		}
 	}
-	if len(left) > 0 {
+}
+
+// depart deletes those of some sealed tenants that go to a cell, or with cells.Here that have gone already.
+func (c *Catalog) depart(to cells.Index, parts []cells.Sealed) {
+	if to != cells.Here {
+		c.Cells.Decide(c.host(), to, parts)
+	}
+	var left []ids.TenantID
+	for _, part := range parts {
+		tenants := slices.DeleteFunc(slices.Clone(part.Tenants), func(t ids.TenantID) bool { return c.Cells.Moves.Of(t).To == cells.Here })
+		if len(tenants) == 0 {
+			continue
+		}
+		c.keepPast(tenants, part.Closing)
 		//plant:cells-source-serves-on drop
-		c.deleteTenants(source, left, closing)
-		//plant:cells-decision-unmarked drop
-		c.change.result.decidesMove = true
+		c.setTenants(part.Group, owners.ListOf(difference(c.Tenants(part.Group), tenants)))
+		c.touch(Depart, c.Groups[part.Group])
+		left = append(left, tenants...)
 	}
-	return left
+	if len(left) == 0 {
+		return
+	}
+	slices.Sort(left)
+	//plant:cells-source-serves-on drop
+	c.reassign(0, view.Owned{Tenants: left})
+	c.forgetTenants(left)
+	c.Cells.Settled(left)
+	//plant:cells-decision-unmarked drop
+	c.change.result.decidesMove = true
+	what := fmt.Sprintf("transfer %s to cell %s", someTenants(left), c.Cells.Cells[to].Label())
+	if to == cells.Here {
+		what = fmt.Sprintf("drop %s, which had left for another cell after the backup", someTenants(left))
+	}
+	c.record(Event{Kind: MoveEvent, What: what, By: "cell", Tenants: left, Churn: true})
 }
 
 // saveMoves adds the cells to a backup, and the tenants whose moves it does not hold yet.

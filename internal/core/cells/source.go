@@ -137,35 +137,50 @@ func (s *State) ShouldWait(to Index, floor, lift stamp.Timestamp) bool {
 
 func (p Placement) skewed() bool { return p.At.Past(p.Clock) > maxSkew }
 
-// Decide records the moves of some sealed tenants of a group, none of whose values has passed closing. It returns those that the
-// catalog must delete in this same entry [stops_first]. The rest stay offered, and must be served again.
-func (s *State) Decide(h Host, to Index, tenants []ids.TenantID, group ids.GroupID, closing stamp.Timestamp) []ids.TenantID {
+// Sealed is some tenants of one group that are no longer served, and none of whose values has passed Closing.
+type Sealed struct {
+	Tenants []ids.TenantID
+	Group   ids.GroupID
+	Closing stamp.Timestamp
+}
+
+// Decide records moves to a cell. It leaves in each part the tenants that the catalog must delete in this same entry [stops_first].
+// The rest stay offered, and must be served again.
+func (s *State) Decide(h Host, to Index, parts []Sealed) {
 	c := &s.Cells[to]
-	if c.Placed.At == 0 || s.Asking() { // [awaits_place]
-		return nil
-	}
-	var gain stamp.Timestamp
-	if ahead := closing.Past(c.Placed.Clock); ahead > MaxLift || c.Placed.skewed() {
-		if _, now, _ := h.Now(); now.Apart(c.Placed.At) > maxSkew {
-			return nil // The reading is old, and its age would become a lead for good.
-		}
-		gain = ahead / stamp.Millisecond * stamp.Millisecond
-	}
-	tenants = s.stillOffered(c, tenants)
-	//plant:cells-no-bound value = closing - closing
-	floor := closing - gain
-	records := make([]Record, len(tenants))
 	c.Leaving = slices.Clip(c.Leaving)
-	for i, tenant := range tenants {
-		move := s.nextMove(h, tenant, to)
-		move.Visited, move.Terms.Offset = move.Visited|1<<to, min(move.Terms.Offset+gain, stamp.Max+1)
-		records[i] = Record{Tenant: tenant, Move: move}
-		c.Leaving = append(c.Leaving, Departure{Tenant: tenant, Floor: floor, Before: s.Moves.Of(tenant), Group: group})
+	var records []Record
+	for i := range parts {
+		part := &parts[i]
+		gain, may := s.gainFor(h, c.Placed, part.Closing)
+		part.Tenants = s.stillOffered(c, part.Tenants)
+		if !may {
+			part.Tenants = nil
+		}
+		//plant:cells-no-bound value = 0 * gain
+		floor := part.Closing - gain
+		for _, tenant := range part.Tenants {
+			move := s.nextMove(h, tenant, to)
+			move.Visited, move.Terms.Offset = move.Visited|1<<to, min(move.Terms.Offset+gain, stamp.Max+1)
+			records = append(records, Record{Tenant: tenant, Move: move})
+			c.Leaving = append(c.Leaving, Departure{Tenant: tenant, Floor: floor, Before: s.Moves.Of(tenant), Group: part.Group})
+			c.Floor, c.Sent = max(c.Floor, floor), c.Sent+1
+		}
 	}
 	s.Moves.Set(records)
-	c.Offered.Put(tenants, 0)
-	c.Floor, c.Sent = max(c.Floor, floor), c.Sent+uint64(len(tenants))
-	return tenants
+}
+
+// gainFor returns what a move adds to its tenant's offset, and whether it may be decided at all [awaits_place].
+func (s *State) gainFor(h Host, p Placement, closing stamp.Timestamp) (gain stamp.Timestamp, may bool) {
+	if p.At == 0 || s.Asking() {
+		return 0, false
+	}
+	ahead := closing.Past(p.Clock)
+	if ahead <= MaxLift && !p.skewed() {
+		return 0, true
+	}
+	_, now, _ := h.Now()
+	return ahead / stamp.Millisecond * stamp.Millisecond, now.Apart(p.At) <= maxSkew // The age of the reading becomes a lead for good.
 }
 
 // Stage is how far a tenant has got on its way to a cell.

@@ -22,7 +22,7 @@ const (
 
 // world is some cells with real catalogs, and the messages between them. It plays their leaders, servers and operators.
 type world struct {
-	t     *testing.T
+	t     testing.TB
 	now   stamp.Timestamp
 	drawn uint64
 	cells []*cell
@@ -53,14 +53,18 @@ var servers = []ids.Address{"s1", "s2"}
 
 // newWorld makes a cell for each error of a clock. The first has tenants 1 to so many.
 func newWorld(t *testing.T, tenants uint64, ahead ...stamp.Timestamp) *world {
+	return newWorldOf(t, catalog.Initial{Groups: 3, Tenants: tenants}, ahead)
+}
+
+func newWorldOf(t testing.TB, initial catalog.Initial, ahead []stamp.Timestamp) *world {
 	w := &world{t: t, now: dawn, highest: map[ids.TenantID]stamp.Timestamp{}}
 	for i, ahead := range ahead {
 		c := &cell{w: w, name: string(rune('a' + i)), ahead: ahead}
 		w.cells = append(w.cells, c)
 		c.form()
 		c.id = c.Cluster
-		c.must(catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 3, Tenants: tenants}})
-		tenants = 0
+		c.must(catalog.Operation{Kind: catalog.Init, Initial: initial})
+		initial.Tenants = 0
 	}
 	w.pass(10 * stamp.Second)
 	return w

@@ -39,6 +39,7 @@ const (
 // cellLinks is the state of those goroutines. The core's lock guards it.
 type cellLinks struct {
 	changed dial.Signal
+	refused dial.Signal // A trusted cell has called before it was linked, and so must trust this one by now.
 	// The last command and the role that changed was raised for.
 	command ids.Revision
 	leading bool
@@ -137,8 +138,13 @@ func (n *Node) doDuty(ctx context.Context, d duty, wake dial.Signal) {
 		l := &cellLink{Node: n, cell: d.cell, wake: wake, disconnect: func() {}}
 		l.run(ctx)
 	case d.awaited != "":
-		for dial.Sleep(ctx, greetInterval/4) {
+		for dial.Sleep(ctx, callPause/10) {
 			n.linkAwaited(ctx, d.awaited)
+			select {
+			case <-ctx.Done():
+			case <-n.cells.refused:
+			case <-time.After(longestCallPause):
+			}
 		}
 	default:
 		for dial.Sleep(ctx, callPause/4) {
@@ -159,7 +165,6 @@ func (n *Node) linkAwaited(ctx context.Context, name string) {
 	})
 	answer, err := n.Greet(ctx, a.Members, a.Certificates)
 	if err != nil || answer.Problem != "" || a.Name != name {
-		dial.Sleep(ctx, longestCallPause)
 		return
 	}
 	operands := &catalog.CellOperands{Name: name, Answer: &cells.Answer{Header: answer.Header}}
@@ -325,6 +330,9 @@ func (n *Node) Answer(ctx context.Context, call *cells.Call, admit func([]cells.
 	})
 	if err == nil {
 		err = admit(trusted)
+		if err != nil {
+			n.cells.refused.Raise()
+		}
 	}
 	if err != nil || answer != nil {
 		return answer, err

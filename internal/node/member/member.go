@@ -100,7 +100,7 @@ func Run(ctx context.Context, network node.Network, dir string, config store.Con
 	}
 	n := &Node{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.renewalWaits, n.repeat = dial.NewSignal(), newRepeater()
-	n.credentials, n.cells.changed = network.Credentials, dial.NewSignal()
+	n.credentials, n.cells = network.Credentials, cellLinks{changed: dial.NewSignal(), refused: dial.NewSignal()}
 	forwarder.Members = func() (members []ids.Address) {
 		n.Do(func(clock.Instant) { members = n.member.Members() })
 		return members
