@@ -78,7 +78,11 @@ func (r Request) Run(ctx context.Context, client admin.Client, path string) (Out
 	if err != nil {
 		return Outcome{}, refusal(err)
 	}
-	return r.run(ctx, lookout{&admin.Lookout{Client: client, Overrule: r.Overrule, Gone: gone.addresses}}, client.Credentials, path)
+	outcome, err := r.run(ctx, lookout{&admin.Lookout{Client: client, Overrule: r.Overrule, Gone: gone.addresses}}, client.Credentials, path)
+	if err == nil && !r.DryRun && !r.Drill {
+		err = awaitCells(ctx, client)
+	}
+	return outcome, err
 }
 
 // attempt is one run of the command.

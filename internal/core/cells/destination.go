@@ -68,7 +68,7 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 	}
 	c.Heard = call.Turn
 	moves := s.translate(t, call.Moves)
-	moves = slices.DeleteFunc(moves, func(r Record) bool { return r.Move.To != Here })
+	moves = slices.DeleteFunc(moves, func(r Record) bool { return r.Move.To != Here || s.isOwn(h, r.Tenant) })
 	c.Received += uint64(s.learn(h, moves, call.Floor, s.Rank))
 	s.reserve(h, t, call, a)
 	h.Settle()
@@ -78,6 +78,12 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 		}
 	}
 	return ""
+}
+
+// isOwn reports whether a tenant has always been here, so that no other cell's word may change it. Only a restore can make a cell
+// wrong about that.
+func (s *State) isOwn(h Host, tenant ids.TenantID) bool {
+	return s.Cells[Here].Generation == 0 && h.Has(tenant) && s.Moves.Of(tenant).Number == 0
 }
 
 func (s *State) translate(t translation, records []Record) []Record {

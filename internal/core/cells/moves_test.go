@@ -180,6 +180,18 @@ func TestManyTenantsMoveInBatchesAndOutlastRestoresOfBothCells(t *testing.T) {
 	}
 }
 
+func TestAnotherCellCannotAdvanceOrLimitATenantThatHasAlwaysBeenHere(t *testing.T) {
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	call := b.Greeting(a.id)
+	call.Turn, call.Moves = b.Applied, []cells.Record{{Tenant: 1, Move: cells.Move{Number: 1, To: 1, Visited: 3, Terms: cells.Terms{Offset: hour, Values: 1}}}}
+	answer := a.exchange(catalog.CellOperands{Call: call}).Answer
+	a.work()
+	if len(answer.Arrived)+len(a.Offsets)+len(a.Limits) > 0 {
+		t.Errorf("the answer is %+v, the offsets %v, and the limits %v", answer, a.Offsets, a.Limits)
+	}
+}
+
 func TestSenselessCallChangesNothing(t *testing.T) {
 	w := newWorld(t, 1, 0, 0).linkAll()
 	a, b := w.cells[0], w.cells[1]
