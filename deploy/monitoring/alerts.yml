@@ -121,6 +121,14 @@ groups:
           summary: "The store's leader cannot reach a member."
           runbook: docs/runbook.md#tsostorememberunreachable
 
+      - alert: TsoTenantsWaitForAnotherCell
+        expr: max by (job) (tso_tenants_waiting_for_cells) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} tenants wait for another cell to answer."
+          runbook: docs/runbook.md#tsotenantswaitforanothercell
+
       # What can wait for the morning.
 
       - alert: TsoTransferStuck

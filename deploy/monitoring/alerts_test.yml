@@ -179,6 +179,20 @@ tests:
               summary: "The store's leader cannot reach a member."
               runbook: docs/runbook.md#tsostorememberunreachable
 
+  # A restored cell asks the others for a moment.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_tenants_waiting_for_cells{job="tso", instance="a"}', values: 0x10 9000 9000 0x5 512x12}
+    alert_rule_test:
+      - {alertname: TsoTenantsWaitForAnotherCell, eval_time: 60s}
+      - alertname: TsoTenantsWaitForAnotherCell
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "512 tenants wait for another cell to answer."
+              runbook: docs/runbook.md#tsotenantswaitforanothercell
+
   # The catalog drops it after 30 s, and the alert outlasts it.
   - interval: 5s
     input_series:

@@ -1,13 +1,13 @@
 # How a tenant moves between cells
 
-Date: 2027-01-10. Only the model, [cells.pml](../../spec/cells.pml), exists so far.
+Date: 2027-01-10. The model is [cells.pml](../../spec/cells.pml), and the code `internal/core/cells`.
 
 - **Problem.** A move to another cluster took twelve steps and stopped the database. Clients then got a final "unknown tenant".
   A restore of the source from an older backup made both clusters serve the tenant.
 - **Choice.** The destination reserves the ID, the source decides in one entry, and each cell keeps only the latest move that it
   knows. A restored cell asks every other before it serves.
-- **Deciding figure.** No counterexample in 2.3 million states, with three cells and four offers or restores, nor in 34.8 million
-  with five. Each of the 15 rules is needed.
+- **Deciding figure.** No counterexample in 2.3 million states, with three cells and four offers or restores, nor, in the model's
+  first form, in 34.8 million with five. Each of the 15 rules is needed.
 
 ## The protocol
 
@@ -48,10 +48,41 @@ The first design asked each cell once, and took the highest number. It failed fo
 
 A rule that ended offers to a restored cell proved needless too, since a reservation by the old cluster no longer counts.
 
+## What building it added
+
+| question | answer | not chosen |
+|---|---|---|
+| What do the leaders say? | The catalog composes each call, and it repeats all that is still wanted. A later call ends the reservations of an earlier one, and only the answer to the latest counts. A cell that is down costs the source's log nothing. | A state machine for each tenant, with messages to end offers. |
+| When may a call leave? | It is the outcome of a submission, so it waits for servers' marks as a command does. The entry that decides counts as a command in the trail. | To read it from the catalog: old disks could then undo a decision that the destination has acted on. |
+| How does a restored cell serve nothing? | Its table of tenants stays in the ledger, and reaches servers only when all have answered. No server's code changed. | For the command to ask before it restores: two cells that are restored together would wait for each other. |
+| How are a cell's restores counted? | By the time of the restore, or one more than any cell remembers. So no ancestry is needed. | A count in the backup, which an older backup repeats. |
+| Where is the rank? | In one number, which holds for later arrivals too. The model now does the same. | A record for each restored tenant. |
+| Where is the bound? | One for each destination, as a group's value. A tenant's record is then equal to its neighbours', and consecutive IDs take no room. | A bound for each tenant. |
+| Two cells have each made a tenant 7. | A move lists the cells that the tenant has been in, and a restore heeds only moves that name a cell which its own tenant has been in. `tso init --tenants` in every cell makes this the usual case. | One ID, one tenant: a third cell's restore would drop its own. |
+| A source's groups are 6 s ahead, after a restart. | The tenant stays and is served until that has worn off. If it is sealed already, the destination waits. The offset grows only if the clocks differ by over 2 s, or the lead is over 10 s. | To lift by 3 s and put the rest in the offset, as the model may: the lead would last for good, and use up the 100,000 places. |
+| An advanced tenant's offset takes two entries. | The destination announces it when it reserves the ID. | At the arrival, where the tenant would wait for both. |
+| A backup is older than the link. | Four witnesses: the other cell's calls, servers' files, notes on the operator's machine, and `tso cell add` before the restore. A restored cluster also asks any cell that it meets later. | |
+| Whose word makes a foreign authority trusted? | `tso cell add --authority`, in the catalog, so that backups and new members have it. Its members get a role with three calls, and speak only for that cell. | A flag on every member, which takes a restart. |
+
+## Wrong guesses
+
+- A backup was at first refused while tenants were withheld. But `tso restore` reads the new cluster back by a backup, and so always
+  failed. Such a backup now holds the withheld tenants.
+- After a failed call the leader dialled all members again every 100 ms. Once the other cell had ended its trust, those handshakes
+  came with elections in both stores, on two busy cores under the race detector. The pause now doubles to 2 s.
+- Each group's departure changed five tables by itself. A batch has a tenant or two in each of 400 groups, and to apply 100,000 moves
+  took 5.5 s. With one change of each table for an entry it takes 1.3 s, for both cells together (`BenchmarkEmptyingACell`, on a busy
+  machine). Batches of whole groups would seal fewer, but rewrite a leaf for every tenant in every server; that was not built.
+
+## Tests
+
+Random schedules over real catalogs lose, delay and repeat messages, restart stores, and restore cells from any backup. 3,000 seeds
+passed. Seven of the protocol's 20 planted bugs are left to them. Each of the others has the trace that the model found, or a story of
+its own. The schedules play the servers themselves, so the simulator's faults do not reach transfers yet.
+
 ## Left open
 
-- The model takes it that a restored cell knows every other. A backup from before `tso cell add` does not, so servers' files must
-  hold the list, answers must add to it, and the operator must be able to. A drill must ask nobody.
-- It counts a cell's restores correctly, which needs the cluster's ancestry, even from an older backup.
+- With no witness at all, a backup from before the link brings its tenants back, until the two cells meet.
 - If restores take a move from every cell, then only clocks keep order, as for any restore. At most one cell still serves.
-- Records of moves are never dropped. At 10 million tenants that is a second table as large as the first.
+- Records of moves are never dropped. With random IDs each takes the room of two tenants.
+- A batch's tenants all wait for the slowest of its fences, so a primary that dies then delays up to 511 others by a failover.

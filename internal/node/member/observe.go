@@ -94,14 +94,18 @@ func measureCluster(to *node.Scrape, r report.Status) {
 	}
 	to.Gauge("tso_transfers", "Transfers that have not ended.", float64(totals.Transfers))
 	to.Gauge("tso_oldest_transfer_seconds", "The age of the oldest transfer that has not ended.", totals.OldestTransfer.Seconds())
+	waiting := r.Withheld
 	for _, c := range r.Cells {
+		if c.Trouble != "" {
+			waiting += c.Leaving
+		}
 		to.Gauge("tso_cell_up", "1 if the leader's latest call to another cell has succeeded.", node.OneIf(c.Trouble == ""), "cell", c.Name)
 		to.Gauge("tso_cell_tenants_offered", "Tenants that are to go to a cell, and are still served here.", float64(c.Offered), "cell", c.Name)
 		to.Gauge("tso_cell_tenants_leaving", "Tenants that have stopped here, and whose arrival a cell has not confirmed.", float64(c.Leaving), "cell", c.Name)
 		to.Counter("tso_cell_tenants_sent_total", "Tenants that have been transferred to a cell.", c.Sent, "cell", c.Name)
 		to.Counter("tso_cell_tenants_received_total", "Tenants that have been transferred from a cell.", c.Received, "cell", c.Name)
 	}
-	to.Gauge("tso_tenants_withheld", "Restored tenants that are not served until other cells have said which have moved.", float64(r.Withheld))
+	to.Gauge("tso_tenants_waiting_for_cells", "Tenants that have left for a cell which is out of reach, or are withheld after a restore.", float64(waiting))
 	to.Gauge("tso_balancer_paused", "1 while the balancer is paused.", node.OneIf(r.BalancerPaused))
 	to.Gauge("tso_cluster_version", "The cluster version, which names the rules and formats in force.", float64(r.Store.ClusterVersion))
 	to.Gauge("tso_upgrade_unfinalized", "1 while some process can run a later cluster version.", node.OneIf(r.Upgrade().Unfinalized()))
