@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/tso"
@@ -14,10 +15,10 @@ import (
 
 // firstCalls times one call to each of some idle servers, and then one to each of a few that have just been paused. A client
 // learns a route only by asking, so each first call includes a redirect. The second shows what a call to an awake server takes.
-func firstCalls(ctx context.Context, c *cluster.Cluster, calls, pauses int) {
+func firstCalls(ctx context.Context, c *cluster.Cluster, calls, pauses int, gap time.Duration) {
 	status, err := c.Status(ctx)
 	check(err)
-	fmt.Println("failovers so far:", status.FailoverCount)
+	fmt.Println(time.Now().UTC().Format(time.TimeOnly), "failovers so far:", status.FailoverCount)
 	client, err := tso.Dial(ctx, c.Store(), tso.WithCertificates(c.Credentials().Dir()))
 	check(err)
 	defer client.Close()
@@ -42,16 +43,24 @@ func firstCalls(ctx context.Context, c *cluster.Cluster, calls, pauses int) {
 		case len(paused) < pauses:
 			status, err := c.Status(ctx) // Earlier failovers may have moved the group.
 			check(err)
+			time.Sleep(time.Second) // The command has taken CPU.
 			g = status.Group(g.ID)
 			c.Process(g.Primary).Pause()
 			paused = append(paused, timeCall(g))
-			time.Sleep(1500 * time.Millisecond)
+			time.Sleep(gap)
 		}
 	}
 	fmt.Printf("first calls: %s; second: %s; to a paused server: %v\n", spread(first), spread(second), paused)
 	status, err = c.Status(ctx)
 	check(err)
 	fmt.Println("failovers in all:", status.FailoverCount)
+	for _, member := range c.Members() {
+		for line := range strings.Lines(member.Log()) {
+			if _, why, begins := strings.Cut(line, "lease\" server="); begins {
+				fmt.Print(line[len("time=2006-01-02T"):len("time=2006-01-02T15:04:05.000")], " ", why)
+			}
+		}
+	}
 }
 
 func spread(waits []time.Duration) string {

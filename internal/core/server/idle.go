@@ -64,11 +64,20 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 		// A new server may be about to get its first requests. But a large fleet that starts has no CPU to spare for that.
 		isNew := c.registered.Within(s.config.IdleAfter, s.now) && len(s.view.Servers) < lease.GatherFrom
 		if !isNew && s.hasNothingToDo() && !s.isSentinel() {
-			idleness.Rest, idleness.Passed = lease.Rest, s.skipToRealTime()
+			idleness.Rest, idleness.Passed = s.drawRest(), s.skipToRealTime()
 		}
 	}
 	c.rest.round, c.rest.idle, c.rest.announced, c.rest.awaited = c.holder.Next(), idleness.Roused != 0, idleness.Rest, 0
 	renew.HasIdleness, renew.Idleness = idleness != msg.Idleness{}, idleness
+}
+
+// drawRest returns the length of the next rest. The first has a random one. A delta wakes all servers at once, and they would otherwise
+// stay in step, so that their rounds met a queue each time.
+func (s *Server) drawRest() time.Duration {
+	if s.current.rest.announced != 0 {
+		return lease.Rest
+	}
+	return lease.Rest - time.Duration(s.config.Rand.Int64N(int64(lease.Rest)))
 }
 
 // restAfter returns the rest that the server has announced with a round, unless another has begun since.

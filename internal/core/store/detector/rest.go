@@ -25,8 +25,10 @@ func (c *Server) Resting(now clock.Instant) bool {
 
 // BeingRoused reports whether a server has been roused, and may be resting all the same.
 func (c *Server) BeingRoused(now clock.Instant) bool {
-	return c.rest > 0 && c.roused == 0 && c.Heard.Within(lease.Rest+lease.Interval(lease.AdaptiveCap), now)
+	return c.wasRoused() && c.Heard.Within(lease.Rest+lease.Interval(lease.AdaptiveCap), now)
 }
+
+func (c *Server) wasRoused() bool { return c.rest > 0 && c.roused == 0 }
 
 // TryRouse takes in that somebody waits for a server, or that it may have died. If it returns true, the server must be sent a Rouse.
 func (j Judge) TryRouse(c *Server) bool {
@@ -34,12 +36,15 @@ func (j Judge) TryRouse(c *Server) bool {
 	if s == nil || s.State != view.Live || c.roused == 0 || j.now.Add(c.roused) >= c.Awake().Add(c.excused+c.Length) {
 		return false
 	}
-	c.rest, c.Length, c.roused, c.excused = max(j.now.Sub(c.Heard), 0), c.roused, 0, 0
+	c.rest, c.Length, c.roused, c.excused = max(j.now.Sub(c.Heard), 1), c.roused, 0, 0
 	return true
 }
 
 // endRest is called first when a renewal has arrived. It leaves the time that the server has rested out of all that is being timed.
 func (c *Server) endRest(arrived clock.Instant, renew *grant.Renewal) {
+	if c.wasRoused() && renew.Idleness.Roused == 0 {
+		c.hungUp = 0 // It has answered since.
+	}
 	if rested := min(c.rest, arrived.Sub(c.Heard)); rested > 0 {
 		c.Heard, c.path.began, c.woke = c.Heard.Add(rested), c.path.began.Add(rested), arrived
 		renew.Gap -= rested

@@ -19,7 +19,7 @@ func silenceBorne(length, distance time.Duration) time.Duration {
 // silentAt returns when a live server counts as silent, unless it renews first.
 func (j Judge) silentAt(c *Server, s *view.Server, fleet fleetHealth) clock.Instant {
 	silence := j.silenceOf(c, fleet)
-	if j.hasHungUp(c, s) {
+	if j.hasHungUp(c, s) && !c.wasRoused() { // An idle server must first be reached, and wake.
 		length := j.LeaseOf(c, s)
 		return j.now.Add(lease.Interval(length) + lease.RetryInterval(length)/2 - silence)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -309,4 +310,42 @@ func TestSeededRunsInWhichServersRestKeepEveryPromise(t *testing.T) {
 	for seed := range uint64(20) {
 		scene.MustPass(t, sim.Run(1000+seed, sim.Size{Rests: true}, nil))
 	}
+}
+
+// A proxy or a firewall resets the connections of a server that then takes a moment to wake.
+func TestIdleServerWhoseConnectionsCloseIsNotDismissed(t *testing.T) {
+	f := newFleet(t)
+	defer f.keeps()()
+	for _, m := range f.Servers {
+		m.Pause()
+		for _, member := range f.Members {
+			member.Perform(func(now clock.Instant) { member.Member().NoteHangUp(now, m.Address) })
+		}
+		f.Run(sim.Pick(f.Rand, 0, 20*sim.Milli))
+		m.Resume()
+		f.Run(2 * sim.Milli)
+		m.Pause()
+		f.Run(18 * sim.Milli)
+		m.Resume()
+		f.Run(100 * sim.Milli)
+	}
+}
+
+func TestServersThatOneDeltaHasWokenDoNotStayInStep(t *testing.T) {
+	f := newFleet(t)
+	resting, _ := f.resting()
+	f.Perform(scene.Handover(f.Group(f.tenantOf(resting[0])).ID, resting[1]))
+	f.Run(2 * time.Second)
+	clear(f.renewals)
+	most, total := 0, 0
+	for range 20 {
+		f.Run(20 * sim.Milli)
+		before := total
+		total = 0
+		for _, m := range resting {
+			total += f.renewals[m]
+		}
+		most = max(most, total-before)
+	}
+	f.Expect(3*most <= 2*len(resting), "%d of %d servers renewed within 20 ms", most, len(resting))
 }
