@@ -37,3 +37,7 @@ They served, but fell behind when the zone returned, and changed their leader fo
 On those small machines, one failover led to the next, with no fault.
 
 7. **Is that new since 0.3.0, and which rule causes it?** Use the same machines, and change one rule at a time.
+
+It is not new. One tenant had more requests than such a machine can read, and too few to count as very busy.
+
+8. **Does it stop if that tenant gets forwarders?** Use the same machines again.
