@@ -19,7 +19,9 @@ import (
 
 func inAnHour() tso.Timestamp { return tso.Timestamp(time.Now().Add(time.Hour).UnixMilli() << 18) }
 
-func cellsOf(r *rig.Rig) []report.Cell { return rig.Printed[report.Status](r, "status --json").Cells }
+func cellsOf(r *rig.Rig) []report.Cell {
+	return rig.Printed[struct{ Cells []report.Cell }](r, "cell list --json").Cells
+}
 
 func TestTenantsMoveThereAndBackWithTheirOffsetsAndLimits(t *testing.T) {
 	p := startPair(t, cluster.Config{}, 8)
@@ -95,21 +97,31 @@ func TestStoresEmptyACellThoughLeadersAndWholeCellsDie(t *testing.T) {
 		defer close(kill)
 		_, _ = p.a.Run(ctx, "tenant", "transfer", "--all", "--to", "b") // The faults may outlast its patience.
 	}()
+	awaitMore := func() (sent uint64) {
+		before := cellsOf(p.a)[0].Sent
+		rig.Eventually(t, "more tenants have gone", func() bool {
+			sent = cellsOf(p.a)[0].Sent
+			return sent > before || sent == tenants
+		})
+		return sent
+	}
 	for _, victims := range []func() []*cluster.Process{
 		func() []*cluster.Process { return []*cluster.Process{p.a.Leader()} },
 		func() []*cluster.Process { return []*cluster.Process{p.b.Leader()} },
 		p.b.Processes,
 		p.a.Processes,
 	} {
-		sent := cellsOf(p.a)[0].Sent
-		rig.Eventually(t, "more tenants have gone", func() bool { now := cellsOf(p.a)[0].Sent; return now > sent || now == tenants })
+		awaitMore()
 		dead := victims()
 		rig.KillAll(dead)
 		for _, r := range []*rig.Rig{p.a, p.b} {
 			r.Restart(slices.DeleteFunc(r.Processes(), func(one *cluster.Process) bool { return !slices.Contains(dead, one) })...)
 		}
 	}
-	rig.Eventually(t, "the stores have finished", func() bool { c := cellsOf(p.a)[0]; return c.Sent == tenants && c.Leaving == 0 })
+	for awaitMore() < tenants {
+		time.Sleep(time.Second) // Each look takes a process.
+	}
+	rig.Eventually(t, "the last have arrived", func() bool { return cellsOf(p.a)[0].Leaving == 0 })
 	<-kill
 	p.serves(p.b, sample...)
 	p.a.Prints("status", "0 tenants in")

@@ -12,8 +12,11 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// cellsPatience is how long a restore waits for other cells that do not answer.
-const cellsPatience = 10 * time.Second
+// A restore looks at the new cluster every cellsPause, and waits for cellsPatience while another cell does not answer.
+const (
+	cellsPause    = 200 * time.Millisecond
+	cellsPatience = 10 * time.Second
+)
 
 // awaitCells waits while the restored cluster asks other cells which tenants have moved, and fails if one does not say.
 func awaitCells(ctx context.Context, store admin.Client) error {
@@ -27,7 +30,7 @@ func awaitCells(ctx context.Context, store admin.Client) error {
 		if at < 0 {
 			calm = time.Now()
 		}
-		if time.Since(calm) > cellsPatience || !dial.Sleep(ctx, 50*time.Millisecond) {
+		if time.Since(calm) > cellsPatience || !dial.Sleep(ctx, cellsPause) {
 			return unanswered(status, at)
 		}
 	}
