@@ -122,6 +122,13 @@ func (r *Replica) outranksRival(rival *peers.Peer, itsLog ids.Position) bool {
 	return crossed && r.elections() > 0 && itsLog == r.log.Last() && r.peers.Self.ID < rival.ID
 }
 
+// withdrawsFor reports whether this member gives up its own pre-vote, now that it grants a rival's. While a failover waits, turns
+// are so short that a brief stall makes two overlap. If both won, they would split the vote, and the next would wait a whole timeout.
+// A pre-vote that nobody wins costs only a turn. But turns may be shorter than every round trip, so this ends with the usual timeout.
+func (r *Replica) withdrawsFor(itsLog ids.Position) bool {
+	return r.elections() == 0 && !itsLog.Before(r.log.Last()) && r.role.quietSince.Within(electionTimeout, r.now)
+}
+
 // HandOverLead asks Raft to make the member that is furthest along the leader. This member must be leading.
 func (r *Replica) HandOverLead() {
 	var successor *peers.Peer

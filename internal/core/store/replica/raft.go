@@ -38,6 +38,7 @@ type role struct {
 
 	quietSince    clock.Instant // When a leader was last heard, or an election last moved.
 	campaigned    clock.Instant // When this member last asked for pre-votes.
+	withdrawn     bool          // It has since granted a rival's pre-vote, and ignores the grants of its own; see withdrawsFor.
 	looked        clock.Instant // When this member last checked whether it is its turn to campaign.
 	raftHeartbeat clock.Instant // When this member, as leader, last ticked Raft.
 	progress      clock.Instant // When an entry was last applied, or none was waiting.
@@ -113,7 +114,7 @@ func (r *Replica) tickRaft() {
 	yields := r.diskLags() && r.role.quietSince.Within(peers.StallLimit, r.now)
 	//plant:memory-voter-counts drop term2
 	if myTurn && r.writtenOffVoter() == nil && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
-		r.role.campaigned = r.now
+		r.role.campaigned, r.role.withdrawn = r.now, false
 		_ = r.node.Campaign()
 	}
 }
@@ -160,6 +161,18 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 			return
 		}
 		if message.GetType() == pb.MsgPreVote && r.outranksRival(from, last) {
+			return
+		}
+		if message.GetType() == pb.MsgPreVote && r.withdrawsFor(last) {
+			r.role.withdrawn = true
+		}
+		// Raft ignores a candidate while it hears a leader. But this one has won its pre-vote, and its term will depose that leader
+		// anyway. If a stalled leader woke between the two votes, the store would be left with none.
+		if message.GetType() == pb.MsgVote && message.GetTerm() > r.log.Term() {
+			_ = r.node.ForgetLeader()
+		}
+	case pb.MsgPreVoteResp:
+		if r.role.withdrawn && !message.GetReject() {
 			return
 		}
 	case pb.MsgAppResp:
