@@ -39,7 +39,7 @@ func (c *Core) copiesEarly(first *destination) bool {
 	if c.config.Forwarder && c.network.TravelTimeout(c.now, &first.Path) < firstTimeout {
 		return false
 	}
-	return c.losses.rare() && c.budget.tokens > maxTokens/2 && c.trials.taken.Debt(c.now) < maxTokens/2*trialGap
+	return (c.losses.rare() || c.network.Untroubled(c.now)) && c.budget.tokens > maxTokens/2 && c.trials.taken.Debt(c.now) < maxTokens/2*trialGap
 }
 
 // bypass lets the tenants of a primary send copies freely. If it has been replaced, none waits for its timeout.

@@ -53,11 +53,32 @@ func (c *Core) noteOusted(by *destination, list wire.Ousted) {
 		return
 	}
 	for _, t := range c.waiting {
-		if t.pausedUntil == 0 && c.waitsInVain(t) {
+		switch {
+		case t.pausedUntil != 0:
+		case c.waitsInVain(t):
+			if t.late() && c.mayMoveCopy(t) { // Its standby has a copy already, and has not answered.
+				t.Turn++
+			}
 			t.asked = 0
 			c.restart(t)
+		case t.late() && c.mayMoveCopy(t) && t.Standby().ouster.since == c.now:
+			c.askNextStandby(t, t.Standby())
 		}
 	}
+}
+
+// mayMoveCopy reports whether a tenant may ask another standby before its timeout. Common false alarms mean that all are overloaded.
+func (c *Core) mayMoveCopy(t *tenant) bool {
+	return !t.calls.Empty() && len(t.Members) > 1 && t.forwarder == nil && !c.losses.common()
+}
+
+// askNextStandby sends a copy past a server that has a tenant's request, but will not be quick to name a successor. The client knows
+// that a failover is under way, so it waits for no timeout, and that server's queue calls for no patience with another.
+func (c *Core) askNextStandby(t *tenant, slow *destination) {
+	t.Prefer(slow)
+	t.Turn++
+	t.timeouts = max(t.timeouts, primaryTries)
+	c.askOthers(t)
 }
 
 // waitsInVain reports whether a tenant's first choice has just been ousted, and no standby holds a request of the tenant's.

@@ -70,6 +70,50 @@ func TestStandbyThatWasLateIsStillAskedInPlaceOfAnOustedPrimary(t *testing.T) {
 	s.sentOnlyTo("standby")
 }
 
+func (s *fixture) hasSentTo(address ids.Address) bool {
+	return slices.ContainsFunc(s.sent, func(send Send) bool { return send.To == address })
+}
+
+// watching returns a client whose tenant 2 has sent a copy to one of its two standbys, and the other standby.
+func watching(t *testing.T) (s *fixture, watch wire.Request, asked, other ids.Address) {
+	s = begin(t)
+	s.know(2, "primary", "standby", "third")
+	s.call(2)
+	s.take()
+	for len(s.sent) == 0 {
+		s.pass(ms)
+	}
+	asked, other = "standby", "third"
+	if !s.hasSentTo(asked) {
+		asked, other = other, asked
+	}
+	return s, s.sentTo(asked), asked, other
+}
+
+func TestCopyMovesOnFromAnOustedStandby(t *testing.T) {
+	s, _, asked, other := watching(t)
+	s.hearOusted("other", asked)
+	s.sentOnlyTo(other)
+}
+
+func TestDetourAvoidsTheStandbyThatHasNotAnsweredItsCopy(t *testing.T) {
+	s, _, _, other := watching(t)
+	s.hearOusted("other", "primary")
+	s.sentOnlyTo(other)
+}
+
+func TestCopyMovesOnOnlyFromAStandbyThatIsSlowToTellOfAFailover(t *testing.T) {
+	for delay, movesOn := range map[time.Duration]bool{5 * ms: false, 150 * ms: true} {
+		s, watch, _, other := watching(t)
+		s.pass(delay)
+		s.take()
+		s.park(watch, wire.NoPrimary)
+		if s.hasSentTo(other) != movesOn {
+			t.Errorf("after %v, sent %+v", delay, s.sent)
+		}
+	}
+}
+
 func TestSuccessorsGetLongerToAnswerForASecond(t *testing.T) {
 	s := begin(t)
 	s.hearOusted("other")

@@ -98,6 +98,33 @@ func TestOneStallOfTheStoreSlowsNoLaterFailover(t *testing.T) {
 	}
 }
 
+// The quiet clients have asked tenant 2's primary only once, in a crowd that made every reply slow.
+func TestOneSlowMomentSlowsNoLaterFailoverOfQuietClients(t *testing.T) {
+	s := newCalledFleet(t)
+	other := ids.TenantID(3)
+	for s.Primary(other) == s.Primary(2) {
+		other++
+	}
+	quiet := make([]*sim.Machine, 20)
+	for i := range quiet {
+		quiet[i] = s.NewClient()
+	}
+	callAll := func(tenant ids.TenantID) {
+		scene.Each(quiet, func(m *sim.Machine) { m.Call(tenant, 1, sim.RecoveryLimit) })
+	}
+	heal := s.Disturb(s.Servers, quiet, sim.Noise{Lag: 90 * sim.Milli})
+	callAll(2)
+	s.Run(time.Second)
+	heal()
+	for range 5 {
+		s.Run(2 * time.Second)
+		callAll(other)
+	}
+	s.Run(time.Second)
+	s.After(sim.Milli, func() { callAll(2) })
+	expectWaitsUnder(s, 75*sim.Milli, (*sim.Machine).Kill, s.Primary(2))
+}
+
 // createMany commits a command whose delta is allowed far longer than a lease to reach the servers.
 func createMany(s scene.Scenario) {
 	tenants, before := make([]ids.TenantID, 50_000), s.Catalog().Owners.Len()
