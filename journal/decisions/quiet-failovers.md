@@ -4,7 +4,7 @@ Date: 2027-01-10
 
 - **Problem.** With 50,000 clients that call once a second, successors served 40 ms after a kill, but calls waited for up to 365.
 - **Choice.** Once a client has had no false alarm for 10 s, it no longer goes by what slow times taught it. Its first timeout brings a
-  copy, and no timeout exceeds twice the slowest of its latest replies, or 50 ms if that is more. There is no new constant.
+  copy, and no timeout exceeds twice the slowest of its latest replies, or 50 ms if that is more.
 - **Deciding figure.** A killed server's longest wait fell from 188, 168 and 134 ms to 100, 117 and 70.
 - **Supersedes** the section on the target's shape in [the timeline](failover-timeline.md).
 
@@ -50,6 +50,10 @@ The real runs had a first version, whose bound on timeouts held at all times, an
 | the first version | 12 | 815; 2,596 |
 | with 10 s | 36 | 760; 2,221 |
 | **as it is now:** the bound too waits for 10 s without a false alarm, and no copy moves while those are common | 36 | 705; 1,279 |
+
+The new timing also failed `TestRelaysStreamThatBringsNothingGetsATrickle`, with 96 batches against its limit of 80. Under other seeds the
+old rules failed 8 such cases of 42, and the new ones 4, so the client had never kept that bound. It now counts the batches, up to 64.
+Two such cases of 24 still have more, by a way that was not traced.
 
 ## Cost
 

@@ -19,6 +19,7 @@ type relaying struct {
 
 	streams     bool          // It has given values on a stream.
 	streamAsked clock.Instant // When starved tenants first used that stream since it last gave any, or zero.
+	unserved    int           // How many batches it has been sent since.
 }
 
 // relay returns the relay, unless it has not been needed for some time and can be reached without a stream.
@@ -51,7 +52,7 @@ func (c *Core) relayIsDue() bool {
 func (c *Core) noteRelay(g *datagram, t *tenant, streamed bool) {
 	r, d, relay := &c.relaying, g.to, c.relay()
 	if d == r.server && (streamed || d != t.Primary()) {
-		r.streams, r.streamAsked = r.streams || streamed, 0
+		r.streams, r.streamAsked, r.unserved = r.streams || streamed, 0, 0
 	}
 	if slices.Contains(t.Members, d) && (!streamed || c.config.StreamsOnly) || d.named == byNobody {
 		return
@@ -98,10 +99,14 @@ func (c *Core) noteOnlyServerInReach(d *destination, t *tenant) {
 	}
 }
 
+// maxUnserved is how many batches the relay's stream is sent before it must give a value. Lost datagrams are replaced for free,
+// so time alone would not bound them.
+const maxUnserved = 8 * maxFlight
+
 // relayStreams reports whether paths are lossy, and the relay's stream is a way round that.
 func (c *Core) relayStreams() bool {
 	r := &c.relaying
-	return r.streams && (r.streamAsked == 0 || r.streamAsked.Within(replyLife, c.now)) && c.lossy()
+	return r.streams && (r.streamAsked == 0 || r.streamAsked.Within(replyLife, c.now)) && r.unserved < maxUnserved && c.lossy()
 }
 
 // relaysStarved reports whether a server is such a relay, and a tenant needs it.
@@ -122,6 +127,7 @@ func (c *Core) streamStarved(g *datagram) {
 	}
 	if starved != nil {
 		c.relaying.streamAsked = cmp.Or(c.relaying.streamAsked, c.now)
+		c.relaying.unserved++
 		c.Sends = append(c.Sends, Send{To: g.address, Requests: starved, Bytes: c.size(g), Stream: true})
 	}
 }
