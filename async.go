@@ -34,7 +34,7 @@ func (c asyncClient) Cancel(why error, calls ...*async.Call) {
 	now := c.beginEvent()
 	for _, call := range calls {
 		if waiting, refused := c.core.Cancel(&call.Call); waiting {
-			c.noteIfSlow(now, &call.Call, true)
+			c.noteIfSlow(now, &call.Call, why != async.ErrNeedless)
 			call.Cluster = c.core.Cluster()
 			all = append(all, cancelled{call, refused})
 		}

@@ -118,6 +118,9 @@ func (c *Client) Tenant(ctx context.Context, id tso.TenantID) (TenantDetail, err
 		return TenantDetail{}, err
 	}
 	d, err := seen.Tenant(ids.TenantID(id))
+	if err != nil && seen.Elsewhere != "" {
+		return TenantDetail{}, fmt.Errorf("%w: %w", ErrNotFound, hedged.Refusal(seen.Elsewhere)) // It matches ErrMoved, if the tenant has left.
+	}
 	if err != nil {
 		return TenantDetail{}, fmt.Errorf("%w: %v", ErrNotFound, err)
 	}

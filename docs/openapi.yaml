@@ -48,6 +48,7 @@ paths:
         "400": {$ref: "#/components/responses/BadInput"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/Refused"}
+        "410": {$ref: "#/components/responses/Moved"}
         "503": {$ref: "#/components/responses/Unavailable"}
     get:
       operationId: showTenant
@@ -60,6 +61,7 @@ paths:
         "400": {$ref: "#/components/responses/BadInput"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Moved"}
         "503": {$ref: "#/components/responses/Unavailable"}
     delete:
       operationId: deleteTenant
@@ -73,6 +75,7 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Refused"}
+        "410": {$ref: "#/components/responses/Moved"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/tenants/{id}/limit:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -91,6 +94,7 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Refused"}
+        "410": {$ref: "#/components/responses/Moved"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/tenants/{id}/advance:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -118,6 +122,7 @@ paths:
         "400": {$ref: "#/components/responses/BadInput"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Moved"}
         "503": {$ref: "#/components/responses/Unavailable"}
 components:
   parameters:
@@ -186,6 +191,22 @@ components:
     Refused:
       description: The state of the tenant or of the cluster does not allow the change.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Moved:
+      description: The tenant has left for a cell that the agent was not given.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, moved_to]
+            properties:
+              error: {type: string}
+              moved_to:
+                type: object
+                required: [name, founder, store]
+                properties:
+                  name: {type: string}
+                  founder: {type: string, description: The ID of that cell's first cluster.}
+                  store: {type: array, items: {type: string}, description: "Its members' addresses, if the agent knows them."}
     Unavailable:
       description: The store did not answer. A change may have taken effect, or still do so. Repeat the call.
       headers:

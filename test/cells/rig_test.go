@@ -84,3 +84,19 @@ func wipe(r *rig.Rig) {
 	}
 	r.Restart(r.Processes()...)
 }
+
+// link runs `tso cell add` in each cell, for each other.
+func (f *fleet) link() *fleet {
+	var all []*cluster.Cluster
+	for _, r := range f.cells {
+		all = append(all, r.Cluster)
+	}
+	f.Must(cluster.Link(rig.Deadline(f.T, rig.Patience), all, nameOf))
+	return f
+}
+
+// transfer moves tenants between the cells with two numbers.
+func (f *fleet) transfer(from, to int, tenants ...uint64) {
+	f.T.Helper()
+	f.cells[from].Operate("tenant transfer %s --to %s", rig.Join(tenants, " "), nameOf(to))
+}

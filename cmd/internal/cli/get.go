@@ -40,8 +40,11 @@ func init() {
 		}
 		defer client.Close()
 		first, err := client.Reserve(ctx, tso.TenantID(tenant), int(count))
-		if errors.Is(err, tso.ErrUnknownTenant) {
-			err = explainAbsence(ctx, store, ids.TenantID(tenant))
+		switch moved, _ := errors.AsType[*tso.MovedError](err); {
+		case moved != nil:
+			err = explainAbsence(ctx, store, ids.TenantID(tenant), fmt.Sprintf("tenant %d has moved to cell %s; give that cell's members as --store", tenant, moved.Cell))
+		case errors.Is(err, tso.ErrUnknownTenant):
+			err = explainAbsence(ctx, store, ids.TenantID(tenant), report.NoTenantHere(ids.TenantID(tenant)))
 		}
 		decimal := fmt.Sprint(uint64(first))
 		return result{decimal, map[string]any{"first": decimal, "count": count}}, err
@@ -51,14 +54,13 @@ func init() {
 // absencePatience is how long an error may wait for its details.
 const absencePatience = time.Second
 
-// explainAbsence says when a tenant was deleted, if the store tells. It does not tell the holder of a client's certificate.
-func explainAbsence(ctx context.Context, store admin.Client, tenant ids.TenantID) error {
+// explainAbsence says when a tenant was deleted, or where it went, if the store tells. It does not tell the holder of a client's certificate.
+func explainAbsence(ctx context.Context, store admin.Client, tenant ids.TenantID, otherwise string) error {
 	ctx, cancel := context.WithTimeout(ctx, absencePatience)
 	defer cancel()
 	status, err := store.Outline(ctx, report.Focus{Tenant: tenant})
 	if err != nil {
-		return errors.New(report.NoTenantHere(tenant))
+		return errors.New(otherwise)
 	}
-	problem, next := report.NoTenant(tenant, status.DeletedAt)
-	return fmt.Errorf("%s; %s", problem, next)
+	return status.Absence(tenant)
 }

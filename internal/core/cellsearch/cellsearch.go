@@ -24,7 +24,7 @@ const (
 	firstPause   = 100 * time.Millisecond
 	longestPause = 2 * time.Second
 
-	firstArrivalPause = 2 * time.Millisecond
+	firstArrivalPause = 4 * time.Millisecond
 	// arrivalPausePart is the most that polling adds to the wait for an arrival.
 	arrivalPausePart = 4
 )
@@ -53,6 +53,7 @@ type cell struct {
 	answered Event // The question that answer is to, or zero.
 	open     Event // The question that is under way, or zero.
 	again    clock.Instant
+	unsure   bool // Its last reply was no answer.
 }
 
 // New begins a search of so many cells.
@@ -67,6 +68,7 @@ func (s *Search) Due(i int, oldest Event) clock.Instant {
 	switch _, _, decided := s.Verdict(); {
 	case c.open != 0:
 		return clock.Never
+	case c.unsure:
 	case c.answered <= s.news || decided && c.answered < oldest:
 		return 0
 	}
@@ -86,11 +88,22 @@ func (s *Search) Hear(now clock.Instant, i int, a Answer) {
 	if a.MovedTo != c.answer.MovedTo || a.Arriving != c.answer.Arriving {
 		s.news, s.since = s.latest, now
 	}
+	*c = cell{answer: a, answered: c.open, again: now.Add(s.pause(now, a.Arriving))}
+}
+
+// HearNothing closes a cell's open question, to which only a server has replied. If the tenant is expected, it is asked again soon.
+func (s *Search) HearNothing(now clock.Instant, i int, expected bool) {
+	if c := &s.cells[i]; c.open != 0 {
+		c.open, c.unsure, c.again = 0, true, now.Add(s.pause(now, expected))
+	}
+}
+
+func (s *Search) pause(now clock.Instant, expected bool) time.Duration {
 	pause := max(now.Sub(s.since), firstPause)
-	if a.Arriving {
+	if expected {
 		pause = max(now.Sub(s.since)/arrivalPausePart, firstArrivalPause)
 	}
-	*c = cell{answer: a, answered: c.open, again: now.Add(min(pause, longestPause))}
+	return min(pause, longestPause)
 }
 
 // Verdict reports whether the tenant is in none of the cells. That holds for the calls before an event. If the tenant has left for

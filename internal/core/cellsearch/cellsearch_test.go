@@ -53,6 +53,9 @@ func (w *world) stepQuestion() {
 	case w.replies[i] != nil:
 		w.Hear(w.now, i, *w.replies[i])
 		w.asked[i], w.replies[i] = false, nil
+	case w.asked[i] && w.random.IntN(8) == 0:
+		w.HearNothing(w.now, i, true)
+		w.asked[i] = false
 	case w.asked[i] && i == w.reserved:
 		w.replies[i] = &Answer{From: founder(i), Arriving: true}
 	case w.asked[i] && (i != w.holder || w.deleted):

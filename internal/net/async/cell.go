@@ -2,6 +2,7 @@ package async
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ type Cell interface {
 	// Explain returns the error of a call that ended, for some cause, while it waited for this cell. The reason may be zero.
 	Explain(tenant ids.TenantID, cause error, refused wire.Reason) error
 }
+
+// ErrNeedless cancels a call whose caller is served by another cell. It is no failure.
+var ErrNeedless = errors.New("another cell has the tenant")
 
 // Relay makes calls for callers that may leave before them: see patience.OnBehalfOf.
 type Relay interface {

@@ -46,6 +46,7 @@ type cell struct {
 	async.Cell
 	index    int
 	legs     int  // Under way.
+	atStore  int  // Of those, the probes that may go to the store.
 	silent   int  // Sweeps that have found legs under way, since the cell last answered.
 	replaced bool // Another of the cells was restored in its place.
 }
@@ -154,7 +155,7 @@ func (r *Router) dispatch(w *work, c *call) {
 	l, outer := c.leg, c.outer
 	l.router, l.call, l.cell = r, c, t.home
 	l.inner.Tenant, l.inner.Count, l.inner.Owner, l.inner.Repeated = outer.Tenant, outer.Count, l, true
-	l.inner.Patience, l.inner.Relayed = outer.Patience, outer.Relayed
+	l.inner.Patience, l.inner.Relayed, l.inner.SparesStore = outer.Patience, outer.Relayed, true
 	l.inner.Impatient, l.inner.Spare, l.inner.Backlog = outer.Impatient, outer.Spare, outer.Backlog
 	w.begin(l.cell, &l.inner)
 }
@@ -215,7 +216,7 @@ func (r *Router) retry(w *work, l *leg) {
 // isAbsence reports whether an error says that a cell will not serve the tenant, though another may. Each cell can have its own certificate.
 func isAbsence(err error) bool {
 	_, moved := errors.AsType[*wire.MovedTo](err)
-	return moved || err == client.ErrUnknownTenant || err == client.ErrArriving || isBar(err)
+	return moved || err == client.ErrUnknownTenant || err == client.ErrArriving || err == client.ErrNoRoute || isBar(err)
 }
 
 // isBar reports whether an error says that a cell will not tell this client of the tenant.

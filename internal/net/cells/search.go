@@ -19,12 +19,19 @@ import (
 // probePatience is less than a throttled tenant's pause. So its probe ends with that reason, which shows its home.
 const probePatience = 200 * time.Millisecond
 
-var errSearchOver = errors.New("the search is over")
+// A store answers one client's questions a few at a time, each after a read. A batch of moving tenants would queue there for longer
+// than it takes to move. So beyond storeProbes, probes ask only a server, which knows every tenant that has arrived. Only the store
+// can say that a tenant is unknown, so a search that has calls parked asks it all the same after storeAfter.
+const (
+	storeProbes = 8
+	storeAfter  = 150 * time.Millisecond
+)
 
 type search struct {
 	cellsearch.Search
 	probes  []*probe // By cell. The latest.
 	answers []error  // By cell. That of the last probe to have ended.
+	began   clock.Instant
 	timer   *time.Timer
 	life    context.Context
 	end     context.CancelFunc
@@ -65,7 +72,7 @@ func (r *Router) park(w *work, c *call) {
 func (r *Router) advance(w *work, t *tenant) {
 	now := clock.Now()
 	if t.search == nil {
-		t.search = &search{Search: cellsearch.New(now, len(r.cells)), probes: make([]*probe, len(r.cells)), answers: make([]error, len(r.cells))}
+		t.search = &search{Search: cellsearch.New(now, len(r.cells)), began: now, probes: make([]*probe, len(r.cells)), answers: make([]error, len(r.cells))}
 		t.search.life, t.search.end = context.WithCancel(context.Background())
 	}
 	s := t.search
@@ -89,7 +96,7 @@ func (r *Router) advance(w *work, t *tenant) {
 		switch due := s.Due(c.index, began); {
 		case c == t.home: // The calls themselves ask it.
 		case due <= now:
-			r.ask(w, t, c, oldest)
+			r.ask(w, now, t, c, oldest)
 		default:
 			next = min(next, due)
 		}
@@ -144,13 +151,17 @@ func (s *search) absence(leftFrom int) error {
 	return client.ErrUnknownTenant
 }
 
-func (r *Router) ask(w *work, t *tenant, in *cell, beneficiary *call) {
+func (r *Router) ask(w *work, now clock.Instant, t *tenant, in *cell, beneficiary *call) {
 	s := t.search
 	p := &probe{router: r, tenant: t, search: s, cell: in, beneficiary: beneficiary}
 	p.inner.Tenant, p.inner.Count, p.inner.Owner, p.inner.Repeated = t.id, 1, p, true
 	p.inner.Probe, p.inner.Relayed, p.inner.Patience = true, true, probePatience
 	if beneficiary != nil {
 		p.inner.Count, p.inner.Backlog = beneficiary.outer.Count, beneficiary.outer.Backlog
+	}
+	p.inner.SparesStore = in.atStore >= storeProbes && (t.home != nil || s.began.Within(storeAfter, now))
+	if !p.inner.SparesStore {
+		in.atStore++
 	}
 	s.probes[in.index], s.decided = p, false
 	s.NoteAsked(in.index, r.nextEvent())
@@ -167,6 +178,9 @@ func (p *probe) End() async.Flusher {
 	defer r.unlockLater(w)
 	p.ended = true
 	p.cell.noteEnded(err)
+	if !p.inner.SparesStore {
+		p.cell.atStore--
+	}
 	r.noteReplacements()
 	switch {
 	case t.search != p.search:
@@ -174,6 +188,9 @@ func (p *probe) End() async.Flusher {
 		r.advance(w, t)
 	case showsHome(err):
 		r.settle(w, p)
+	case err == client.ErrNoRoute:
+		t.search.HearNothing(clock.Now(), p.cell.index, t.home == nil)
+		r.advance(w, t)
 	default:
 		answer := cellsearch.Answer{From: p.cell.Identity().Descent.Founder, Arriving: err == client.ErrArriving || !isAbsence(err)}
 		if moved, is := errors.AsType[*wire.MovedTo](err); is {

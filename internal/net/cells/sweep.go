@@ -1,11 +1,11 @@
 package cells
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
 )
 
 // The sweep is the router's only clock while calls are served, so that a call needs no timer. It runs while any tenant is busy.
@@ -23,8 +23,6 @@ const (
 
 	stuckReason = wire.NoStore
 )
-
-var errRecalled = errors.New("the tenant is in another cell")
 
 func (r *Router) markBusy(t *tenant) {
 	if t.busy {
@@ -50,7 +48,7 @@ func (r *Router) sweep() {
 	r.busy = slices.DeleteFunc(r.busy, func(t *tenant) bool { return !t.busy })
 	r.strays = slices.DeleteFunc(r.strays, func(p *probe) bool { return p.ended })
 	for _, p := range r.strays {
-		w.cancel(p.cell, &p.inner, errSearchOver)
+		w.cancel(p.cell, &p.inner, async.ErrNeedless)
 	}
 	r.sweeping = len(r.busy)+len(r.strays) > 0
 	if r.sweeping {
@@ -113,7 +111,7 @@ func (r *Router) tidy(w *work, t *tenant) {
 			r.cancel(w, c, c.why)
 		case l.recalled || t.home != nil && l.cell != t.home:
 			l.recalled, t.untidy = true, true
-			w.cancel(l.cell, &l.inner, errRecalled)
+			w.cancel(l.cell, &l.inner, async.ErrNeedless)
 			if l.stop != nil {
 				l.stop()
 			}

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 
@@ -63,7 +64,7 @@ func (c *managedCell) close() {
 func (m *manager) inCellOf(ctx context.Context, tenant tso.TenantID, call func(*admin.Client) error) error {
 	router, several := async.Of(m.client).(*cells.Router)
 	if !several {
-		return m.cells[0].run(call)
+		return m.explainMove(ctx, tenant, m.cells[0].run(call))
 	}
 	var refusedBy *managedCell
 	var refusal error
@@ -72,7 +73,7 @@ func (m *manager) inCellOf(ctx context.Context, tenant tso.TenantID, call func(*
 		switch {
 		case err != nil:
 			return err
-		case cell == refusedBy:
+		case cell == refusedBy && !errors.Is(refusal, admin.ErrMoved):
 			return refusal
 		}
 		refusedBy, refusal = cell, cell.run(call)
@@ -80,6 +81,17 @@ func (m *manager) inCellOf(ctx context.Context, tenant tso.TenantID, call func(*
 			return refusal
 		}
 	}
+}
+
+// explainMove replaces the store's word that a tenant has left by the Go client's, which says where to in a form for programs.
+func (m *manager) explainMove(ctx context.Context, tenant tso.TenantID, err error) error {
+	if !errors.Is(err, admin.ErrMoved) {
+		return err
+	}
+	if _, moved := m.client.Next(ctx, tenant); errors.Is(moved, tso.ErrMoved) {
+		return moved
+	}
+	return fmt.Errorf("%v; repeat the call", err) // It is no 404, since the tenant exists.
 }
 
 func (c *managedCell) run(call func(*admin.Client) error) error {
@@ -112,8 +124,8 @@ func (m *manager) find(ctx context.Context, router *cells.Router, tenant tso.Ten
 			return nil, err
 		}
 	}
-	if len(ignorant) == 0 {
-		return nil, err
+	if len(ignorant) == 0 { // The tenant has been created and transferred just now.
+		return nil, fmt.Errorf("%v; repeat the call", err)
 	}
 	return ignorant[0], nil
 }
