@@ -42,6 +42,7 @@ type cell struct {
 	arrivals async.Queue
 	// entering counts the events that wait for mu. They will take the arrivals, so no caller need race a reply for the lock.
 	entering atomic.Int32
+	writes   async.Held // See EndBurst.
 
 	// The core makes every decision, and does no I/O. Whichever goroutine has an event for it (a call,
 	// a reply, or the timer) runs it between beginEvent and endEvent, which take and release mu.
@@ -54,6 +55,7 @@ type cell struct {
 	stats   Stats
 	closed  bool
 	source  clientconn.Source // Of the replies in the present event.
+	inBurst bool              // The present event is a datagram's.
 	contact clientconn.Contact
 	// failures holds why connections have failed, since the last reply from any process. See failures.go.
 	failures map[ids.Address]error

@@ -21,7 +21,7 @@ type handler struct{ *cell }
 // server cannot answer for the store. All servers share one key, so a datagram proves no more than a role.
 func (h handler) ReceiveDatagram(from trust.Role, under *ticket.Held, replies []wire.Reply) {
 	now := h.beginEvent()
-	h.source.Ticket = under
+	h.source.Ticket, h.inBurst = under, true
 	for i := range replies {
 		if h.conn.ReceiveIP(&replies[i]) {
 			continue
@@ -35,6 +35,9 @@ func (h handler) ReceiveDatagram(from trust.Role, under *ticket.Held, replies []
 	}
 	h.endEvent(now)
 }
+
+// EndBurst has the agent write to each of its callers once, for all the datagrams that were waiting.
+func (h handler) EndBurst() { h.writes.Flush() }
 
 // ReceiveStreamed accepts a reply only from the very process that was asked.
 func (h handler) ReceiveStreamed(from ids.Address, who *trust.Identity, reply wire.Reply) {

@@ -20,6 +20,7 @@ type noCore struct{}
 
 func (noCore) ReceiveDatagram(trust.Role, *ticket.Held, []wire.Reply)   {}
 func (noCore) ReceiveStreamed(ids.Address, *trust.Identity, wire.Reply) {}
+func (noCore) EndBurst()                                                {}
 func (noCore) Unreachable(ids.Address, error)                           {}
 func (noCore) Failed(ids.Address, error)                                {}
 func (noCore) NoteAnswering([]ids.Address)                              {}

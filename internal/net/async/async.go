@@ -5,6 +5,7 @@ package async
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -73,6 +74,30 @@ func (f *Flushers) Flush() {
 	}
 	clear(*f)
 	*f = (*f)[:0]
+}
+
+// Held is Flushers that any goroutine may add to, or flush.
+type Held struct {
+	mu   sync.Mutex
+	list Flushers
+}
+
+// Hold takes over a list, and empties it.
+func (h *Held) Hold(f *Flushers) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.list = append(h.list, *f...)
+	clear(*f)
+	*f = (*f)[:0]
+}
+
+// Flush flushes all that are held.
+func (h *Held) Flush() {
+	h.mu.Lock()
+	list := h.list
+	h.list = nil
+	h.mu.Unlock()
+	list.Flush()
 }
 
 // Client is a tso.Client.

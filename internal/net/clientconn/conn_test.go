@@ -24,6 +24,7 @@ func (streamedReplies) ReceiveDatagram(trust.Role, *ticket.Held, []wire.Reply) {
 func (s streamedReplies) ReceiveStreamed(_ ids.Address, _ *trust.Identity, reply wire.Reply) {
 	s <- reply
 }
+func (streamedReplies) EndBurst()                      {}
 func (streamedReplies) Unreachable(ids.Address, error) {}
 func (streamedReplies) NoteAnswering([]ids.Address)    {}
 func (streamedReplies) StartOver([]ids.Address)        {}

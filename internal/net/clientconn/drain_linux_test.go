@@ -2,6 +2,7 @@ package clientconn
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,36 @@ func TestDrainDeliversRepliesWhileTheReaderIsHeldUp(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatalf("Drain delivered only %v", drained)
 		}
+	}
+}
+
+// inBursts is an onDatagram that is given the ID zero at each EndBurst.
+type inBursts struct{ onDatagram }
+
+func (b inBursts) EndBurst() { b.receive(0) }
+
+// The agent's answers wait for the end of a burst.
+func TestBurstEndsAtItsLimitAndAfterAMalformedDatagram(t *testing.T) {
+	server, events, release := listen(t), make(chan wire.RequestID, 4*maxBurst), make(chan struct{})
+	c := assert.Must(New(Config{}, inBursts{onDatagram{receive: func(id wire.RequestID) {
+		events <- id
+		<-release
+	}}}))
+	defer c.Close()
+	c.Send(client.Send{To: ids.Address(server.LocalAddr().String()), Requests: []wire.Request{{ID: 1, Tenant: 1, Count: 1}}, Datagram: true})
+	_, from, err := server.ReadFrom(make([]byte, wire.MaxDatagramBytes))
+	assert.NoError(err)
+	sendReply(server, from, 1)
+	got := []wire.RequestID{<-events}
+	for id := wire.RequestID(2); id <= maxBurst+1; id++ {
+		sendReply(server, from, id)
+	}
+	assert.Must(server.WriteTo([]byte("malformed"), from))
+	close(release)
+	for !slices.Contains(got, maxBurst+1) || got[len(got)-1] != 0 {
+		got = append(got, <-events)
+	}
+	if first := slices.Index(got, 0); first > maxBurst {
+		t.Errorf("the handler was given %v; want a zero after %d datagrams at most", got, maxBurst)
 	}
 }

@@ -94,8 +94,8 @@ func (p *Polled) TryRead(packet []byte) (n int, found bool) {
 	if p.fd < 0 {
 		return 0, false
 	}
-	n, err := unix.Read(p.owner, packet)
-	return n, err == nil
+	size, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(p.owner), uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)))
+	return int(size), errno == 0
 }
 
 // send makes a system call on the sending socket. If that socket's buffer is full, it makes the call again on a spare.
