@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/spin"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
@@ -46,7 +47,7 @@ type cell struct {
 
 	// The core makes every decision, and does no I/O. Whichever goroutine has an event for it (a call,
 	// a reply, or the timer) runs it between beginEvent and endEvent, which take and release mu.
-	mu      sync.Mutex
+	mu      spin.Mutex
 	core    *client.Core
 	timer   *time.Timer
 	timerAt clock.Instant // When timer will fire, or clock.Never.

@@ -2,10 +2,10 @@ package node
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/spin"
 	"github.com/ledgerline/tso/internal/core/fallback"
 	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -18,7 +18,7 @@ import (
 
 // paths is a fallback.Paths with a lock of its own, so that a grant can be sent without the core's lock.
 type paths struct {
-	mu    sync.Mutex
+	mu    spin.Mutex
 	state fallback.Paths
 }
 

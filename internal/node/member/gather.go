@@ -28,8 +28,9 @@ type gathering struct {
 }
 
 type encodedPost struct {
-	to  ids.Address
-	end int // Of its bytes in encoded.
+	to         ids.Address
+	start, end int // Of its bytes in encoded.
+	isBundle   bool
 }
 
 var spareGatherings = sync.Pool{New: func() any { return new(gathering) }}
@@ -69,17 +70,21 @@ func (g *gathering) take(a *transport.Arrival) bool {
 }
 
 func (g *gathering) send(to ids.Address, message *msg.Message) {
+	start := len(g.encoded)
 	g.encoded = message.AppendLease(g.encoded)
-	g.posts = append(g.posts, encodedPost{to, len(g.encoded)})
+	g.posts = append(g.posts, encodedPost{to, start, len(g.encoded), message.Bundle != nil})
 }
 
-// finish adds the datagrams that are to be sent to a batch.
+// finish adds the datagrams that are to be sent to a batch. Bundles go first: each datagram takes some 10 µs to send, and the
+// other members can work on a bundle while the servers' answers leave.
 func (g *gathering) finish(batch *transport.Batch) {
 	g.node.member.Grants.Flush(g.now, g.send)
-	start := 0
-	for _, post := range g.posts {
-		g.node.Post(g.now, batch, post.to, g.encoded[start:post.end], true)
-		start = post.end
+	for _, bundles := range []bool{true, false} {
+		for _, post := range g.posts {
+			if post.isBundle == bundles {
+				g.node.Post(g.now, batch, post.to, g.encoded[post.start:post.end], true)
+			}
+		}
 	}
 	g.node, g.encoded, g.posts = nil, g.encoded[:0], g.posts[:0]
 	spareGatherings.Put(g)

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -23,6 +22,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/spin"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -84,7 +84,7 @@ func Run(ctx context.Context, network node.Network, dir string, config store.Con
 	if err != nil {
 		return err
 	}
-	config.Rand, config.GrantLock = entropy.NewRand(), new(sync.Mutex)
+	config.Rand, config.GrantLock = entropy.NewRand(), new(spin.Mutex)
 	binary.BigEndian.PutUint64(config.MilestoneKey[:8], entropy.Uint64())
 	binary.BigEndian.PutUint64(config.MilestoneKey[8:], entropy.Uint64())
 	config.BuildName = version.Name()
