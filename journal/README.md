@@ -177,6 +177,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A member gathers a large fleet's early rounds](decisions/gathered-rounds.md)
 - [A request costs little more than its packets](decisions/request-cost.md)
 - [The usual wait is made of wake-ups](decisions/usual-wait.md)
+- [The phases of a call, and locks that slept](decisions/phases.md)
 - [What an idle fleet costs](decisions/idle.md)
 - [A generator that can load the servers](decisions/raw-generator.md)
 - [Zones on one machine](decisions/zones-on-one-machine.md)

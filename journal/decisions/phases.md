@@ -6,7 +6,8 @@ Date: 2027-01-10. It follows [the usual wait](usual-wait.md).
   took 0.6 to 0.7 ms longer than in 0.2.0. With zones 1 ms apart, p99 had not been measured on this build.
 - **Choice.** Three locks spin for 50 µs before they sleep: a client's, the grant path's, and that of the paths to peers. A gatherer
   sends bundles before answers. The agent writes once for all the replies that are waiting. No rule of the protocol changed.
-- **Deciding figure.** Within one run, the agent's median fell by a quarter, and that of 24 servers by a sixth.
+- **Deciding figure.** Within one run, the agent's median fell by a quarter, and that of 24 servers by a sixth, with
+  members held to one lane.
   **The aims for 60 servers and for zones are still missed.**
 
 ---
@@ -14,6 +15,7 @@ Date: 2027-01-10. It follows [the usual wait](usual-wait.md).
 [A patch](../../experiments/usual-wait/phases.patch) has every process write its times for a round to one shared file, where the
 generator finds those of one call in eight. Variants take turns every 0.25 or 0.4 s of one run. A median or a p99 is the median of a
 variant's turns. The machines were VMs of AMD cores, whose hosts withheld up to half of the CPU, so only figures of one run compare.
+The patch lacks the later variants: the paths' lock, four members, and the agent's but for small datagrams.
 
 ## Where a call's time goes
 
@@ -38,7 +40,8 @@ The gatherer has 0.85 ms of the typical call, since its lanes send an answer to 
 
 **With zones, the relay hides the product.** It was 0.05 ms late at the median, but 3.2 ms at p99, and a call passes it four times.
 Its delays look like a queue, so rounds stop overlapping. To overlap them anyway gave 4.66 and 11.1. Gathering gave medians of 3.9 to
-4.8, and a p99 of 7.5 to 10.9. The aim of 6 needs real zones, or a quicker relay.
+4.8, and a p99 of 7.5 to 10.9; the two best of those also met one stall of over 0.1 s.
+The aim of 6 needs real zones, or a quicker relay.
 
 ## The fleet's variants
 
@@ -57,6 +60,8 @@ Medians in ms. The first two runs have 60 servers at 100,000 a second on 32 core
 
 The two changes that were kept were timed only together. They cut the bundle's round trip from 460 to 390 µs in the first run, where
 the paths' lock did not yet spin, and from 560 to 420 in the third. The median gained clearly only in the third.
+
+With four servers at 100,000 a second, a kill cost 32 and 60 ms afterwards, and 64 and 52 before. Twelve were not timed.
 
 **Six gatherers with one lane each are the best lead.** They also beat the base in a run that lost a third of its CPU, by 4.7 ms to
 7.0, but in another they were no better than three. They were left out because a bundle then has few offers, so the store should pay
