@@ -110,6 +110,9 @@ const (
 	// BriefDeltas sends a group's floor and seal only to its primary, and joins the deltas of creations and deletions.
 	BriefDeltas = Fifth
 
+	// Promotions makes a failover's delta name a successor by its place in the group, unless several groups have the same members.
+	Promotions = Fifth
+
 	// Symptoms makes renewals report their servers' stalls and queues. Without them, every server gets an even share of the load.
 	Symptoms = Fifth
 

@@ -128,7 +128,7 @@ func (s *Server) hasNothingToDo() bool {
 	unasked := !s.lastAsked.Within(s.config.IdleAfter, s.now) && len(s.census.watched) == 0
 	staysAsItIs := s.leave == staying && !c.stopped && len(c.sealed) == 0
 	storeWorks := l.upstream != nil && l.upstream.canCommit && s.heardRecently(l.upstream) && l.untimedSince == 0 && c.unansweredSince == 0
-	upToDate := l.behindSince == 0 && c.fenced == s.view.Changed && s.markWait() == markInterval
+	upToDate := l.behindSince == 0 && !c.fenced.Before(s.marks.changed) && s.markWait() == markInterval // Nobody awaits word of a brief.
 	needs := func(m *member) bool { return m.clockQuery != nil || c.exclusive < m.history.countsFrom }
 	recollects := len(s.view.Groups) == 0 && len(s.config.Memories) > 0
 	return unasked && staysAsItIs && storeWorks && upToDate && !recollects && !slices.ContainsFunc(l.members, needs)

@@ -309,6 +309,11 @@ func (m *Member) proposeWaiting() {
 		if hasRoom && len(s.proposed) >= maxPartFull {
 			return
 		}
+		// A crowd's commands could not be confirmed before the next round of saves in any case.
+		if due := m.duties.confirmations.committee.nextDue; hasRoom && m.now < due {
+			m.tickAt = min(m.tickAt, due)
+			return
+		}
 		entry := *next
 		for _, more := range s.waiting[1:count] {
 			entry.More = append(entry.More, catalog.Submission{Request: more.Request, Operation: more.Operations[0]})

@@ -45,6 +45,9 @@ type Delta struct {
 	Resumed      []Resumed       `cbor:"15,keyasint,omitempty"`
 
 	Successions []Succession `cbor:"21,keyasint,omitempty" since:"3"` // Of a failover. Applied before Groups too.
+	Promotions  Promotions   `cbor:"25,keyasint,omitempty" since:"5"` // Likewise.
+	// Promoted has the members of the groups in Promotions, for the store alone.
+	Promoted [][]ids.Address `cbor:"-"`
 
 	// See brief.go.
 	local  bool
@@ -61,6 +64,9 @@ func (d *Delta) ApproximateBytes() int {
 	for _, s := range d.Successions {
 		bytes += RecordBytes/2 + 2*ListedBytes*len(s.Groups)
 	}
+	for _, list := range d.Promotions {
+		bytes += 2 * ListedBytes * len(list)
+	}
 	return bytes + ListedBytes*len(d.Archived)
 }
 
@@ -69,15 +75,17 @@ func (d *Delta) ChangedGroups() []ids.GroupID {
 	return d.changedGroups(func(Succession) bool { return true })
 }
 
-// ChangedGroupsFor is ChangedGroups without those that pass from a dismissed server to any but this one.
+// ChangedGroupsFor is ChangedGroups without the Successions to any but one server.
 func (d *Delta) ChangedGroupsFor(server ids.Address) []ids.GroupID {
 	return d.changedGroups(func(s Succession) bool { return len(s.Members) > 0 && s.Members[0] == server })
 }
 
 func (d *Delta) changedGroups(counts func(Succession) bool) []ids.GroupID {
 	changed := make([]ids.GroupID, 0, len(d.Resumed)+len(d.Groups))
-	for _, r := range d.Resumed {
-		changed = append(changed, r.Group)
+	for _, list := range append([][]Resumed{d.Resumed}, d.Promotions...) {
+		for _, r := range list {
+			changed = append(changed, r.Group)
+		}
 	}
 	for _, s := range d.Successions {
 		if !counts(s) {
@@ -154,6 +162,7 @@ func (v *View) followGroups(d *Delta) {
 	for _, s := range d.Successions {
 		v.followResumed(s.Groups, s.Members)
 	}
+	v.followPromotions(d.Promotions)
 	var lists MemberLists
 	for _, g := range d.Groups {
 		if len(d.Groups) > len(v.Servers) {

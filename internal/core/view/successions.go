@@ -17,6 +17,10 @@ type Succession struct {
 	Groups  []Resumed
 }
 
+// Promotions lists, for each place of a standby, the groups in which that standby has become the primary, and moved to the front.
+// In a large fleet no two groups have the same members, and every server would read thousands of addresses when a zone fails.
+type Promotions [][]Resumed
+
 // Resumed says that a group's first member leads it in a new epoch.
 type Resumed struct {
 	_     struct{} `cbor:",toarray"`
@@ -58,5 +62,20 @@ func (v *View) followResumed(list []Resumed, members []ids.Address) {
 		g.Floor, g.Ceiling = floor, ceiling
 		//plant:inherited-seal drop
 		g.Seal = Seal{} // No seal outlasts the entry that names a primary, and this view may have missed the end of an earlier one.
+	}
+}
+
+func (v *View) followPromotions(p Promotions) {
+	for standby, list := range p {
+		room := make([]ids.Address, 0, ids.GroupSize*len(list))
+		for _, r := range list {
+			g, place := v.Groups[r.Group], standby+1
+			if g == nil || place >= len(g.Members) {
+				continue
+			}
+			room = append(append(append(room, g.Members[place]), g.Members[:place]...), g.Members[place+1:]...)
+			g.Members, room = slices.Clip(room), room[len(room):]
+		}
+		v.followResumed(list, nil)
 	}
 }

@@ -58,6 +58,8 @@ var bugs = []bug{
 	plant("keeps-lost-entries", "a follower keeps committed entries that a restart has lost").
 		caughtBy(simulator+"restarts", "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
 	plant("resumes-without-floor", "a server that resumes a group is not told its floor"),
+	plant("promotes-another-standby", "a failover's delta names the wrong standby as the successor").
+		caughtBy("internal/core/catalog", "TestAFailoverInALargeFleetNamesFewAddresses"),
 	plant("restart-unpolled", "a restart does not wait for the servers to settle a doubt about the time").
 		caughtBy(simulator+"clocks", "TestServersThatShareAFastMembersClockDragNothingAlong"),
 	plant("restart-without-lift", "a restart does not make up for lost entries").

@@ -61,6 +61,11 @@ func ConcernedBy(d *view.Delta) map[ids.Address]bool {
 			concerned[member] = true
 		}
 	}
+	for _, members := range d.Promoted {
+		for _, member := range members {
+			concerned[member] = true
+		}
+	}
 	return concerned
 }
 
