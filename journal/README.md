@@ -185,6 +185,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The first runs at the peak](decisions/peak.md) (**superseded**)
 - [Ten times the size](decisions/scale.md) †
 - [The store's work follows what changes](decisions/catalog-at-scale.md)
+- [A thousand real servers, and commands that do not wait for them all](decisions/thousand-servers.md)
 - [Tenants are kept in a packed table that never changes](decisions/packed-owners.md)
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)
 - [A deleted tenant's offset never expires](decisions/expiry.md)
