@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -24,12 +23,15 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
+const members = 6
+
 var (
 	binary    = flag.String("binary", "", "the tso to measure")
 	dir       = flag.String("data", "", "a new directory in which to keep data, logs and profiles")
 	files     = flag.String("files", "", "a directory for the servers' files, as in /dev/shm, so that their syncs do not queue at the members' disk")
 	servers   = flag.Int("servers", 60, "how many servers to start")
-	apart     = flag.Int("apart", 0, "give the members the first so many cores, and the servers the rest")
+	nice      = flag.Bool("nice", false, "run the servers at a lower priority, since members would have machines of their own")
+	wave      = flag.Int("wave", 40, "start so many servers at a time")
 	groups    = flag.Int("groups", 20000, "how many groups")
 	tenants   = flag.Int("tenants", 10_000_000, "how many tenants tso init makes")
 	random    = flag.Int("random", 0, "how many more to create with random IDs")
@@ -76,10 +78,7 @@ func strike(victims []*cluster.Process, then func(*cluster.Process)) {
 
 func start() {
 	var err error
-	config := cluster.Config{Binary: *binary, Dir: *dir, Members: 6, Servers: *servers, Zones: 3, Secure: true, ServerProcs: 1}
-	for cpu := range *apart {
-		config.MemberCPUs = append(config.MemberCPUs, cpu)
-	}
+	config := cluster.Config{Binary: *binary, Dir: *dir, Members: members, Servers: *servers, Zones: 3, Secure: true, ServerProcs: 1}
 	fleet, err = cluster.New(config)
 	check(err)
 	operator, err = admin.New(fleet.Store(), admin.WithCertificates(fleet.Credentials().Dir()))
@@ -90,11 +89,16 @@ func start() {
 		if *files != "" {
 			p.Env = append(p.Env, "XDG_STATE_HOME="+filepath.Join(*files, p.Name))
 		}
-		if *apart > 0 && p.DataDir == "" {
-			p.Args = append([]string{"-c", fmt.Sprintf("%d-%d", *apart, runtime.NumCPU()-1), p.Binary}, p.Args...)
-			p.Binary = "taskset"
+		if *nice && p.DataDir == "" {
+			p.Args = append([]string{"-n", "15", p.Binary}, p.Args...)
+			p.Binary = "nice"
 		}
 		check(p.Start())
+		if started := i + 1 - members; started >= 0 && started%*wave == 0 {
+			for _, p := range fleet.Processes()[max(i-*wave, 0) : i+1] {
+				check(p.WaitReady(ctx))
+			}
+		}
 	}
 	launched := time.Since(w.began)
 	awaitServers()

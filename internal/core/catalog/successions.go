@@ -35,14 +35,10 @@ func (c *Catalog) noteSuccessions(orphans []*view.Group, before [][]ids.Address)
 	for _, k := range kinds {
 		if g := k.groups[0]; len(k.groups) == 1 && k.place > 0 && c.Version >= version.Promotions {
 			//plant:promotes-another-standby before k.place = 1
-			promoted[k.place-1], c.change.Promoted = append(promoted[k.place-1], g), append(c.change.Promoted, g.Members)
+			promoted[k.place-1] = append(promoted[k.place-1], g)
 		} else {
 			c.change.Successions = append(c.change.Successions, view.Succession{Members: g.Members, Groups: view.ResumedOf(k.groups)})
 		}
 	}
-	if c.change.Promoted != nil {
-		for _, groups := range promoted {
-			c.change.Promotions = append(c.change.Promotions, view.ResumedOf(groups))
-		}
-	}
+	c.change.Promote(promoted)
 }

@@ -44,10 +44,9 @@ type Delta struct {
 	RestartFloor stamp.Timestamp `cbor:"14,keyasint,omitempty"` // If set, every group is left vacant, with this floor.
 	Resumed      []Resumed       `cbor:"15,keyasint,omitempty"`
 
-	Successions []Succession `cbor:"21,keyasint,omitempty" since:"3"` // Of a failover. Applied before Groups too.
-	Promotions  Promotions   `cbor:"25,keyasint,omitempty" since:"5"` // Likewise.
-	// Promoted has the members of the groups in Promotions, for the store alone.
-	Promoted [][]ids.Address `cbor:"-"`
+	Successions []Succession    `cbor:"21,keyasint,omitempty" since:"3"` // Of a failover. Applied before Groups too.
+	Promotions  Promotions      `cbor:"25,keyasint,omitempty" since:"5"` // Likewise.
+	promoted    [][]ids.Address // The members of the groups in Promotions. Only the catalog that made the delta knows them.
 
 	// See brief.go.
 	local  bool

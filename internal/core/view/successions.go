@@ -79,3 +79,21 @@ func (v *View) followPromotions(p Promotions) {
 		v.followResumed(list, nil)
 	}
 }
+
+// Promote lists groups in Promotions. Those at each index have had the standby at that index promoted.
+func (d *Delta) Promote(byStandby [ids.GroupSize - 1][]*Group) {
+	for _, groups := range byStandby {
+		for _, g := range groups {
+			d.promoted = append(d.promoted, g.Members)
+		}
+	}
+	if d.promoted == nil {
+		return
+	}
+	for _, groups := range byStandby {
+		d.Promotions = append(d.Promotions, ResumedOf(groups))
+	}
+}
+
+// PromotedMembers returns the members of each group that was given to Promote.
+func (d *Delta) PromotedMembers() [][]ids.Address { return d.promoted }

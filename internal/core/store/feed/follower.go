@@ -61,7 +61,7 @@ func ConcernedBy(d *view.Delta) map[ids.Address]bool {
 			concerned[member] = true
 		}
 	}
-	for _, members := range d.Promoted {
+	for _, members := range d.PromotedMembers() {
 		for _, member := range members {
 			concerned[member] = true
 		}
