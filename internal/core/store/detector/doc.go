@@ -41,8 +41,9 @@
 //	holds up        for 500 ms its view has been behind, or it has been  suspect
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal that a claim awaits
-//	sick            it keeps stalling, reads too slowly, or is on a      suspect, whatever the allowance, unless
-//	                slow link: see package health                        it is spared; put it on trial
+//	sick            it keeps stalling, reads too slowly, or is on a      suspect, unless it is spared, or it is
+//	                slow link: see package health                        busy and the allowance is spent; put it
+//	                                                                     on trial
 //	degraded        its renewal is overdue; or it cannot serve; or it    give it no groups; for a lease more,
 //	                is sick; or more of its renewals are bad than of     choose it last as a successor
 //	                the best server's. Every incarnation begins so.

@@ -42,7 +42,7 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 		}
 		machine := j.machineOf(c, s)
 		j.describe(c, s, machine)
-		machine.Failover = failover
+		machine.Failover, machine.Patient = failover, j.allowanceSpent.Within(sharedMemory, j.now)
 		running, machines = append(running, c), append(machines, machine)
 	}
 	verdict := health.Judge(j.now, machines, func(i int) uint64 { return load(running[i].Address) })

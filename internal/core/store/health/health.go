@@ -21,7 +21,8 @@
 //	              silent for 0.3 s, or another failed
 //	              over and this one has not stalled
 //	is overloaded it is busy, and in the last 3 s the      it is not dismissed for stalls or weakness, and
-//	with the rest median Queue was over 20 ms              its share falls instead
+//	with the rest median Queue was over 20 ms, or the      its share falls instead
+//	              detector's allowance was spent
 //	is sick       until it neither queues nor is slow,     it is dismissed, and gets no groups
 //	              and has half of the limit on stalls
 //	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
@@ -34,9 +35,10 @@
 // load hands groups over. But load can cause stalls too, under a CPU quota, and a dismissal would then pass on the load and
 // the stalls with it. So a server that stalls under a third more load than any well one has is first treated for 3 s as if it
 // queued. An overload reaches some servers sooner than others, and leaves some later, so a few may look sick beside the median.
-// But the rest have no room for their load. Nor is any dismissed while the sick outnumber the well.
+// But the rest have no room for their load. Nor is any dismissed while the sick outnumber the well. And a successor inherits
+// its clients' retries, which can make it sick in turn. So these dismissals stop when the detector's other quick ones do.
 //
-// journal/decisions/sick-servers.md, acting-sooner.md and no-room.md have the evidence for these rules.
+// journal/decisions/sick-servers.md, acting-sooner.md, no-room.md and where-the-time-goes.md have the evidence for these rules.
 package health
 
 import (
@@ -81,6 +83,7 @@ type Server struct {
 	RoundTrip    time.Duration // Of its latest round of renewals.
 	Zone         string
 	Failover     clock.Instant // When any server last lost its groups.
+	Patient      bool          // The store has used up its allowance of quick dismissals.
 	Busy         bool          // It serves so many requests that they could be the cause of its trouble.
 
 	Sick                         bool
@@ -161,7 +164,7 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 		if s.Sick {
 			sick++
 		}
-		if v.Full {
+		if v.Full || s.Patient {
 			s.overloaded = now
 		}
 		excused := s.Busy && s.overloaded.Within(ReliefTime, now)
