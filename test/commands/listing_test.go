@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/slowdown"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 	"github.com/ledgerline/tso/test/rig"
@@ -138,6 +139,11 @@ func withoutFigures(value any) any {
 	case map[string]any:
 		for _, field := range strings.Fields("ceiling lead_ms silence_ms revision time rate usage") {
 			delete(v, field)
+		}
+		if events, isList := v["events"].([]any); isList { // A slowdown is as passing as a figure, and only this build prints it.
+			v["events"] = slices.DeleteFunc(events, func(event any) bool {
+				return slices.Contains(slowdown.Kinds, fmt.Sprint(event.(map[string]any)["kind"]))
+			})
 		}
 		for field := range v {
 			v[field] = withoutFigures(v[field])
