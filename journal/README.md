@@ -179,6 +179,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The usual wait is made of wake-ups](decisions/usual-wait.md)
 - [The phases of a call, and locks that slept](decisions/phases.md)
 - [What an idle fleet costs](decisions/idle.md)
+- [Idle servers rest](decisions/rests.md)
 - [A generator that can load the servers](decisions/raw-generator.md)
 - [Zones on one machine](decisions/zones-on-one-machine.md)
 - [Checking a run on many machines](decisions/many-machines.md)

@@ -1,5 +1,7 @@
 # What an idle fleet costs
 
+Superseded in part by [rests.md](rests.md), which builds the design below.
+
 **Problem.** 600 servers that nobody asked, and their store, took 19 to 29 cores. The aim was 6.
 
 **Choice.** An idle server's reader waits in Go's poller, and the mark's file is written when the mark changes. A server
