@@ -30,7 +30,16 @@ func firstCalls(ctx context.Context, c *cluster.Cluster, calls, pauses int, gap 
 	}
 	timeCall(status.Groups[0])
 	asked := map[string]bool{status.Groups[0].Primary: true}
-	var first, second, paused []time.Duration
+	var first, second, toUnknown, toKnown []time.Duration
+	var known []cluster.Group
+	pauseAndCall := func(g cluster.Group) time.Duration {
+		status, err := c.Status(ctx) // Earlier failovers may have moved the group.
+		check(err)
+		time.Sleep(time.Second) // The command has taken CPU.
+		c.Process(status.Group(g.ID).Primary).Pause()
+		defer time.Sleep(gap)
+		return timeCall(g)
+	}
 	for _, g := range status.Groups {
 		if len(g.Tenants) == 0 || slices.ContainsFunc(g.Members, func(server string) bool { return asked[server] }) {
 			continue
@@ -38,19 +47,18 @@ func firstCalls(ctx context.Context, c *cluster.Cluster, calls, pauses int, gap 
 		asked[g.Primary] = true
 		switch {
 		case len(first) < calls:
-			first, second = append(first, timeCall(g)), append(second, timeCall(g))
+			first, second, known = append(first, timeCall(g)), append(second, timeCall(g)), append(known, g)
 			time.Sleep(20 * time.Millisecond)
-		case len(paused) < pauses:
-			status, err := c.Status(ctx) // Earlier failovers may have moved the group.
-			check(err)
-			time.Sleep(time.Second) // The command has taken CPU.
-			g = status.Group(g.ID)
-			c.Process(g.Primary).Pause()
-			paused = append(paused, timeCall(g))
-			time.Sleep(gap)
+		case len(toUnknown) < pauses:
+			toUnknown = append(toUnknown, pauseAndCall(g))
 		}
 	}
-	fmt.Printf("first calls: %s; second: %s; to a paused server: %v\n", spread(first), spread(second), paused)
+	time.Sleep(max(11*time.Second-time.Duration(pauses)*(gap+time.Second), 0)) // Until all are idle again.
+	for _, g := range known[:min(pauses, len(known))] {
+		toKnown = append(toKnown, pauseAndCall(g))
+	}
+	fmt.Printf("first calls: %s; second: %s\n", spread(first), spread(second))
+	fmt.Printf("to a paused server that the client has never asked: %v; to one that it has: %v\n", toUnknown, toKnown)
 	status, err = c.Status(ctx)
 	check(err)
 	fmt.Println("failovers in all:", status.FailoverCount)
