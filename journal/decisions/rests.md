@@ -24,7 +24,22 @@ A first call includes a redirect, since its client has no route. Run 1 was profi
 Rests and shared raises were not timed apart. What is left of a server's 4 ms a second, by a profile of 60: the reader and
 its rounds 36%, the scheduler 20%, Go's monitor thread 19%, and the mark's file 17%.
 
-FAILOVERS
+### A paused idle server, from the first call
+
+30 servers on four cores of a busy machine, in turn with the build before rests. Times are in ms.
+
+| the client | before | now |
+|---|---|---|
+| has asked that server before | 267 to 275 (3 calls) | 72, 79 and 264 |
+| has never asked it | 251 to 297 (8 calls), and once 53 | 102 to 127 (9 calls) |
+
+A client waits 50 ms for a server that it has never timed, and 10 for one that it has. The roused lease is 30 ms or more, and
+two commits follow. The 264 was not traced. Simulated, with 12 or 150 servers, every kind of failure takes under 100 ms.
+
+In the three runs with 600 servers it took 0.2 to 1.6 s. Those runs had had needless failovers, which can spend the store's
+allowance, and their servers' rests were in step. Their causes were not recorded. Where they were, with 30 and 60 servers on four
+cores, nearly all were of servers that "keep stalling". The old build had 3 in three runs of 30, and this one 3. With 60, beside
+other work, they had 10 and 19 in one run each.
 
 ## Why a rest, and not a long lease
 
