@@ -2,8 +2,8 @@ package tso
 
 import (
 	"context"
-	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/async"
 )
@@ -13,9 +13,9 @@ type Pending struct {
 	client *Client
 	ctx    context.Context
 	call   async.Call
-	stop   func() bool // Detaches the call from ctx. Nil if ctx never ends, or the call never began.
-	count  int         // As it was given, which may be out of range.
-	began  time.Time   // Only for an observer.
+	stop   func() bool   // Detaches the call from ctx. Nil if ctx never ends, or the call never began.
+	count  int           // As it was given, which may be out of range.
+	began  clock.Instant // Only for an observer.
 	done   chan struct{}
 }
 
@@ -33,7 +33,7 @@ func (c *Client) ReserveAsync(ctx context.Context, tenant TenantID, count int) *
 	p := &Pending{client: c, ctx: ctx, count: count, done: make(chan struct{})}
 	p.call.Tenant, p.call.Count, p.call.Owner = ids.TenantID(tenant), uint32(count), (*pendingReceiver)(p)
 	if c.observe != nil {
-		p.began = time.Now()
+		p.began = clock.Now()
 	}
 	p.call.Err = vet(ctx, tenant, count)
 	if p.call.Err != nil {
@@ -44,7 +44,11 @@ func (c *Client) ReserveAsync(ctx context.Context, tenant TenantID, count int) *
 	if ctx.Done() != nil {
 		p.stop = context.AfterFunc(ctx, p.cancel)
 	}
-	c.calls.Begin(&p.call)
+	if c.router == nil {
+		c.submit(&p.call) // Through c.calls, the list would be allocated.
+	} else {
+		c.router.Begin(&p.call)
+	}
 	if ctx.Err() != nil { // The first cancel may have come too early to find the call.
 		p.cancel()
 	}
@@ -79,7 +83,7 @@ func (p *pendingReceiver) End() async.Flusher {
 		close(p.done)
 		return nil
 	}
-	wait := time.Since(p.began)
+	wait := clock.Now().Sub(p.began)
 	go func() { // The program's code must not hold up the goroutine that reads every caller's replies.
 		p.client.observe(p.ctx, Call{Tenant: TenantID(p.call.Tenant), Count: p.count, Wait: wait, Err: p.call.Err})
 		close(p.done)

@@ -89,6 +89,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What the first changes since 0.3.0 gain, and what is left](decisions/first-gains.md)
 - [What the second set of changes since 0.3.0 gains, and what is left](decisions/second-gains.md)
 - [How a tenant moves between cells](decisions/cells.md)
+- [Callers follow tenants and restores](decisions/callers-follow.md)
 - [Judging sick machines, and naming them in the status](decisions/judging-sickness.md)
 - [Primaries follow their clients](decisions/primaries-follow-clients.md)
 - [Deletions share a seal](decisions/shared-seals.md)

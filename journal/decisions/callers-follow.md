@@ -30,6 +30,28 @@ call, so a tenant with a limit of one request a second does not wait a second af
 back off from 0.1 to 2 s. Only an arrival is polled quickly, at a quarter of the wait so far. A dead cell's calls would also fill
 the 4,096 places of a library's connection, since the core sheds nothing in a whole cluster's outage. So the router does.
 
+## Waits and costs
+
+All are of three cores of a busy machine, which ran both cells and the client. `go test ./test/cells -run Waits -v -waits` moves all
+tenants to and fro eight times, while one client keeps asking for each. The figures are each transfer's longest wait.
+It offers 5,000 calls a second; the other rate was of an earlier version.
+
+| tenants; calls a second | probes | ms |
+|---|---|---|
+| 20; up to 20,000 | | 32 to 89 |
+| 1,000; 5,000 | all may go to a store | 109 to 229; median 161, of 24 |
+| 1,000; 5,000 | beyond eight, only to servers | 65 to 179; median 124, of 24 |
+| 1,000; 20,000 | all may go to a store | 211 to 464 |
+| 1,000; 20,000 | beyond eight, only to servers | 214 to 778; under TLS, 197 to 335 |
+
+A store answers one client about 14 questions in a round trip and a read, and the first design asked the source three times for
+each tenant. Sparing it gained a quarter. At 20,000 calls a second it gained nothing, and 250 ms was missed. The three cores are
+the likely cause, but that was not shown on a larger machine.
+
+`BenchmarkQuickCall`, with one cell, took 1.72 µs a call before (1.58 to 2.01) and 1.86 after (1.68 to 2.06), in five alternate
+runs, with the same 2 allocations and 477 bytes. The first version had 3 and 525: a list escaped through an interface, and a
+pending call had outgrown its class of size. In `BenchmarkCells` the router adds 1.4 µs and one allocation to a call.
+
 ## Old clients
 
 A datagram cannot grow a field that release 0.3.0 would skip, since its end already holds the ousted servers. A route or a

@@ -36,7 +36,7 @@ func measureTransfers(t *testing.T, config cluster.Config, tenants int) {
 	call := byGo(f.dialAll())
 	for _, tenant := range f.Tenants {
 		calling.Go(func() {
-			for pause := time.Duration(tenants) * 50 * time.Microsecond; dial.Sleep(ctx, dial.Jitter(pause)); {
+			for pause := time.Duration(tenants) * 200 * time.Microsecond; dial.Sleep(ctx, dial.Jitter(pause)); {
 				wait := f.CallOnce(0, call, tenant)
 				mu.Lock()
 				longest = max(longest, wait)
