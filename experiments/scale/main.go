@@ -36,6 +36,7 @@ var (
 	tenants   = flag.Int("tenants", 10_000_000, "how many tenants tso init makes")
 	random    = flag.Int("random", 0, "how many more to create with random IDs")
 	rate      = flag.Float64("rate", 2000, "calls a second")
+	births    = flag.Float64("births", 1000, "tenants created a second, in the step churn")
 	busy      = flag.Float64("busy", 1, "the share of the servers that get calls")
 	functions = flag.Int("functions", 0, "print this many of the functions that take most CPU, in the steps rest and churn")
 	limit     = flag.Duration("limit", 5*time.Minute, "give up after this long")

@@ -156,9 +156,9 @@ func commands(lasts time.Duration) {
 	fmt.Printf("%.0f a second; %s; %s\n", float64(done)/time.Since(w.began).Seconds(), w.cpu(), takeWaits())
 }
 
-// churn creates 1,000 tenants a second, one by one, and deletes each a second later.
+// churn creates tenants one by one, and deletes each a second later.
 func churn(lasts time.Duration) {
-	stop := repeat(1000, func() {
+	stop := repeat(*births, func() {
 		tenant := randomTenant()
 		create(tenant)
 		time.Sleep(time.Second)
