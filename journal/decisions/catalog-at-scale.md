@@ -85,6 +85,7 @@ server. That is now 0.1 ms, times the commands in the last round up to ten, so a
 
 That is still slower than 0.3.0, which waited for no file. Each round costs every server a sync, and the leader four
 datagrams for each. Only a fixed committee of witnesses would end that, and it would change a rule of safety.
+[That has since been done](thousand-servers.md#a-committee-of-files).
 
 ## On real processes
 
