@@ -74,6 +74,25 @@ A rule that ended offers to a restored cell proved needless too, since a reserva
   took 5.5 s. With one change of each table for an entry it takes 1.3 s, for both cells together (`BenchmarkEmptyingACell`, on a busy
   machine). Batches of whole groups would seal fewer, but rewrite a leaf for every tenant in every server; that was not built.
 
+## Figures
+
+`go test ./test/cells -run Figures -measure -v`, three runs on 32 idle cores. Each cell has six members, six servers and 400 groups,
+without TLS. Callers in each ask for tenants that stay, and 100 more watch tenants that move.
+
+| | calm | one tenant, 20 moves | 100,000 tenants |
+|---|---|---|---|
+| takes, s | | 1.00, 0.95, 0.85 | 26.9, 25.4, 26.0 |
+| the longest wait of a watched tenant, ms | 6, 8, 8 | 32, 40, 27 | 88, 59, 55 |
+| the others' p99 at the source, ms | 2.2, 2.5, 2.1 | 3.3, 3.0, 3.3 | 5.2, 4.0, 3.7 |
+| the same at the destination | 2.2, 2.4, 2.1 | 3.6, 2.9, 3.1 | 5.2, 4.0, 3.7 |
+
+**The aim of a p99 within a fifth of the calm one is missed:** it is 1.6 to 2.4 times that. The cause was not found. The two cells do
+different work, and yet their figures agree to 0.1 ms. So the first suspect is the test's one process, which holds all callers and also
+sends the command's 100,000 IDs to six members every second. The second is the servers' syncs of their files, since every exchange waits
+for a round of them, and all share one disk. Time the load from another process first. There is also room to go at half the pace.
+
+On four crowded cores, with a calm p99 of 60 ms, the same transfer took 159 s.
+
 ## Tests
 
 Random schedules over real catalogs lose, delay and repeat messages, restart stores, and restore cells from any backup. 3,000 seeds
