@@ -36,6 +36,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A lease that adapts](decisions/adaptive-lease.md) †
 - [Failing over on evidence: closed connections, lost zones and slow links](decisions/quick-failover.md)
 - [Where a failover's time goes](decisions/failover-timeline.md)
+- [A quiet client fails over as quickly as a busy one](decisions/quiet-failovers.md)
+- [A copy does not wait at a standby that is dead or slow](decisions/slow-standbys.md)
 - [What a lease costs](decisions/lease-cost.md) †
 - [A path of their own for renewals](decisions/grants.md) †
 - [Half-broken members, and successors that fail](decisions/half-broken.md) †
@@ -280,6 +282,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A standby claimed a group too late after a restart and two failing primaries](bugs/late-claims.md)
 - [A client of streams alone sent a datagram, and crashed its process](bugs/probe-without-a-socket.md)
 - [A client never asked the only standby in its reach](bugs/skipped-standby.md)
+- [Just after a failover, a call was not sent to its primary for 200 ms](bugs/first-request-held-back.md)
+- [A stall spoiled the election for which a failover waited](bugs/spoiled-elections.md)
 - [A claim waited for a primary that completed no round](bugs/claim-waits-for-a-leaseless-primary.md)
 - [A lease too short for the network hid a lossy primary](bugs/short-lease-hides-a-lossy-primary.md)
 - [One member's broken link held back a standby's claim for a whole lease](bugs/claim-held-by-one-member.md)
