@@ -12,3 +12,4 @@ Date: 2027-01-10. Found as [a regression of the lost zone](../decisions/second-g
 - **Test.** `TestCallersThatGiveUpAsAZoneIsKilledAreServedAtTheirNextCalls`: 254 to 332 ms under four seeds before, and 41 to 87
   under 48 now.
 - **Gain.** With the fix, the lost zone cost 100, 75 and 103 ms.
+  A later build had 145, 108 and 109, with 28 ms for no fault, 55 beside a starved server and 46 for a killed one, as medians of three.

@@ -5,7 +5,7 @@ Date: 2027-01-10
 - **Problem.** With 50,000 clients that call once a second, successors served 40 ms after a kill, but calls waited for up to 365.
 - **Choice.** Once a client has had no false alarm for 10 s, its first timeout brings a copy. And a path's quickest round trip counts for
   no more than twice the slowest of the latest replies, or 50 ms if that is more.
-- **Deciding figure.** A simulated quiet client waits for about 60 ms, and not 230. On real processes the aim of 100 ms is still missed.
+- **Deciding figure.** A simulated quiet client waits for 55 ms, and not 230. On real processes the aim of 100 ms is still missed.
 - **Supersedes** the section on the target's shape in [the timeline](failover-timeline.md).
 
 ---
