@@ -24,7 +24,9 @@ The same test on two cores, which is far harsher than CI, and with the race dete
 |---|---|---|---|---|
 | before | 3 of 3 | 0.64 to 0.80 | 1 of 3 | 0.72 to 1.05 |
 | the first two fixes | 1 of 4, a dismissal | 0.19 to 0.64 | 2 of 3, both with a claim | 0.22 to 0.30 |
-| all three | | | 0 of 3 | 0.21 to 0.25 |
+| all three | 0 of 1 | | 0 of 3 | 0.21 to 0.25 |
 
 **Still open.** On two cores the flood is several times what the servers can even read, so the kernel drops honest
 requests too. Those calls wait until the sockets have drained, for 5 to 9 s, with any of these builds.
+
+The fix was not repeated on 32 cores. [experiments/flood](../../experiments/flood) is meant to time it there.

@@ -83,3 +83,27 @@ a race among leftover goroutines can show in it.
 **Nothing was dropped.** We listed what the old scripts' commands select, with `go test -list`, and compared it with
 `./test.sh --long -all -list`. Both gave the same 4,216 tests, searches and bugs, each under the same seed and the same
 setting of the race detector. The suite's eleven other lines are the old scripts' remaining commands.
+
+## Tests that fail by chance, and the longest jobs
+
+Date: 2027-01-10. A run now takes 22 minutes, and **the aim of 15 is missed.** Jobs use 30,600 core-seconds and hold 40,900, and
+15 minutes are 28,800. So no order of the queue can reach it, and to share cores would make tests fail by chance.
+
+- The tests of the client's core have one goroutine, and now run without the race detector: about 45 s, against 314.
+- The two longest tests of releases run two or three clusters at once, on four and six cores. On three cores they took 113
+  and 214 s, against 209 and 226 on two. They were not timed on their own shares.
+
+To find tests that fail by chance, a real-time process took 20 to 30% of each of two cores, in bursts of up to 0.2 s, beside
+what the host took. 46 tests of real processes ran so once each: those that expect no change or count primaries, and new ones.
+New tests of the client and of the shells ran four or five times, and none failed.
+
+| failure | cause | what was done |
+|---|---|---|
+| `TestStoresEmptyACellThoughLeadersAndWholeCellsDie`, also with no such process | It asserted a speed, with two clusters on two cores. | It waits for each step, on four cores. |
+| `TestReleasedCommandsAndThisBuildsReadTheSameFromEitherStore`, in 2 of 3 new stores, with two clusters on three cores | One slow call makes a slowdown, which only this build prints. | Slowdowns are left out of the comparison. |
+| `TestAFailoverIsToldInTheLogTheStatusAndTheMetrics` | The leader changed within 0.2 s of the failover, and both leaders logged its end. | Nothing. |
+| `TestCertificatesAndKeysRotateUnderLoadWithNoError` | Its cluster needed 11 of the certificates' 12 s to start. CI gives it four cores. | Nothing. |
+| `TestCommandsAreRefusedBeforeTheyTakeTheRoomForFailovers` | Elections outlasted a command's 3 s. CI gives it four cores. | Nothing. |
+
+**A wrong guess** was that the control of sick servers would upset tests under a fixed lease. Under one of 3 s, 274 pauses of up
+to 0.9 s cost no failover. Pauses that followed each other within 0.2 s cut servers' shares, and those 1 s apart did not.

@@ -1087,3 +1087,40 @@ clusters on four cores all were starved, by 2 to 3.6 s, and two broke 127. Print
 asked to bring those tenants home: it listed one in no round, and another in none for 29 s and for 58 s. When it did, the
 group was at times within an operator's 20 s, or the zone had no server that might be given load. Why the servers did not
 report those tenants as strays was not traced. A starved client's calls may not have reached them.
+
+## The check with seed 71
+
+Date: 2027-01-10
+
+Commit 5a7abe2c made all 516 runs, on 20 cores of a host that took up to a quarter of the CPU. They had 42.8 million answers.
+**Only R5 gave a duplicate or a step back.** 432 runs held, 13 broke a promise, and 71 were starved. Of the first 64
+repeats of those, which partly shared their cores with other work, 18 held and 46 were starved again. So the waits of about
+50 runs are not judged. Most have an outage of the store. Whether this build's clients then need more CPU was not measured.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership-unseen` | 4, 6+tls | 1, 2 and what follows | R5. |
+| `strict-restart` | 4, 6+tls | 4: to 18 s | M66. |
+| `clock-wrong-source` | 4+tls, 6+tls+lease | 3 | K69. |
+| `clock-one-wrong` | 6 | 4d: 10.2 s, and 16 | As with seed 67; not traced again. |
+| `old-majority-control` | 6+tls | 4d: one call, 10.0 s | It spent three timeouts of 3 s on silent members (C77). |
+| `thin-link` | 4+tls+lease | 110 | O270. |
+| `slow-servers-cut` | 6+tls | 4a: 12.8 s | CA5. |
+| `client-lossy` | 4+tls | 4b: two calls, 10.2 s | Like P272, but through an agent, by TiKV's protocol. |
+| `crowd-readers` | 4 | 67: waits of over 130 ms, against 43 | Not traced. Compilers ran on the machine's other cores. |
+| `members-jitter` | 6 | 72: over 4 s behind | See below. **Open.** |
+
+**With 0 to 500 ms of jitter between members, the store can stop committing.** In that run a ceiling stood still for over
+4 s, beginning before the primary died, and the leader changed. The balancer had been proposing operations nearly every second.
+The episode was then repeated alone on three cores, where it is far worse:
+
+| build | seed | longest wait of a Go client | lateness of the load |
+|---|---|---|---|
+| commit f1c919ed | 71; 74 | 7.6 s; **22.0 s** | 0.7 s; 0.8 s, so both are valid |
+| the same | 72; 73 | 25.9 s; 10.5 s | starved |
+| release 0.3.0 | 71 | 43.7 s | starved |
+
+So it is probably not new. In seed 72 no failover began for 21 s after a server's death, the leader changed twice, members'
+sockets overflowed, and their links timed out 10 s after the jitter had ended. Our guess is that
+[hedges](../bugs/elections-on-poor-links.md), each of which holds every unacknowledged entry, grow with the backlog that they
+should clear. That was not measured.
