@@ -17,13 +17,13 @@ mtype = {
 #define LONG   6 /* The silence that is borne of an idle server, */
 #define ROUSED 3 /* and of one that has been roused. */
 
-bool dead, cut, lost, awaited;
+bool dead, cut, lost, awaited_before_verdict;
 byte sleep; /* The server's intervals until its next renewal. */
 
 /* The member. Others is for how long it has heard a sentinel, since the server's last renewal or since it roused that. */
 byte quiet, others, rest, borne = LONG;
-bool rousing, suspects;
-byte waited; /* For a dead server, while the member was not cut off. */
+bool rousing, suspects, suspected_before_death;
+byte waited_before_verdict; /* For a dead server, while the member was not cut off. */
 
 bool arrives, rests;
 
@@ -42,8 +42,8 @@ end:	do
 		if :: cut = true :: cut = false fi;
 		if :: dead = true :: skip fi;
 		if
-		:: !cut && !awaited ->
-			awaited = true;
+		:: !cut && !awaited_before_verdict ->
+			awaited_before_verdict = true;
 			if
 			:: kept(ends_rest) && quiet + ROUSED < rest + LONG -> quiet = 0; others = 0; rest = 0; borne = ROUSED; rousing = true
 			:: else
@@ -57,22 +57,23 @@ end:	do
 
 		if
 		:: !dead && sleep == 0 ->
-			if :: rests = !awaited :: rests = false fi;
+			if :: rests = !awaited_before_verdict :: rests = false fi;
 			transmit();
 			sleep = (rests && (arrives || !kept(granted_rests)) -> REST : 0);
 			if
-			:: arrives -> quiet = 0; others = 0; rest = (rests -> REST : 0); borne = (awaited -> ROUSED : LONG); rousing = false
+			:: arrives -> quiet = 0; others = 0; rest = (rests -> REST : 0); borne = (awaited_before_verdict -> ROUSED : LONG); rousing = false
 			:: else
 			fi
 		:: else -> sleep = (sleep > 0 -> sleep - 1 : 0)
 		fi;
 
 		suspects = quiet >= rest + borne && others >= (kept(deaf_in_rests) -> rest : 0) + borne;
-		assert(dead || !suspects);
-		assert(suspects || waited < ROUSED || borne == LONG && quiet >= rest + LONG);
+		suspected_before_death = suspects && !dead;
+		assert(!suspected_before_death);
+		assert(suspects || waited_before_verdict < ROUSED || borne == LONG && quiet >= rest + LONG);
 		quiet = min(quiet + 1, REST + LONG);
 		others = min(others + !cut, REST + LONG);
-		waited = min(waited + (dead && awaited && !cut), ROUSED);
+		waited_before_verdict = min(waited_before_verdict + (dead && awaited_before_verdict && !cut), ROUSED);
 		arrives = false; rests = false
 	}
 	od

@@ -6,7 +6,8 @@ Date: 2027-01-10
   raise and six reports in each second. And a caller whose idle primary had paused waited 250 ms.
 - **Choice.** An idle server announces a rest with each renewal, and renews three times a second. Its renewals and grants
   carry its raises, which all share one entry. Members rouse it when somebody waits for it.
-- **Deciding figure.** 600 servers and their store take 3.7 to 4.5 cores. In one run of three they took 5.3 to 6.1.
+- **Deciding figure.** 600 servers and their store take 3.7 to 5.0 cores. That was in half of six runs. One
+  took 5.3 to 6.1, one stayed awake and took 23 to 31, and one had not started after 85 s.
 
 ## Measurements
 
@@ -18,6 +19,11 @@ of 2 s. The figure of 16 cores is from the earlier entry, and was not taken in t
 | 1 | 3.5 to 3.8 | 1.5 to 2.4 | 1.7 ms, 547 ms | 0.9 ms | 40 |
 | 2 | 2.2 to 2.3 | 1.4 to 1.9 | 1.0 ms, 1.9 ms | 0.6 ms | 9 |
 | 3 | 2.3 to 2.6 | 1.5 to 2.0 | 1.1 ms, 2.2 ms | 0.6 ms | 6 |
+
+Three later runs had random first rests, and a host that made the machine wait for 96, 55 and 10 core-seconds. The first had not
+started its servers after 85 s. The second took 4.3 to 5.0 cores, after 5 failovers. **The third never came to rest:** 10 s after
+`tso init` it took 23 to 31 cores, and had had 131 failovers. Its paused servers took 1.0 to 1.4 s. An awake fleet of 600 nearly
+fills 32 cores, loses grants for that, and so stays awake. That loop is what stands in the way, and its trigger was not traced.
 
 A first call includes a redirect, since its client has no route. Run 1 was profiled just before its calls.
 

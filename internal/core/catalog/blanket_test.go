@@ -50,7 +50,8 @@ func TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed(t *testing.T)
 		s := smallAt(t, v)
 		seen := s.Changed.Revision
 		s.do(handover("s2", 3))
-		s.wait(stamp.Second)
+		s.wait(10 * stamp.Second)
+		s.from("s2", Proposal{Blanket: seen}) // No group can have passed its ceiling.
 		before := s.Groups[3].Passed
 		var raise SharedRaise
 		raise.Add(s.Servers["s1"].Incarnation, s.Changed.Revision, s.now)
