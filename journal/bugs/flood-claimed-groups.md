@@ -29,4 +29,10 @@ The same test on two cores, which is far harsher than CI, and with the race dete
 **Still open.** On two cores the flood is several times what the servers can even read, so the kernel drops honest
 requests too. Those calls wait until the sockets have drained, for 5 to 9 s, with any of these builds.
 
-The fix was not repeated on 32 cores. [experiments/flood](../../experiments/flood) is meant to time it there.
+[experiments/flood](../../experiments/flood) ran eight times for each build in turn, on three cores, with the default lease and
+no race detector. The later build has other changes too. **Nothing was repeated on 32 cores,** where a server has 16 readers.
+
+| commit | runs in which groups moved | ordinary calls: median, ms | longest, ms |
+|---|---|---|---|
+| 5a7abe2c | 4 of 8 | 100 to 292 | 1,171 to 3,661 |
+| cb2a7883 | 0 of 8 | 83 to 143 | 519 to 1,422 |
