@@ -516,6 +516,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A zone that was moved by copying could not stand in for one that failed](bugs/moved-zone-completed-no-majority.md) (**open**)
 - [Directories that were moved after a rollback still counted as copies](bugs/origin-outlived-a-rollback.md) (**open**)
 - [A restore went ahead when it could not tell, or after its command had died](bugs/undecided-look.md)
+- [A restore did not ask a cell that its backup had as removed](bugs/relinked-cell.md)
 - [A restore held a receipt that named a running cluster](bugs/receipt-named-a-running-cluster.md) (**limit** in part)
 - [A drill served callers that had learned its ID before the restore](bugs/empty-cluster-gave-its-id-away.md)
 - [One silent machine kept a restore from seeing the old cluster](bugs/silent-member-hid-the-old-cluster.md)

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/net/convert"
 	"github.com/ledgerline/tso/internal/node/serve"
@@ -57,7 +58,7 @@ func noteCell(status report.Status, name string, linked bool) {
 	write(other.ID, cellNote{status.CellName, status.CellID, own})
 }
 
-// addNotedCells tells a new store of the cells that notes name, and its backup does not.
+// addNotedCells tells a new store of the cells that notes name, and its backup lacks or has as removed.
 func addNotedCells(ctx context.Context, store admin.Client, r restore.Request, file string) error {
 	notes, _ := filepath.Glob(notePath("*", "*"))
 	if info, err := os.Stat(file); len(notes) == 0 || err != nil || !info.Mode().IsRegular() || r.Drill || !r.Stopped {
@@ -76,7 +77,7 @@ func addNotedCells(ctx context.Context, store admin.Client, r restore.Request, f
 			return fmt.Errorf("nothing was restored: %s names a cell that may have some of the tenants, but cannot be read; add that cell with `tso cell add`, and delete the file", path)
 		}
 		id, _ := ids.ParseCluster(note.ID)
-		if _, known := b.Cells.WithID(id); known {
+		if at, known := b.Cells.WithID(id); known && b.Cells.Cells[at].Standing != cells.Removed {
 			continue
 		}
 		if err := addNotedCell(ctx, store, note, r.DryRun); err != nil {

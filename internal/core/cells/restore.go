@@ -73,8 +73,12 @@ func (s *State) Found(h Host, saved State, recollected []Contact, tenants owners
 		}
 	}
 	for _, c := range recollected {
-		if c.ID != self.ID && (Header{{Contact: c}}).valid() {
-			_, _ = s.meetOther(h, Listing{Contact: c})
+		if c.ID == self.ID || !(Header{{Contact: c}}).valid() {
+			continue
+		}
+		at, err := s.meetOther(h, Listing{Contact: c})
+		if err == nil && s.Cells[at].Standing == Removed { // It may have been added again since the backup.
+			s.Cells[at].Standing = Mentioned
 		}
 	}
 	//plant:cells-restore-asks-nobody cond = true

@@ -54,9 +54,13 @@ func TestBackupFromBeforeTheLinkBringsBackNoTenant(t *testing.T) {
 			return &catalog.CellOperands{Recollected: []cells.Contact{b.Greeting(0).Header[0].Contact}}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		play := func(t *testing.T, removed bool) {
 			w := newWorld(t, 2, 0, 0)
 			a, b := w.cells[0], w.cells[1]
+			if removed {
+				w.linkAll()
+				a.must(remove("b", false))
+			}
 			old := a.backup()
 			w.linkAll().transfer(a, b, 1)
 			a.form()
@@ -65,7 +69,9 @@ func TestBackupFromBeforeTheLinkBringsBackNoTenant(t *testing.T) {
 			w.heal()
 			w.expect(1, "b")
 			w.expect(2, "a")
-		})
+		}
+		t.Run(name, func(t *testing.T) { play(t, false) })
+		t.Run(name+", though the backup has it as removed", func(t *testing.T) { play(t, true) })
 	}
 }
 
