@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
@@ -31,6 +32,15 @@ import (
 	grpcstream "github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
+
+// noCells is a leader that can reach no other cell.
+type noCells struct{ api.Cells }
+
+func (noCells) Greet(context.Context, []ids.Address, []byte) (*cells.Answer, error) {
+	return nil, errors.New("nobody answers")
+}
+
+func (noCells) Trouble(ids.ClusterID) string { return "" }
 
 // No series of commands may stop a member or a server, now or when the members next start. The commands come through the
 // real gRPC service, or past it and straight to the leader, among servers' proposals. They repeat IDs, and have empty and huge fields.
@@ -43,7 +53,7 @@ func FuzzSequencesOfCommands(f *testing.F) {
 		choices := distort.New(data[:min(len(data), 2000)])
 		c := &careless{World: smallWorld(), draw: rand.New(choices)}
 		c.overhearSecrets()
-		address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: leaderAPI{World: c.World}})
+		address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: leaderAPI{World: c.World}, Cells: noCells{}})
 		conn := assert.Must(grpcstream.Connect(address, nil, trust.Store))
 		defer conn.Close()
 		for !choices.Spent() && c.Failure == nil {
