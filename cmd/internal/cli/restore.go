@@ -99,7 +99,7 @@ next:
   - make again any tenant created since; it will continue above its past
   - delete again any tenant deleted since
   - revoke again any key revoked since, unless it is in your revoked.crt or the members'
-  - restart clients, which refuse a cluster with a new ID
+  - restart clients that name the old cluster's ID, or are of release 0.3.0; the others follow if they can find this store
   - take a backup of this cluster
   - destroy the old members' disks, and then run tso member forget-replaced; until then this cluster halts the old
     store whenever it can reach it. If this was only a rehearsal, run it now`

@@ -409,6 +409,7 @@ A restore is safe only if all of this is so, and it will not guess:
   2. You know the furthest that any tenant was advanced, or created above, after %s.
      Give --advanced-to TENANT=TIMESTAMP for each, or say --advanced-to none. If you do not know which tenants,
      give --advanced-to TIMESTAMP, which sets every tenant ahead for good.
+     With several cells, count the advances in all of them, since a tenant may have moved.
      An earlier restore may be an advance too. If its receipt is not beside this file, give the value that it printed.
   3. The old store's clocks were never more than %d s ahead of the new store's.
      If they were, give as --advanced-to the timestamp that they would show now,
