@@ -64,13 +64,15 @@ Nine servers and 10 million tenants, on 32 cores. Times are in ms, from the faul
 |---|---|---|---|---|
 | killed, before | 119 | 17 | 44 | 125 |
 | paused, before | 125 | 67 | 88 | 118 |
+| killed, now, on a quiet host | 63 | 23 | 41 | 77 |
+| paused, likewise | 105 | 35 | 59 | 105 |
 | killed, now, while the host took half of the CPU | 184 | 46 | 101 | 186 |
 | paused, likewise | 453 | 237 | 332 | 440 |
 | killed, with 2,000 groups | 41 | 19 | 30 | 34 |
 | paused, with 2,000 groups | 53 | 39 | 47 | 51 |
 
-**The aim of 60 is missed, and no run shows a gain.** Leases were 90 to 125 ms, against 30 with 2,000 groups, so a pause
-cannot be quick until the stalls behind those are found. In profiles, nearly all the rest is cache misses:
+**The aim of 60 is missed.** The host was busy before, so the gain is not shown either. Leases were 38 ms on the quiet
+host, and 90 to 125 on the busy one. In profiles, nearly all the work is cache misses:
 
 - Groups now share their lists of members, and each candidate is weighed once for a failover. Naming 11,000 successors
   fell from 26 ms of CPU to 16. Weighing once gave 19 by itself. What is left is mostly the index of groups by primary.
@@ -78,8 +80,8 @@ cannot be quick until the stalls behind those are found. In profiles, nearly all
 - The balancer searched three tables for each idle group of each report, and now none. Reports still list every group,
   and its round is still one step of 15 to 20 ms.
 
-A blackout of 1 s cost 2.81, 2.91, 2.91 and 3.51 s, and 3.48 in the starved run. With 10 million random IDs it cost
-3.21 and 3.14. Members take 0.7 to 1.4 s to load, the restart 0.7 s more, and registration 0.1 to 0.3. Nothing was
+A blackout of 1 s cost 2.54 s on the quiet host, and 2.81, 2.91, 2.91, 3.48 and 3.51 on the busy one.
+With 10 million random IDs it cost 3.21 and 3.14. Members take 0.7 to 1.4 s to load, the restart 0.7 s more, and registration 0.1 to 0.3. Nothing was
 changed for that. Creating those IDs 100,000 at a time cost the store about 35 elections in one run of two.
 
 ## A thousand servers
@@ -94,6 +96,11 @@ own, and 1,000 servers filled those too. A blackout of such a fleet begins in th
 at the core's lock for each message, among hundreds of servers' links. Both are mended, and the stall remained.
 `experiments/scale/one-waiter.patch` makes servers' links wait as one, and changed nothing on three cores. The next thing
 to try is that a server which is not registered slows down while the store cannot commit.
+
+**Nor do 1,000 settle when they start 40 at a time.** On a quiet host, 897 had registered after 18 s. Leases had begun to
+lapse by then, the machine was full, and no more registered in 75 s. With the servers at a lower priority all started,
+and took tenants, but there were 692 failovers in 70 s and the leader kept changing. Servers took 19 to 26 cores, so they
+were not resting. Why not is the first thing to find out. No failover of such a fleet has been timed.
 
 Two changes were made for a zone's loss ahead of any measurement. The detector keeps each server's record between
 changes of the routes. And a failover's delta names a successor by its place in the group, since among many servers no
