@@ -7,6 +7,7 @@ Date: 2027-01-08
   found a wrong answer. The aims for waits are missed, and some calls took over 10 s.
 - **Deciding figure.** With the same load on each machine, the typical longest wait was 0.2 s on 27 machines and 2.3 to 3.8 s
   on 110, among which two servers were starved of CPU.
+- **Superseded** by [a later series](where-the-time-goes.md), whose figures the documents now have.
 
 ---
 
@@ -40,7 +41,7 @@ also overloaded, since each had five times the target's clients. So the smaller 
 
 ## The answers
 
-[performance.md](../../docs/performance.md#many-machines) has the new build's figures: the peak at dd3d85e7, and the target at
+Release 0.3.0's `docs/performance.md` has the new build's figures: the peak at dd3d85e7, and the target at
 d2152258. *Typical* is the median, over the generators, of each one's longest wait. Old is release 0.1.0.
 
 ### 1. Long waits go with a starved server

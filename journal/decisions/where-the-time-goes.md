@@ -4,10 +4,11 @@ Date: 2027-01-10
 
 - **Problem.** [The last run at the peak](target.md) had waits of seconds with no fault. It could not say where they
   came from, and its generators were themselves short of CPU.
-- **Result.** The peak is carried with no wrong answer, and its longest waits are half of 0.3.0's or less. The aims for
-  waits are missed. A request mostly waits in the machines' network, which is software and nearly full.
-- **Deciding figure.** The network takes 40% of a server's four cores, and the oracle 23%. Bare echoes in the servers'
-  places left 7% of a load of 55,000 requests a second each unanswered.
+- **Result.** The peak is carried with no wrong answer found. The typical longest wait outside a blackout is 1.7 to 2.3 s,
+  against 3.1 to 5.4 for 0.3.0, and an aim of 0.5. p99 is 2.5 to 3.5 times the echo's, against an aim of 1.5. Both aims are
+  missed. One rule is changed, which ends [a chain of failovers](#one-failover-leads-to-the-next).
+- **Deciding figure.** The machines' network is software. It takes 41% of a server's four cores, and the oracle 24%. Bare
+  echoes in the servers' places left 7% of a load of 55,000 requests a second each unanswered.
 
 ---
 
@@ -35,20 +36,101 @@ loopback neither loses nor delays, and no host starves some of its processes and
 
 ## The table
 
-The peak is 3 million requests a second from 8,000 clients, for 40,000 tenants in 2,000 groups, with 60 servers and six members of
-four cores, and 80 generators of eight. This is one run at 762721f8, whose percentiles can be 41% too high.
+The peak is 3 million requests a second from 8,000 clients, for 40,000 tenants in 2,000 groups. It ran on 60 servers and six
+members of four cores, and 78 generators of eight. This build is 53fe07c6. It ran three times in turn with 0.3.0, each with its
+own client, for 62 s a run. A list has each run. The stall ran under the default lease. The server that crashes was first
+handed the 120 quietest groups. Earlier runs gave it 120 of any rate and pinned them, which overloaded it for the whole first span.
 
-| | this build | 0.3.0 | the thin echo |
+### A request, with no fault
+
+| | this build | 0.3.0 |
+|---|---|---|
+| **median** | **97, 78, 85** | 97, 78, 110 |
+| to a server and back: the thin echo's median | 33, 28, 30 | 28, 26, 30 |
+| waiting there for a round: the median server's mean | 45, 40, 41 | |
+| the rest: the client's gaps and forwarders, by subtraction | 19, 10, 14 | |
+| from a server to a member and back, by a bare probe | 22, 21, 21 | |
+| **the limit under this load:** the echo and the probe | **55, 49, 51** | |
+| the median over that | 1.8, 1.6, 1.7 | |
+| the limit on idle machines: two round trips of 2 ms | 4 | |
+| **p99** | **326, 274, 274** | 710, 371, 844 |
+| the echo's | 185, 93, 93 | 185, 93, 240 |
+| p99 over the echo's | 1.8, 3.0, 3.0 | 3.8, 4.0, 3.5 |
+| the same, through all faults but the blackout | 2.5, 3.4, 3.5 | 4.8, 6.2, 5.4 |
+| cores in all servers | 57, 53, 54 | 61, 59, 61 |
+
+At half of the rate, in one run, the median was 36 and p99 110, against the echo's 12 and 51. The typical wait was 256.
+
+### The typical longest wait
+
+| | this build | 0.3.0 | the echo, beside this build |
 |---|---|---|---|
-| median; p99, outside the blackout | 110; 624 | 131; 1,049 | 33; 312 |
-| the generators' longest waits with no fault | 1,017/1,557/4,622 | 3,335/3,976/5,625 | 491/590/977 |
-| outside the blackout | 1,792/2,174/4,622 | 3,888/4,920/9,686 | 517/782/1,884 |
+| no fault | 750, 931, 1,484 | 2,932, 1,822, 3,328 | 235, 241, 362 |
+| a crash | 909, 803, 647 | 4,416, 1,563, 2,711 | 239, 218, 540 |
+| a stall of 4 s | 1,080, 696, 981 | 4,743, 1,809, 4,252 | 289, 238, 401 |
+| a merge's target fails | 1,242, 708, 741 | 3,338, 1,884, 2,649 | 437, 183, 484 |
+| a starved server | 1,265, 689, 1,036 | 2,073, 3,025, 3,098 | 266, 217, 433 |
+| a lost zone | 2,327, 1,694, 1,821 | 2,676, 2,758, 4,133 | 294, 256, 450 |
+| **all but the blackout** | **2,337, 1,706, 1,871** | 5,121, 3,144, 5,426 | 449, 406, 552 |
+| the longest of any generator then | 3,613, 2,365, 2,540 | 8,197, 4,688, 11,921 | 1,620, 939, 773 |
+| a blackout, with its 5 s | 8,644, 8,241, 8,646 | 9,159, 8,635, 10,549 | 441, 219, 276 |
+| the longest of any generator then | 10,833, 10,314, 10,640 | 13,488, 10,346, 12,255 | 801, 569, 426 |
 
-| % of the cores | computing | in the kernel | the tunnel and the rest | stolen | disk | idle |
+The echo has a fortieth of the calls, so its longest wait is too low a floor. **Two, two and one of the generators wrote no
+report,** and two in all of 0.3.0's. They had lost 15 to 51% of their CPU, and were still working off the blackout's backlog, or
+checking, when their case ended. So their calls are not checked. Their logs show waits of up to 3.0 s before the blackout, and
+10.3 to 14.4 s with it.
+
+### A failover's phases
+
+This is the third run, counted from the fault. Clocks were corrected by probes.
+
+| | `Dismissing` | `Dismissed` | successors lead | generators' calls there are served | the limit |
+|---|---|---|---|---|---|
+| a crash | 53 | 65 | 77/84/93 | 233/291/734 | 80 |
+| a stall | 193 | 206 | 223/381/466 | 466/559/575 | 250 to 330 |
+| a merge's target is paused | 282 | 294 | 309/575/587 | 546/692/756 | 250 to 330 |
+| a starved server | never | | | 1,224/1,436/1,844 | |
+| a zone, with the leader; another leads at 58 | 97/127/193 | 113/141/206 | 213/306/355 | 722/1,938/2,702 | 90 |
+
+| | members have started | they know a leader | servers lead again | generators are served | the limit |
+|---|---|---|---|---|---|
+| a blackout of 5 s | 5,192/5,859/5,859 | 6,394/7,207/7,207 | 6,882/6,987/7,000 | 8,281/8,873/10,414 | 5,300 |
+
+A crash's limit is half a probe for the news, two entries of 5 ms, half a probe for the delta, and one request at its limit. A stall
+adds the lease, which was 170 to 250, a zone an election, and a blackout the members' start. The later figures of "successors lead"
+may be the balancer's moves, which are logged alike. In the other two runs the median generator was served after 283 and 283 for
+a crash, 568 and 527 for a stall, 790 and 526 for a zone, and 8,111 and 7,874 for a blackout. The starved server was dismissed
+in one run, after 219. In the other two it kept serving, as an overloaded fleet's servers do.
+
+### What the machines did
+
+This is the third run with no fault, in percent of each machine's cores.
+
+| | computing | sending: our kernel time | sending: the tunnel, with the echo and the watcher | on disk | stolen | idle |
 |---|---|---|---|---|---|---|
-| servers | 11/13/14 | 12/14/14 | 40/44/44 | 10/37/54 | 0.1 | 25/35/40 |
-| members | 9/11/11 | 8/8/8 | 19/29/29 | 36/49/49 | 0.5 | 37/58/58 |
-| generators | 20/24/26 | 11/12/13 | 19/21/23 | 23/49/64 | 0 | 26/42/46 |
+| servers | 11/12/14 | 13/14/15 | 41/43/45 | 0 | 2/19/51 | 31/42/47 |
+| members | 9/10/10 | 7/9/9 | 32/35/35 | 0.4 | 3/8/8 | 49/56/56 |
+| generators | 21/24/25 | 10/11/11 | 21/23/24 | 0 | 5/19/30 | 41/52/55 |
+
+The tunnel used about 1.7 cores on machines of four and of eight alike, so idle cores do not help it. A server's threads
+also waited for a core for 31/50/56% of that time. A save took 1.5 ms. The servers' links dropped 18,395, 9,733 and 15,651 packets
+in 6 s, and their sockets none. **The generators were 51 to 53% busy, where the aim was under half.** Their own delay was 16 to 28 at p99.
+
+### Why the last were last
+
+- **With no fault, one slower server.** In the second and third runs, 75 and 77 of the 78 generators had their longest wait at
+  the same server, which had just lost 22 and 42% of its CPU. In the first, three servers that lost 19% had those of 60. So a
+  failover is over sooner than the fleet's usual longest wait. In the third run, the longest of them was for the handover itself,
+  which needs the slow server's word.
+- **After a zone's loss, more work.** The store is done in 0.2 s. The 40 survivors then get 75,000 requests a second each,
+  which is all that their links pass.
+- **After a blackout, waiting and then a backlog.** Members wait 1 s from their start before they restart the store. Then 20 million
+  calls have piled up, and the generators' own delay is 0.7 to 1.5 s at p99.
+- **The last generator** in each span had mostly lost 25 to 60% of its own CPU.
+
+An earlier pair of runs, at 762721f8 with 80 generators, met hosts that took more: 23/49/64% from the generators. The typical
+wait outside the blackout was 1,792, against 3,888 for 0.3.0.
 
 ## A fifth of the peak
 
@@ -57,10 +139,11 @@ servers' CPU. Outside the blackout the typical wait was **230**, against the ech
 against 7.5 and 30. So with 12 servers on quiet hosts the aim for the longest wait holds, and that for p99 does not.
 
 Those generators were 68% busy at 25,000 requests a second, and only 77% at 37,500, because the tunnel and Go's runtime
-both work in larger batches under load. So the peak has 80 generators of eight cores, of which Go may use three:
-that took a call from 66 µs to 53. Raw clients took 20 µs, and their typical wait was 849 against 865. So the generators are not the cause.
+both work in larger batches under load. So the peak's generators have eight cores, of which Go may use three:
+that took a call from 66 µs to 53 in the earlier runs. Raw clients took 20 µs, and their typical wait was 849 against 865. So the generators' runtime is not the cause.
+They ran with `GOGC=800`, since many clients share one heap.
 
-## No rule of ours is to blame for a weak server's queue
+## No simple change shortened the waits at a weak server
 
 We guessed that the client's gap of three times a queue, and its patience, turn a queue of 0.1 s into a wait of 1 s. That
 was wrong, or is lost in the hosts' noise. Twenty servers had 55,000 requests a second each, and two lost half of each
@@ -78,7 +161,8 @@ core. The figure is the typical wait at a server that had lost 30% or more, as a
 | relief from one median queue on, and not three | 392/810/810 | 15,854 |
 | the first two and the last two | 180/358/575 | 6,532 |
 
-When the machines were weakened, the thin echo's own typical wait was 190 to 490. The queue itself is the wait.
+When the machines were weakened, the thin echo's own typical wait was 190 to 490, so there the queue is most of the wait. But this fleet's
+median was 33 and the peak's 85, so the trial does not clear these rules at the full size.
 
 **Where it breaks.** A machine's tunnel passes 65,000 to 75,000 requests and their replies a second, and about half as
 many once its host takes half of the CPU. Bare echoes with the whole of this load left 738,000 of 10 million calls
@@ -90,7 +174,8 @@ servers were nearly idle, and the median one had 60,000 to 72,000 requests a sec
 
 100 servers, 20,000 groups, 10 million tenants and 50,000 clients, with 500 new clients and 100 new tenants a second, at
 2.5 million requests a second. One run, at 9f283735. Four generators of 68 wrote no report in time, and three of those lost
-26 to 55% of their CPU. The rest had every call answered, and the check found no fault. The whole rate was not run.
+26 to 55% of their CPU. The rest had every call answered, and the check found no fault. One of the three logged
+a call of 10.0 s before the blackout. The whole rate was not run. The server that crashed had been dismissed before, and led only 6 groups.
 
 | | no fault | crash | stall | merge | starved | zone | its return | blackout of 5 s |
 |---|---|---|---|---|---|---|---|---|
@@ -146,5 +231,7 @@ is that a server which really is sick, within 10 s of three others, loses its gr
 - **Packets.** A quiet client has nothing to batch, so a request is a packet each way, and the tunnel takes 17 µs for each.
   Clients send 0.7 to 0.9 datagrams a request. Fewer would need clients to send all their requests through a few
   servers, or an agent for each machine.
-- **Two round trips.** Both cross the server's queue, so p99 cannot be within 1.5 times an echo's while that queue is the wait.
-- **Relief has nowhere to go** in a fleet whose every link is nearly full.
+- **Two round trips.** Both cross the server's queue, so the limit is 1.7 times the echo's median while that queue is the wait.
+- **Relief has nowhere to go** in a fleet whose every link is nearly full. At half of the rate the typical wait is a quarter.
+- **What is ours to gain:** a request waits at its server for two probes' time and not one, since rounds do not overlap behind a
+  queue; a crash's callers are served 0.15 s after its successors lead; and a restart of the store begins with 1 s of waiting.
