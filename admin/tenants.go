@@ -20,7 +20,7 @@ type CreateOptions struct {
 	// Nothing can undo that. The change is refused if a tenant exists and has not passed the value: use AdvanceTenant for that.
 	Above tso.Timestamp
 	// Force allows what is otherwise taken for a slip: an Above that is over a day ahead or over ten years old, and MustBeNew
-	// for a tenant that was deleted.
+	// for a tenant that was deleted. It also goes ahead though a linked cell cannot be asked whether it has the IDs.
 	Force bool
 	// MustBeNew refuses the whole change if one of the tenants exists or, without Above, was deleted. The client's own retries
 	// never count as that.

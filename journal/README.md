@@ -832,6 +832,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client waited 5 s for a standby that had given up](bugs/standby-that-gave-up.md)
 - [An empty member waited for ever for a leader that had no connections](bugs/empty-member-beside-a-cut-leader.md)
 - [A limited tenant paid for every repeat of a slow request](bugs/repeats-paid-for.md)
+- [One tenant ID could be alive in two linked cells](bugs/namesakes.md)
 
 ## Words that have changed
 

@@ -58,7 +58,7 @@ A rule that ended offers to a restored cell proved needless too, since a reserva
 | How are a cell's restores counted? | By the time of the restore, or one more than any cell remembers. So no ancestry is needed. | A count in the backup, which an older backup repeats. |
 | Where is the rank? | In one number, which holds for later arrivals too. The model now does the same. | A record for each restored tenant. |
 | Where is the bound? | One for each destination, as a group's value. A tenant's record is then equal to its neighbours', and consecutive IDs take no room. | A bound for each tenant. |
-| Two cells have each made a tenant 7. | A move lists the cells that the tenant has been in, and a restore heeds only moves that name a cell which its own tenant has been in. `tso init --tenants` in every cell makes this the usual case. | One ID, one tenant: a third cell's restore would drop its own. |
+| Two cells have each made a tenant 7. | A move lists the cells that the tenant has been in, and a restore heeds only moves that name a cell which its own tenant has been in. Linked cells now [prevent it](../bugs/namesakes.md), short of `--force`. | One ID, one tenant: a third cell's restore would drop its own. |
 | A source's groups are 6 s ahead, after a restart. | The tenant stays and is served until that has worn off. If it is sealed already, the destination waits. The offset grows only if the clocks differ by over 2 s, or the lead is over 10 s. | To lift by 3 s and put the rest in the offset, as the model may: the lead would last for good, and use up the 100,000 places. |
 | An advanced tenant's offset takes two entries. | The destination announces it when it reserves the ID. | At the arrival, where the tenant would wait for both. |
 | A backup is older than the link. | Four witnesses: the other cell's calls, servers' files, notes on the operator's machine, and `tso cell add` before the restore. A restored cluster also asks any cell that it meets later. | |

@@ -65,7 +65,9 @@ func TestTenantsMoveThereAndBackWithTheirOffsetsAndLimits(t *testing.T) {
 func TestDestinationThatRefusesOrIsDownStopsNobody(t *testing.T) {
 	rig.LongTest(t)
 	p := startPair(t, cluster.Config{}, 8).link()
-	p.b.Operate("tenant create 1")
+	rig.KillAll(p.a.Processes())
+	p.b.Operate("tenant create 1 --force")
+	p.a.Restart(p.a.Processes()...)
 	rig.Rejects(t, p.a.Cluster, "tenant transfer 1 2 --to b", "tenant 1 did not move, and 1 did: cell b refuses tenant 1, since it has a tenant with that ID")
 	p.serves(p.a, 1)
 	p.serves(p.b, 2)

@@ -32,8 +32,9 @@ func cellAdd() *cobra.Command {
 		Use:   "add NAME ADDRESSES...",
 		Short: "Tell this cluster of another, by the addresses of its store",
 		Long: `Add tells the cluster at --store of another cell, which must be running. Tenants can
-then be transferred either way. No tenant ID may be in use in both. Repeat the
-command to rename a cell, or to give it new addresses.
+then be transferred either way. It is refused if a tenant ID is in use in both, and
+from then on each asks the other before it creates a tenant. Repeat the command to
+rename a cell, or to give it new addresses.
 
 Take a new backup of both cells afterwards: a restore asks the cells that it knows of
 which tenants have moved.

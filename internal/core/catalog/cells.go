@@ -36,6 +36,8 @@ type CellOperands struct {
 	Answer *cells.Answer `cbor:"4,keyasint,omitempty"`
 	// Authority is trusted for the cell of an AddCell, which then needs no Answer yet.
 	Authority []byte `cbor:"6,keyasint,omitempty"`
+	// Adopted are the tenants of a Create that other cells have deleted. The leader adds them.
+	Adopted []cells.Record `cbor:"7,keyasint,omitempty"`
 	// Recollected are the cells that servers' files name. The leader adds them to a Restore.
 	Recollected []cells.Contact `cbor:"5,keyasint,omitempty"`
 }

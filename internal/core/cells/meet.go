@@ -84,7 +84,7 @@ func (s *State) header(h Host) Header {
 	}
 	header := make(Header, max(1, len(s.Cells)))
 	for i, c := range s.Cells {
-		header[i] = Listing{Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed}
+		header[i] = Listing{Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked}
 	}
 	header[Here].Contact = s.self(h)
 	return header

@@ -16,6 +16,7 @@ type Listing struct {
 	Contact `cbor:"1,keyasint"`
 	Floor   stamp.Timestamp `cbor:"2,keyasint,omitempty"`
 	Removed bool            `cbor:"3,keyasint,omitempty"`
+	Linked  bool            `cbor:"4,keyasint,omitempty"`
 }
 
 // Call is what one cell's leader says to another's. One with no Turn is a greeting, which only tells who and where the cells are.
@@ -34,6 +35,8 @@ type Call struct {
 	HandNext ids.TenantID `cbor:"8,keyasint,omitempty"`
 
 	Ask *Page `cbor:"9,keyasint,omitempty"` // From a restored caller, with what it knows itself.
+
+	Probe []ids.TenantID `cbor:"10,keyasint,omitempty"` // With no Turn. See probe.go.
 }
 
 // Page is the moves that a cell knows of the tenants from First on, up to but not including Next. A Next of zero is the end.
@@ -61,7 +64,8 @@ type Answer struct {
 	Arrived   []Arrival       `cbor:"10,keyasint,omitempty"`
 	Reserving bool            `cbor:"11,keyasint,omitempty"` // Some IDs are reserved for the caller.
 
-	Page *Page `cbor:"12,keyasint,omitempty"`
+	Page  *Page     `cbor:"12,keyasint,omitempty"`
+	Found []Finding `cbor:"13,keyasint,omitempty"`
 }
 
 // Arrival confirms a move.
@@ -129,7 +133,7 @@ var errSenseless = errors.New("the message from the other cell makes no sense")
 
 // Check refuses a call that no cell could have made. Another cell is trusted with transfers, and not with this one's invariants.
 func (c *Call) Check() error {
-	if !c.Header.valid() || len(c.Offers) > Batch || len(c.Moves) > 2*Batch+pageRecords || c.Floor > stamp.Max ||
+	if !c.Header.valid() || len(c.Offers) > Batch || len(c.Probe) > ProbeTenants || len(c.Moves) > 2*Batch+pageRecords || c.Floor > stamp.Max ||
 		!c.Header.covers(c.Offers) || !c.Header.covers(c.Moves) || !c.Header.coversPage(c.Ask) {
 		return errSenseless
 	}
@@ -138,6 +142,9 @@ func (c *Call) Check() error {
 
 // Check is Call.Check for an answer that has a header.
 func (a *Answer) Check() error {
+	if len(a.Found) > ProbeTenants || slices.ContainsFunc(a.Found, func(f Finding) bool { return int(f.To) >= len(a.Header) || f.Number >= maxNumber }) {
+		return errSenseless
+	}
 	if !a.Header.valid() || len(a.Placed) > Batch || len(a.Refused) > Batch || len(a.Arrived) > 2*Batch+pageRecords || !a.Header.coversPage(a.Page) {
 		return errSenseless
 	}

@@ -44,6 +44,16 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestCellThatWasRestoredWithoutEvidenceDropsTheTenantOnceTheyMeet"),
 	plant("cells-namesake-dropped", "a restore takes another tenant's move for that of its own").
 		caughtBy(cellsPackage, "TestRestoreKeepsACellsOwnTenantThoughAnotherOfThatIDHasMoved"),
+	plant("namesake-created", "a tenant is created though another cell has its ID").
+		caughtBy(cellsPackage, "TestCreationIsRefusedAnIDThatAnotherCellHasOrHasHadAhead"),
+	plant("namesake-intent-ignored", "a leader says that an ID is free while it is creating it").
+		caughtBy(cellsPackage, "TestCreationIsRefusedAnIDThatAnotherCellHasOrHasHadAhead"),
+	plant("namesake-silence-trusted", "a cell that cannot be asked is taken to lack an ID").
+		caughtBy(cellsPackage, "TestCreationIsRefusedAnIDThatAnotherCellHasOrHasHadAhead"),
+	plant("namesake-below-its-past", "a tenant that another cell has deleted is created below its past").
+		caughtBy(cellsPackage, "TestCreationIsRefusedAnIDThatAnotherCellHasOrHasHadAhead"),
+	plant("namesake-restored", "a restore brings back a tenant that was deleted, and created in another cell").
+		caughtBy(cellsPackage, "TestRestoreBringsBackNoTenantThatWasDeletedAndCreatedInAnotherCell"),
 	plant("cell-authority-is-own", "another cell's authority counts as the cluster's own").
 		caughtBy("internal/auth/trust", "TestAnotherCellsAuthorityVouchesOnlyForItsMembersAndOnlyAsACell"),
 	plant("cell-speaks-for-another", "a trusted cell's member may speak for any cell").

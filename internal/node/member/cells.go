@@ -168,9 +168,13 @@ func (n *Node) linkAwaited(ctx context.Context, name string) {
 		return
 	}
 	operands := &catalog.CellOperands{Name: name, Answer: &cells.Answer{Header: answer.Header}}
-	if _, err := n.Submit(ctx, catalog.Operation{Kind: catalog.AddCell, Members: a.Members, Cell: operands, Automatic: true}); err != nil && ctx.Err() == nil {
+	err = n.CheckApart(ctx, a.Members, a.Certificates, answer.Header)
+	if err == nil {
+		_, err = n.Submit(ctx, catalog.Operation{Kind: catalog.AddCell, Members: a.Members, Cell: operands, Automatic: true})
+	}
+	if err != nil && ctx.Err() == nil {
 		n.Log.Warn("cannot add a trusted cell", "cell", name, "error", err)
-		dial.Sleep(ctx, time.Minute)
+		dial.Sleep(ctx, longestCallPause)
 	}
 }
 
@@ -333,6 +337,9 @@ func (n *Node) Answer(ctx context.Context, call *cells.Call, admit func([]cells.
 		if err != nil {
 			n.cells.refused.Raise()
 		}
+	}
+	if err == nil && len(call.Probe) > 0 {
+		return n.answerProbe(call)
 	}
 	if err != nil || answer != nil {
 		return answer, err

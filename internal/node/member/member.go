@@ -60,6 +60,7 @@ type Node struct {
 	renewalWaits dial.Signal // Raised when the core should take the renewals that the grant path has answered.
 
 	submitted map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
+	probes    probes
 	repeat    repeater
 	cells     cellLinks
 	ticketing ticketing
@@ -186,6 +187,7 @@ func (n *Node) takeEffects() {
 	m.Outcomes = nil
 	n.followCells()
 	if !m.Leading() {
+		n.probes.end()
 		for request := range n.submitted {
 			//plant:deposed-confirms err = m.Err()
 			n.conclude(request, submission{err: m.NotLeader()})
@@ -342,7 +344,15 @@ func (n *Node) Position() (applied ids.Position, leads bool) {
 // Submit implements api.Store. While the catalog refuses the operation as busy, Submit repeats it until ctx ends.
 func (n *Node) Submit(ctx context.Context, op catalog.Operation) (outcome catalog.Outcome, err error) {
 	err = n.repeat.whileBusy(ctx, func(ctx context.Context) error {
-		outcome, err = n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error { return n.member.Submit(now, request, op) })
+		outcome, err = n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error {
+			if n.member.Leading() && len(n.member.Catalog().Cells.Cells) > 1 && op.Kind == catalog.Create {
+				return errMustProbe
+			}
+			return n.member.Submit(now, request, op)
+		})
+		if err == errMustProbe {
+			outcome, err = n.create(ctx, op)
+		}
 		return err
 	})
 	return outcome, err

@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/cells"
+)
+
+// These are the leaders' two sides of a probe: see cells/probe.go. They change nothing, and are no rules of the log.
+
+// AnswerProbe says what this cell has to do with some IDs. Creating reports whether its leader has undertaken to create one.
+func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool) *cells.Answer {
+	a := c.Glance(&cells.Call{Header: call.Header})
+	if a.Problem == "" && call.To != 0 && call.To != c.Line() {
+		a.Problem = "its addresses now belong to another cell, " + c.Line().Hex()
+	}
+	if a.Problem != "" {
+		return a
+	}
+	h := c.host()
+	for _, tenant := range call.Probe {
+		move := c.Cells.Moves.Of(tenant)
+		found := cells.Finding{Tenant: tenant, Number: move.Number}
+		switch {
+		case h.Has(tenant) || c.Cells.Withheld.Has(tenant) || c.Cells.Expects(tenant):
+			found.Use = cells.InUse
+		//plant:namesake-intent-ignored cond = false
+		case creating(tenant):
+			found.Use = cells.Creating
+		case move.To != cells.Here:
+			found.Use, found.To = cells.MovedOn, move.To
+		case c.DeletedAt(tenant) != 0 || c.OffsetRecord(tenant).InUse != 0 || move.Number != 0:
+			found.Use, found.Number, found.Past = cells.Deleted, max(move.Number, c.Cells.Rank), c.BoundOfDeleted([]ids.TenantID{tenant})
+		default:
+			continue
+		}
+		a.Found = append(a.Found, found)
+	}
+	return a
+}
+
+// ToProbe returns the tenants of a Create that the linked cells must be asked about, if there are any such cells.
+func (c *Catalog) ToProbe(op Operation) []ids.TenantID {
+	if op.Kind != Create || len(c.Cells.Others()) == 0 || c.Carries(op) || len(op.Tenants) > MaxCommandTenants || c.checkWhereabouts(op) != nil {
+		return nil
+	}
+	h := c.host()
+	return sortedSet(slices.DeleteFunc(slices.Clone(op.Tenants), h.Has))
+}
+
+// Probed gathers what the linked cells have said about the tenants of a Create.
+type Probed struct {
+	Refusal *Error // It is Busy if the Create should be tried again.
+	// Yield says that a cell which comes first is creating one of the tenants too. This leader must then give up its intent for a
+	// while. Otherwise it keeps it, and that cell's leader yields.
+	Yield   bool
+	Adopted []cells.Record
+}
+
+// Judge adds one cell's answer, or the reason that there is none.
+func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.Answer, failure error) {
+	if failure != nil {
+		//plant:namesake-silence-trusted cond = false
+		if !op.Force {
+			p.object(refuse("repeat the command once it is back, or give --force if you know that the IDs are free there; `tso cell remove` gives up a cell that is gone",
+				"nothing was created: cell %s cannot be asked whether it has tenants with these IDs: %.200v", cell.Label(), failure))
+		}
+		return
+	}
+	at, _ := c.Cells.WithID(cell.ID)
+	for _, f := range a.Found {
+		switch {
+		//plant:namesake-created cond = false
+		case f.Use == cells.InUse:
+			p.object(refuse("choose another ID, or transfer that tenant here", "nothing was created: tenant %d lives in cell %s", f.Tenant, cell.Label()))
+		case f.Use == cells.Creating:
+			p.Yield = p.Yield || cell.ID < c.Line()
+			p.object(busy("cell %s is creating tenant %d too", cell.Label(), f.Tenant))
+		case f.Use == cells.MovedOn && f.Number > c.Cells.Moves.Of(f.Tenant).Number:
+			p.object(c.checkMovedOn(op, f, a.Header[f.To]))
+		case f.Use == cells.Deleted:
+			p.object(c.checkAbovePast(op, f, cell))
+			p.adopt(f, at)
+		}
+	}
+}
+
+// object keeps the first refusal that is final, or else the first.
+func (p *Probed) object(err *Error) {
+	if p.Refusal == nil || err != nil && p.Refusal.Busy && !err.Busy {
+		p.Refusal = err
+	}
+}
+
+func (p *Probed) adopt(f cells.Finding, from cells.Index) {
+	p.Adopted = append(p.Adopted, cells.Record{Tenant: f.Tenant, Move: cells.Move{Number: f.Number + 1, Visited: 1 << from}})
+}
+
+// checkMovedOn refuses an ID whose tenant has gone to a third cell. That may have had no word of it yet when it was asked.
+func (c *Catalog) checkMovedOn(op Operation, f cells.Finding, to cells.Listing) *Error {
+	if to.Removed && op.To != 0 {
+		return nil
+	}
+	return refuse("choose another ID, or create it there", "nothing was created: tenant %d %s %s", f.Tenant, MovedProblem, to.Label())
+}
+
+// checkAbovePast keeps a tenant that another cell has deleted from starting below its timestamps there.
+func (c *Catalog) checkAbovePast(op Operation, f cells.Finding, cell cells.Contact) *Error {
+	switch {
+	//plant:namesake-below-its-past cond = true
+	case op.To >= f.Past || c.Time > f.Past+ClockSkew:
+		return nil
+	case f.Past <= c.Time+cells.MaxLift:
+		return busy("tenant %d has only just been deleted in cell %s", f.Tenant, cell.Label())
+	}
+	return refuse(fmt.Sprintf("create it there, or give --above %d", min(f.Past, stamp.Max)),
+		"nothing was created: cell %s has deleted a tenant %d whose timestamps are ahead of this cell's", cell.Label(), f.Tenant)
+}
+
+// With returns the Create as it is to be proposed. A refusal goes through the log, so that it binds the command's other attempts.
+func (p *Probed) With(op Operation) Operation {
+	op.Refusal = cmp.Or(op.Refusal, p.Refusal)
+	if p.Refusal == nil && len(p.Adopted) > 0 {
+		slices.SortFunc(p.Adopted, func(a, b cells.Record) int { return cmp.Compare(a.Move.Number, b.Move.Number) }) // The last counts.
+		op.Cell = &CellOperands{Adopted: p.Adopted}
+	}
+	return op
+}
