@@ -44,11 +44,13 @@ type AddCellOptions struct {
 	// Authority is the contents of the other cell's ca.crt, if that is not this cluster's. That cell's members may then transfer
 	// tenants, and do nothing else here. The cells are linked once each has been given the other's.
 	Authority []byte
+	// Force links cells that have tenant IDs in common. A caller of both may then get either cell's timestamps for those, in no order.
+	Force bool
 }
 
 // AddCell tells the cluster of another cell, by the addresses of that one's store. It also renames a cell, or gives it new addresses.
 func (c *Client) AddCell(ctx context.Context, options AddCellOptions, name string, members ...string) error {
-	add := &tsov1.AddCell{Name: name, Addresses: members, Authority: options.Authority}
+	add := &tsov1.AddCell{Name: name, Addresses: members, Authority: options.Authority, Force: options.Force}
 	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddCell{AddCell: add}})
 }
 

@@ -110,7 +110,9 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 	switch {
 	case err == nil && answer.Problem == "":
 		op.Cell.Answer = &cells.Answer{Header: answer.Header}
-		return adminError(s.cells.CheckApart(ctx, op.Members, authority, answer.Header))
+		if !add.Force {
+			return adminError(s.cells.CheckApart(ctx, op.Members, authority, answer.Header))
+		}
 	case err == nil:
 		return status.Errorf(codes.FailedPrecondition, "the cluster at %s cannot be a cell yet: %s", strings.Join(members, ","), answer.Problem)
 	case ctx.Err() != nil:

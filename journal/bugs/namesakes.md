@@ -5,7 +5,8 @@ Date: 2027-01-10.
 - **How it showed.** Two cells were each made with `tso init --tenants 10`, and linked. Agents of both then gave tenant 7 values an hour
   apart. Likewise if one new ID was created in both, or was created in one after the other had deleted it while it was ahead.
 - **Cause.** A cell knew only of the tenants that it had had, and a caller takes whichever cell has the ID. The guide only warned.
-- **Fix.** `tso cell add` asks the other cell about all of this one's IDs, 4,096 a call, and is refused if one is in use. A leader asks
+- **Fix.** `tso cell add` asks the other cell about all of this one's IDs, 4,096 a call, and is refused if one is in use, unless it has
+  `--force`. A leader asks
   every linked cell before it creates a tenant. It notes its intent first, and answers others from its intents and a confirmed read. Of
   two that collide, the cell with the higher founder yields. A cell that has deleted the tenant, or keeps its offset, gives its bound:
   the creation waits if the clock will soon pass that, and otherwise needs `--above`. It is then recorded as a move, so that the other

@@ -20,6 +20,7 @@ func TestNoIDComesAliveInTwoLinkedCells(t *testing.T) {
 	p.b.Operate("tenant create 4999 6000")
 	rig.Rejects(t, p.a.Cluster, "cell add b "+p.b.StoreFlag(), "both cells have tenant 4999")
 	rig.Rejects(t, p.b.Cluster, "cell add a "+p.a.StoreFlag(), "both cells have tenant 4999")
+	p.a.Prints("cell add b --force "+p.b.StoreFlag(), "backward timestamps")
 	p.b.Operate("tenant delete 4999")
 	p.link()
 	rig.Rejects(t, p.b.Cluster, "tenant create 7 7000 --force", "tenant 7 lives in cell a")

@@ -28,6 +28,7 @@ func cellList() *cobra.Command {
 
 func cellAdd() *cobra.Command {
 	var authority string
+	var force bool
 	cmd := &cobra.Command{
 		Use:   "add NAME ADDRESSES...",
 		Short: "Tell this cluster of another, by the addresses of its store",
@@ -45,8 +46,14 @@ run this with the other's ca.crt. That trusts its store for transfers alone.`,
   tso cell add east store.east.example --authority east/ca.crt`,
 	}
 	cmd.Flags().StringVar(&authority, "authority", "", "that cell's ca.crt, if it is not this one's, as a `FILE`")
+	// --force links cells that have tenant IDs in common; there is nothing to measure. It is off because a caller of both could get
+	// backward timestamps for those. Turn it on if no such caller will ask for them. See journal/bugs/namesakes.md.
+	cmd.Flags().BoolVar(&force, "force", false, "link them though they have tenant IDs in common; no caller of both cells may then ask for those")
 	return change(cmd, func(req *draft, args []string) (_ string, err error) {
-		var options public.AddCellOptions
+		options, caveat := public.AddCellOptions{Force: force}, ""
+		if force {
+			caveat = "\ntheir tenants were not compared: for an ID that both have, a client or agent of both cells can get backward timestamps; callers of one cell are safe"
+		}
 		if authority != "" {
 			options.Authority, err = os.ReadFile(authority)
 		}
@@ -63,10 +70,10 @@ run this with the other's ca.crt. That trusts its store for transfers alone.`,
 		noteCell(status, args[0], true)
 		if slices.ContainsFunc(status.Cells, func(c report.Cell) bool { return c.Name == args[0] && c.Trouble == report.AwaitsTrust }) {
 			req.json = map[string]any{"done": true, "linked": false}
-			return fmt.Sprintf("trusted cell %s, which does not trust this one yet\nthe two are linked once `tso cell add` is run there, with this cell's ca.crt as --authority", args[0]), err
+			return fmt.Sprintf("trusted cell %s, which does not trust this one yet\nthe two are linked once `tso cell add` is run there, with this cell's ca.crt as --authority", args[0]) + caveat, err
 		}
 		req.json = map[string]any{"done": true, "linked": true}
-		return fmt.Sprintf("added cell %s\ntake a new backup of both cells, so that a restore knows whom to ask", args[0]), err
+		return fmt.Sprintf("added cell %s\ntake a new backup of both cells, so that a restore knows whom to ask", args[0]) + caveat, err
 	})
 }
 

@@ -208,7 +208,8 @@ func (n *Node) CheckApart(ctx context.Context, members []ids.Address, authority 
 	if len(common) > 0 {
 		return &catalog.Error{
 			Problem: fmt.Sprintf("nothing was added: both cells have %s, and a caller of both could get the timestamps of either", report.Some("tenant", common)),
-			Next:    "delete those in one of the cells, and repeat the command, which may then find more; give a new cell none, with `tso init --tenants 0`",
+			Next: "delete those in one of the cells, and repeat the command, which may then find more; give a new cell none, with `tso init --tenants 0`. " +
+				"If no caller of both cells will ask for them, give --force",
 		}
 	}
 	return nil
