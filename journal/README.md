@@ -190,6 +190,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Ten times the size](decisions/scale.md) †
 - [The store's work follows what changes](decisions/catalog-at-scale.md)
 - [A thousand real servers, and commands that do not wait for them all](decisions/thousand-servers.md)
+- [An independent check of rests, the committee and the restart's rules](decisions/rests-check.md)
 - [Tenants are kept in a packed table that never changes](decisions/packed-owners.md)
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)
 - [A deleted tenant's offset never expires](decisions/expiry.md)
