@@ -355,6 +355,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member with an old command line could not rejoin a store of two](bugs/old-peers-in-a-store-of-two.md)
 - [`tso member overrule` missed the member that it named](bugs/overrule-missed-its-member.md)
 - [Jitter deposed a leader that was committing](bugs/jitter-bars-the-leader.md)
+- [Slow links made busy members send each other more](bugs/slow-links-multiply-messages.md) (**open**)
 
 ### Full, slow and failing disks
 

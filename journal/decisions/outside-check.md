@@ -1123,4 +1123,4 @@ The episode was then repeated alone on three cores, where it is far worse:
 So it is probably not new. In seed 72 no failover began for 21 s after a server's death, the leader changed twice, members'
 sockets overflowed, and their links timed out 10 s after the jitter had ended. Our guess is that
 [hedges](../bugs/elections-on-poor-links.md), each of which holds every unacknowledged entry, grow with the backlog that they
-should clear. That was not measured.
+should clear. That guess was wrong: see [the measurements](../bugs/slow-links-multiply-messages.md).

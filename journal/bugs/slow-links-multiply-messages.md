@@ -1,0 +1,33 @@
+# Slow links made busy members send each other more, until nothing was committed
+
+Date: 2027-01-10. Found by the episode `members-jitter` of [the outside check](../decisions/outside-check.md) (P340).
+
+- **How it showed.** Each packet between six members took 0 to 500 ms, and a primary died. With the whole cluster and its
+  load on three cores, a Go client waited 22 s.
+- **Measured.** We counted each member's messages by kind, on three cores that had no idle time. Three valid runs waited
+  4.6, 6.1 and 23.2 s, and two starved ones 13.5 and 32.7 s. The first rows are one second each of two runs.
+
+  | all six members | before the jitter | 10 s into it |
+  |---|---|---|
+  | messages a second | 2,550 | 8,600 and 8,900 |
+  | of those, reads and their replies | 800 | 5,200 and 5,400 |
+  | reservations and their replies | 80 | 1,400 and 1,700 |
+  | hedges of entries | 0 | 30 and 25 |
+  | new entries a second | 6 | up to 100, most of them repeated confirmations of seals |
+  | CPU that each got | 0.17 of a core | 0.2 |
+
+  The jitter alone allows a distance of 0.95 s. In the bad runs it rose to its limit of 2.75 s. The check's own router was
+  short of CPU too, and added 0.1 to 0.5 s each way, once 0.9 s. Sockets overflowed only 17 s after commits had stopped.
+  In one profile, a sixth of the members' CPU went to looking through the waiting reads, which each reply sets off.
+- **Wrong guess: that hedges of entries grow with the backlog, and choke the links.** They do grow, but to 271 KB a second
+  for five links together. No leader reached a link's limit on hedges, and no member gave up a fragmented message.
+- **Cause.** The later an answer is, the more messages it costs, and members that have no CPU to spare then answer later still.
+  - Each read asks every member, and the latest asks again every 50 ms, whatever the round trip.
+  - A server repeats its confirmation of seals every 100 ms, and the leader makes an entry of each repeat.
+  - Each entry has its own request for a reservation, though the leader's tick repeats them all.
+  - Far members hedge everything, and answer both copies, so one question has four answers. Raft follows each answer to a
+    heartbeat with an append, which has two more.
+- **In the simulator** jitter alone does no harm: 12 seeds each waited under 1 s. Nor does a limit of 2,500 messages a
+  second for each member, in 6 seeds. With both, 7 seeds of 9 were not served in 10 s. The simulator charges the same for
+  every message, and reorders a connection's messages where TCP would stall.
+- **Test.** `TestFailoverIsInTimeThoughBusyMembersPathsHaveJitter`.
