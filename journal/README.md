@@ -90,6 +90,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [No dismissal while the rest have no room](decisions/no-room.md)
 - [What the first changes since 0.3.0 gain, and what is left](decisions/first-gains.md)
 - [What the second set of changes since 0.3.0 gains, and what is left](decisions/second-gains.md)
+- [What the third set gains, and what is left](decisions/third-gains.md)
 - [How a tenant moves between cells](decisions/cells.md)
 - [Callers follow tenants and restores](decisions/callers-follow.md)
 - [Judging sick machines, and naming them in the status](decisions/judging-sickness.md)
@@ -191,6 +192,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The store's work follows what changes](decisions/catalog-at-scale.md)
 - [A thousand real servers, and commands that do not wait for them all](decisions/thousand-servers.md)
 - [An independent check of rests, the committee and the restart's rules](decisions/rests-check.md)
+- [An independent check of cells](decisions/cells-check.md)
 - [Tenants are kept in a packed table that never changes](decisions/packed-owners.md)
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)
 - [A deleted tenant's offset never expires](decisions/expiry.md)
