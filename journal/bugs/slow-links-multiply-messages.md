@@ -43,7 +43,8 @@ Date: 2027-01-10. Found by the episode `members-jitter` of [the outside check](.
 
   In those runs near leaders dropped repeated confirmations too. That sent seed 4 of
   `TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember` another way, to a timestamp that was 1.4 s behind under
-  syncs of 1.4 s. Why was not traced. Near leaders now do as before, and the new scenario still passes under 48 seeds.
+  syncs of 1.4 s. That is an older fault, and was not traced: without the fix, seeds 45 and 47 of 31 to 130 show it too.
+  Near leaders now do as before, and the new scenario still passes under 48 seeds.
 
 - **Why order is safe.** Each rule only drops or delays a message, as the network may. A read still counts only the answers
   to a question that was asked after it arrived.

@@ -38,13 +38,18 @@ On a quiet host 0.3.0 did not collapse with no fault, as it had in every earlier
 
 ## CI
 
-The whole run of b7cbaf06 failed two tests.
+The whole run of b7cbaf06 failed four tests, while the host withheld a tenth of the CPU, and other work ran on some cores.
 
 - `TestEveryKindOfClientPaysForTheZonesThatItCrosses`: six members under TLS and the race detector took 32 s to form a store on two cores.
   Their logs show handshakes that waited too long, and heartbeats that came and went. It now has four cores, as have three other tests
   that kept two over 80% busy. It may be [the same collapse](../bugs/slow-links-multiply-messages.md) as under jitter.
 - `TestReleasedClusterRollsToThisBuildAndBack`: a server of 0.3.0 shut down in good order, which only a signal causes, though the test had
   sent it none. Other work on the machine was being stopped in that minute, and process IDs were being reused. That is a guess.
+- `TestStalledPrimaryNeverAnswersFromItsOldWindow` waited 20 s. Its processes got 40% of their two cores, and all stood still for seconds at
+  a time. A compiler and the simulator were running on three cores under the idle policy, which we had taken to be harmless. But Linux
+  shares a core equally among groups of processes first (`sched_autogroup_enabled`). Which cores the test had was not recorded.
+- `TestCommandsAreRefusedBeforeTheyTakeTheRoomForFailovers` met five elections in the same seconds, so its command ended with another error
+  than it expects. It kept four cores 84% busy, and now has six.
 
 ## Leads
 
@@ -61,7 +66,8 @@ Wrong answers first.
 Then waits.
 
 - **P340.** `experiments/slow-answers.patch` passes its scenario under 48 seeds. It changes reads and proposals, and came too late for a
-  whole run and an independent check. Apply it first.
+  whole run and an independent check, and has not run on real processes. Run `members-jitter` and `test/packets` with it first.
+- `TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember` fails 2 seeds of 100, outside CI's four, and is untraced.
 - **A large fleet that starts at once does not register,** and 1,000 servers never settled. Servers that lose grants stay awake, so an
   overloaded fleet stays overloaded. One run in six of 600 idle servers never rested. A large fleet's blackout is untested.
 - At the target's counts the members' lock is the limit: `advanceTransfers` and `reads.Queue.Finish` each look at everything.
