@@ -38,10 +38,10 @@ On a quiet host 0.3.0 did not collapse with no fault, as it had in every earlier
 
 ## CI
 
-The whole run of b7cbaf06 failed four tests, while the host withheld a tenth of the CPU, and other work ran on some cores.
+The whole run of b7cbaf06 failed six tests, while the host withheld a tenth of the CPU, and other work ran on some cores.
 
 - `TestEveryKindOfClientPaysForTheZonesThatItCrosses`: six members under TLS and the race detector took 32 s to form a store on two cores.
-  Their logs show handshakes that waited too long, and heartbeats that came and went. It now has four cores, as have three other tests
+  Their logs show handshakes that waited too long, and heartbeats that came and went. It now has four cores, as have 16 other tests
   that kept two over 80% busy. It may be [the same collapse](../bugs/slow-links-multiply-messages.md) as under jitter.
 - `TestReleasedClusterRollsToThisBuildAndBack`: a server of 0.3.0 shut down in good order, which only a signal causes, though the test had
   sent it none. Other work on the machine was being stopped in that minute, and process IDs were being reused. That is a guess.
@@ -50,6 +50,11 @@ The whole run of b7cbaf06 failed four tests, while the host withheld a tenth of 
   shares a core equally among groups of processes first (`sched_autogroup_enabled`). Which cores the test had was not recorded.
 - `TestCommandsAreRefusedBeforeTheyTakeTheRoomForFailovers` met five elections in the same seconds, so its command ended with another error
   than it expects. It kept four cores 84% busy, and now has six.
+- `TestVeryBusyTenantIsServedThroughForwardersWhileItsPrimaryDies` kept two cores 81% busy, and a server that stalled was dismissed. Such a
+  server is no forwarder until it leads a group again, which it never does while all groups are pinned. So none was left. The test now has
+  four cores. **The gap in the product remains:** a server that has recovered should forward again, whether or not it leads.
+- `TestAReplyLeavesFromTheIPThatWasAsked` hung in its read. It most likely sent to an IPv6 address before the kernel had added the route, as
+  its neighbour once did. It now waits for the route.
 
 ## Leads
 

@@ -24,6 +24,8 @@ func TestAReplyLeavesFromTheIPThatWasAsked(t *testing.T) {
 	for _, ip := range []string{"198.18.0.50/24", "198.19.7.1/24", "fd09::1/64", "fd77::1/64"} {
 		assert.NoError(exec.Command("ip", "address", "add", ip, "dev", "lo").Run())
 	}
+	awaitLocalRoute("fd09::1", "lo")
+	awaitLocalRoute("fd77::1", "lo")
 	for from, askedInTurn := range map[string][]string{
 		faulty.BridgeHost: {"198.19.7.1", faulty.BridgeHost, "198.18.0.50"}, "127.0.0.1": {"127.0.0.2"}, "fd09::1": {"fd77::1", "fd09::1"},
 	} {
@@ -43,6 +45,13 @@ func TestAReplyLeavesFromTheIPThatWasAsked(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// awaitLocalRoute waits for the route of a new IPv6 address. The kernel adds it later, and a packet that is sent before that is lost.
+func awaitLocalRoute(ip, link string) {
+	for len(assert.Must(exec.Command("ip", "-6", "route", "show", "table", "local", ip, "dev", link).Output())) == 0 {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
@@ -80,10 +89,7 @@ func TestALinkLocalPeerIsReachedOnItsOwnLink(t *testing.T) {
 		setup := exec.Command("ip", "-batch", "-")
 		setup.Stdin = strings.NewReader(fmt.Sprintf("link add %s up type bridge\naddress add fe80::1/64 dev %[1]s nodad\n", link))
 		assert.NoError(setup.Run())
-		// The kernel adds the address's route later, and a packet that is sent before that is lost.
-		for len(assert.Must(exec.Command("ip", "-6", "route", "show", "table", "local", "fe80::1", "dev", link).Output())) == 0 {
-			time.Sleep(10 * time.Millisecond)
-		}
+		awaitLocalRoute("fe80::1", link)
 	}
 	port := assert.Must(Listen(&net.UDPAddr{Port: 7101}, nil, 1))[0]
 	defer port.Close()
