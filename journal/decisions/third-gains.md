@@ -12,7 +12,8 @@ Commit 5a7abe2c holds all of the first two sets. The hashes that their entries n
 ## Figures
 
 The generator of b7cbaf06 drove both builds in turn, on 32 cores. The host withheld a tenth of the CPU in 0.3.0's first run, and
-under 1% in the rest. No run had a wrong answer, or dismissed a healthy server. Later commits change only creations among linked cells.
+under 1% in the rest. No run had a wrong answer, or dismissed a healthy server. Later commits change only creations among linked cells, and
+the time after clocks have jumped.
 
 | case | figure, ms | 0.3.0 | b7cbaf06 | aim |
 |---|---|---|---|---|
@@ -38,7 +39,7 @@ On a quiet host 0.3.0 did not collapse with no fault, as it had in every earlier
 
 ## CI
 
-The whole run of b7cbaf06 failed six tests, while the host withheld a tenth of the CPU, and other work ran on some cores.
+The whole run of b7cbaf06 failed seven jobs, while the host withheld a tenth of the CPU, and other work ran on some cores.
 
 - `TestEveryKindOfClientPaysForTheZonesThatItCrosses`: six members under TLS and the race detector took 32 s to form a store on two cores.
   Their logs show handshakes that waited too long, and heartbeats that came and went. It now has four cores, as have 16 other tests
@@ -55,6 +56,7 @@ The whole run of b7cbaf06 failed six tests, while the host withheld a tenth of t
   four cores. **The gap in the product remains:** a server that has recovered should forward again, whether or not it leads.
 - `TestAReplyLeavesFromTheIPThatWasAsked` hung in its read. It most likely sent to an IPv6 address before the kernel had added the route, as
   its neighbour once did. It now waits for the route.
+- Seed 850 found [a bug in the store's time](../bugs/started-under-slow-clocks.md), which is fixed. Seed 1638 waits 9.2 s, and is untraced.
 
 ## Leads
 

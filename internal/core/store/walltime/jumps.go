@@ -84,7 +84,7 @@ func (c *Clocks) Time(now clock.Instant) stamp.Timestamp {
 // it returns the median.
 func (c *Clocks) judgeJump(now clock.Instant, median stamp.Timestamp) (old stamp.Timestamp, opposed bool) {
 	old = c.last.carriedTo(now)
-	if old == 0 || !ahead(median, old) || c.hasReached(now, median) {
+	if old == 0 || !ahead(median, old) || c.hasReached(now, median) || c.logHasReached(old, median) {
 		return median, false
 	}
 	var stayed []stamp.Timestamp // What the members' clocks that kept the old time read.
@@ -118,6 +118,11 @@ func (c *Clocks) judgeJump(now clock.Instant, median stamp.Timestamp) (old stamp
 // hasReached reports whether the store's time would have reached wall by now, had it never gone back.
 func (c *Clocks) hasReached(now clock.Instant, wall stamp.Timestamp) bool {
 	return c.highest.Wall != 0 && Surely(wall.Time().Sub((c.highest.Wall+catalog.ClockSkew).Time())) <= now.Sub(c.highest.At)
+}
+
+// logHasReached is hasReached for a member that started while the clocks were set back. Only its log shows where the store had been.
+func (c *Clocks) logHasReached(old, wall stamp.Timestamp) bool {
+	return ahead(c.logged, old) && wall.Past(c.logged) <= smallJump
 }
 
 // hearsAJump reports whether the clock of a member that is heard has jumped ahead of the store's time.
