@@ -58,6 +58,13 @@ The whole run of b7cbaf06 failed seven jobs, while the host withheld a tenth of 
   its neighbour once did. It now waits for the route.
 - Seed 850 found [a bug in the store's time](../bugs/started-under-slow-clocks.md), which is fixed. Seed 1638 waits 9.2 s, and is untraced.
 
+The second run, of b0f79e50, was stopped after 16 minutes. The host had withheld 18% of the CPU, and `TestChaos` and `TestChaosUnderTLS` had
+failed, both in their first episode. Servers led again 2 s after a blackout, but calls that had piled up at an agent took up to 11.5 s, while
+leases kept running out. Both had passed in the first run. We suspected the new spinning locks. That was wrong: on three cores of a calmer
+host, that episode passed three times each with this build, without the spinning, and with 5a7abe2c, and this build took the least CPU.
+So the host is the likely cause, though those runs did not reproduce the failure. Each of the two tests now has two more cores.
+Why that backlog drains so slowly when CPU is short is untraced.
+
 ## Leads
 
 Wrong answers first.
