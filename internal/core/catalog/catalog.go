@@ -1,13 +1,3 @@
-// Package catalog is the metadata store's replicated state machine: servers, groups, tenants, ceilings and the
-// transfers between groups.
-//
-// The package keeps the safety rule "fence, then carry". A tenant gets a new issuer in only two places, promote and
-// carry. Both run only after the old issuer has stopped, and both lift the new issuer's floor to the old ceiling as it
-// stands at that log entry. If the old issuer has said what it took, that is a closing ceiling (see closing.go).
-//
-// Start with Apply, and with the records in package view. servers.go and successors.go handle failover, plan.go,
-// operation.go and accepted.go handle operators' commands, and transfer.go moves tenants. horizon.go and offsets.go keep
-// timestamps rising after a restart that has lost log entries.
 package catalog
 
 import (
