@@ -9,7 +9,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Cause.** Eleven loops, listed below, each turned delay into more work.
 - **Fix.** A client now wastes at most one datagram for every eight requests that are served, plus a trickle. Copies and
   dials have bounds of their own, and an overloaded server sends one reply for each request.
-  [docs/client.md](../../docs/client.md#the-most-that-a-client-adds) has the bounds.
+  [internal/core/client/doc.go](../../internal/core/client/doc.go) has the bounds.
 - **Cost.** Timeouts allow for more rounds, so a failover is a little slower. A client whose budget is spent leaves a
   hidden primary later. A flood gets more when its neighbours are many. A server uses up to 32 MB more memory.
 - **Tests.** `waste_test.go` and `TestPrimariesThatAnswerWithoutALeaseCostFewCopies`, in `core/client`;

@@ -14,7 +14,7 @@ Fixed since, by [the later rules for retries](../decisions/patience.md).
   waited over twice that is not known. The change also fed real overloads. In the client's core, with three slow servers,
   it sent up to a third more datagrams, and made one queue grow from 0.36 to 0.6 s. So it was taken out.
 - **Left to try.** Aim the window at a shorter turn. Or count no reply as slow while its path is level. But a standing
-  queue can be level too, and the second would then lift [the bounds](../../docs/client.md#the-most-that-a-client-adds) that
+  queue can be level too, and the second would then lift [the bounds](../../internal/core/client/doc.go) that
   [end an overload](lasting-overload.md). Check either with real processes, and with `experiments/strain`.
 - **Tests.** `TestClientWithThousandsOfBusyTenantsIsServedThoughAllServersGrowFar` is expected to fail.
   `TestOverloadedServersAreNotTakenForFarOnes` passes, and must still pass after a fix. Both are in

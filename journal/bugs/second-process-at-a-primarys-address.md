@@ -6,7 +6,7 @@ Date: 2027-01-06. Found by an independent tester.
   differed. The store heard the original, so the second process could not register. The clients' packets reached only
   the second. Go clients waited up to 17 s, though the standbys answered them. Order was kept.
 - **Cause.** The second process told the clients that it had no lease. A standby could get values from the original, but
-  a client sends such [copies](../../docs/client.md) freely only round a primary that is silent or has been replaced. This
+  a client sends such [copies](../../internal/core/client/doc.go) freely only round a primary that is silent or has been replaced. This
   one was neither. So the client took it for an outage of the store, and sent about one copy a second, for all its
   tenants together. The group did not move, since the store and a standby found nothing wrong with its primary.
 - **Fix.** A client notes when a copy first gets values though the primary says that it has no lease. If the primary

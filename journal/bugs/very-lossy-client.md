@@ -16,7 +16,7 @@ The rescue has given way to the relay, in [the later rules for retries](../decis
   client also asks for it on a stream to one such server, which forwards. TCP may suffer too, so each starved tenant
   that is served also earns one datagram, which the other starved tenants share. The client draws no conclusion about
   its paths from a rescue. So if it mistakes an overload for a lossy path, it adds [a bounded
-  amount](../../docs/client.md#the-most-that-a-client-adds), and only until waits are under 3 s again. The 3 s begin anew
+  amount](../../internal/core/client/doc.go), and only until waits are under 3 s again. The 3 s begin anew
   after an outage, and while several servers are slow.
 - **Cost.** One more stream for such a client, and a forwarded request for each rescue. Calls are in time, but many take
   3 s. Where TCP is sound, `WithStreamsOnly` makes them quick.

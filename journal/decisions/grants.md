@@ -21,7 +21,7 @@ A member answered renewals under the same lock, and on the same goroutine, as ev
 
 ## What we built
 
-The grant path is a second state machine in the member, with its own lock, socket and goroutine. [The architecture](../../docs/architecture.md#a-renewal-is-granted) describes it.
+The grant path is a second state machine in the member, with its own lock, socket and goroutine. [The architecture](../../internal/core/store/grant/path.go) describes it.
 These were the choices. We built one option of each, and only reasoned about the others.
 
 **A copy of the catalog's servers, not a lock on the catalog.** A reader's lock would still wait for a long `Apply`. A copy can lag, so we asked what a lagging copy can

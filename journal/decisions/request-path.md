@@ -13,7 +13,7 @@ Date: 2027-01-04
 
 ---
 
-[docs/client.md](../../docs/client.md) gives the rules that came out of this. [any-server.md](any-server.md) covers HTTP, gRPC and PD callers,
+[internal/core/client/doc.go](../../internal/core/client/doc.go) gives the rules that came out of this. [any-server.md](any-server.md) covers HTTP, gRPC and PD callers,
 and [client-tests.md](client-tests.md) what became of the old client's tests.
 
 ## The problem

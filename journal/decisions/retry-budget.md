@@ -5,7 +5,7 @@ Date: 2027-01-05
 - **Problem.** A busy fleet took up to 18 s to recover from an outage of 20 s. The client's four modes were among the
   causes, and so were its streams, one for each process.
 - **Choice.** Every retry is paid from one budget, which prompt replies refill, and one search looks for a server that
-  can help. [docs/client.md](../../docs/client.md) has the five rules.
+  can help. [internal/core/client/doc.go](../../internal/core/client/doc.go) has the five rules.
 - **Deciding figure.** In the simulator, clients like those at the peak had their backlog served 2.9 s after the repair,
   and not 5.8 s.
 - **Superseded in part.** The budget now

@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	issueLine  = regexp.MustCompile(`(?m)^- \*\*([A-Z]+\d+)\*\* `)
-	issueEntry = regexp.MustCompile(issueLine.String() + `\((\w+),.*(?:\n  .*)*`)
+	causeLine  = regexp.MustCompile(`(?m)^- (.+?): (.+(?:\n  .*)*)`)
+	issueEntry = regexp.MustCompile(`(?m)^- \*\*([A-Z]+\d+)\*\* \((\w+),.*(?:\n  .*)*`)
 	quotedTest = regexp.MustCompile("`(Test\\w+)`")
 	function   = regexp.MustCompile(`(?m)^func (?:\(.*?\) )?(\w+).*(?:\n+\t.*)*`)
 	knownMark  = regexp.MustCompile(`\bknownbug\.\w+\(t\b`)
@@ -43,20 +43,40 @@ func expectSame(t *testing.T, a []string, inA string, b []string, inB string) {
 	}
 }
 
+// The README has a line for each cause, with the IDs of its issues. Those that give wrong answers are in bold, and come first.
 func TestTheReadmeListsEveryKnownIssueWorstFirst(t *testing.T) {
-	document := rig.ReadFile(t, "../../docs/known-issues.md")
-	listed := captured(issueLine, rig.ReadFile(t, "../../README.md"))
-	expectSame(t, listed, "in the README", captured(issueEntry, document), "in the known issues")
-
+	var described, listed []string
 	mildness := map[string]int{}
-	for _, entry := range issueEntry.FindAllStringSubmatch(document, -1) {
-		mildness[entry[1]] = slices.Index([]string{"wrong", "time", "service"}, entry[2])
-	}
-	for i := 1; i < len(listed); i++ {
-		if mildness[listed[i]] < mildness[listed[i-1]] {
-			t.Errorf("the README lists %s after the milder %s", listed[i], listed[i-1])
+	for _, section := range strings.Split(rig.ReadFile(t, "../../docs/known-issues.md"), "\n## ")[1:] {
+		cause, _, _ := strings.Cut(section, "\n")
+		for _, entry := range issueEntry.FindAllStringSubmatch(section, -1) {
+			id := entry[1]
+			if entry[2] == "wrong" {
+				id = "**" + id + "**"
+			}
+			described = append(described, cause+": "+id)
+			mildness[id] = slices.Index([]string{"wrong", "time", "service"}, entry[2])
 		}
 	}
+
+	_, section, _ := strings.Cut(rig.ReadFile(t, "../../README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	expectWorstFirst := func(ids []string) {
+		if !slices.IsSortedFunc(ids, func(a, b string) int { return mildness[a] - mildness[b] }) {
+			t.Errorf("the README lists a milder issue before a worse one: %v", ids)
+		}
+	}
+	var worstOfEach []string
+	for _, line := range causeLine.FindAllStringSubmatch(section, -1) {
+		ids := strings.Fields(line[2])
+		for _, id := range ids {
+			listed = append(listed, line[1]+": "+id)
+		}
+		expectWorstFirst(ids)
+		worstOfEach = append(worstOfEach, ids[0])
+	}
+	expectWorstFirst(worstOfEach)
+	expectSame(t, listed, "in the README", described, "in the known issues")
 }
 
 func TestTheKnownIssuesNameJustTheTestsThatAreExpectedToFail(t *testing.T) {
