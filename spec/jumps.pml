@@ -8,14 +8,18 @@
 #include "judge.pml"
 
 mtype = {
-	opposition,    /* The store keeps to the old time while other clocks show it, and the servers do not show the new one. */
-	own_time,      /* The old time is the store's last, and is not worked out from one member's jump. */
-	told,          /* A member that starts learns the old time from the others. */
-	told_early,    /* They tell it also while the clocks that have jumped are outvoted. */
-	wait,          /* The store follows an unopposed jump only after a wait. */
-	whole_wait,    /* The wait begins when the opposition ends, and not at the first jump. */
-	no_time,       /* The store gives no time during that wait. */
-	timed_majority /* A server issues only once a majority has given it the time. */
+	opposition,     /* The store keeps to the old time while other clocks show it, and the servers do not show the new one. */
+	own_time,       /* The old time is the store's last, and is not worked out from one member's jump. */
+	told,           /* A member that starts learns the old time from the others. */
+	told_early,     /* They tell it also while the clocks that have jumped are outvoted. */
+	wait,           /* The store follows an unopposed jump only after a wait. */
+	whole_wait,     /* The wait begins when the opposition ends, and not at the first jump. */
+	no_time,        /* The store gives no time during that wait. */
+	timed_majority, /* A server issues only once a majority has given it the time. */
+	reached,        /* A member follows at once to where the store's time would be, had it not gone back. */
+	logged,         /* One that has restarted since follows at once to where its log has been, */
+	log_ahead,      /* if that is ahead of its old time, */
+	near_log        /* and no further than a small jump beyond it. */
 };
 
 #define NONE 0
@@ -31,7 +35,7 @@ byte received_time; /* The time in the timestamp that a client gets. */
 #define vouched  (thawed && jumped < up) /* A member that was not frozen shows the new time. */
 #define opposed  (kept(opposition) && !servers_jumped && (kept(own_time) || !first_was_off))
 
-active proctype world() {
+proctype world() {
 	select(up : 3 .. 4);
 	select(jumped : 1 .. up);
 	if
@@ -59,4 +63,36 @@ active proctype world() {
 		assert(received_time == NONE || received_time == (thawed -> NEW : OLD))
 	}
 	od
+}
+
+#define SMALL 2 /* A small jump. */
+#define START 6
+
+/* Clocks may be set back, and then jump ahead to any time, while others oppose them. The log's time stands still meanwhile, so a
+ * member that has restarted knows their return for what it is only if that comes within a small jump. */
+proctype setback() {
+	byte real = START, log_time = START, back, wall, received_wall;
+	bool restarted;
+	select(back : 0 .. START);
+	do
+	:: real < 2 * START -> real++; log_time = max(log_time, real - back)
+	:: restarted = true
+	:: break
+	od;
+	wall = real - back + 1;
+	do
+	:: wall < 3 * START -> wall++
+	:: break
+	od;
+	received_wall = (kept(reached) && !restarted && wall <= real ||
+		kept(logged) && (log_time > real - back || !kept(log_ahead)) && (wall <= log_time + SMALL || !kept(near_log)) -> wall : real - back);
+	assert(received_wall <= real + (back > 0 -> SMALL : 0));
+	assert(received_wall == real || wall != real || restarted && (real > log_time + SMALL || log_time == real - back))
+}
+
+init {
+	if
+	:: run world()
+	:: run setback()
+	fi
 }

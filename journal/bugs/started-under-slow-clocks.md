@@ -8,6 +8,8 @@ Date: 2027-01-10. Found by seed 850 of the simulator.
   been there before. The other slow member then restarted, and learned the old time from the first. Two grants of three so outvoted the right time.
 - **Wrong guess.** That the ceiling held the value back. A print of the time's last five digits hid a whole day.
 - **Fix.** A member also follows at once if its log has been beyond its old time, to within 5 s of the new one. That is the first rule of
-  `walltime/jumps.go`, on other evidence. `spec/jumps.pml` was not changed.
+  `walltime/jumps.go`, on other evidence. `spec/jumps.pml` needs each of its parts.
 - **Cost.** None that is known. Timestamps may already have gone that far.
+- **Left.** The log's time stands still while clocks are set back. So the fix applies only if they return within 5 s. After a longer
+  spell such a member judges their return as any other jump, and timestamps lag until the servers' clocks or the last member's are right.
 - **Test.** `TestMemberThatStartedUnderSlowClocksFollowsThemBackToWhereItsLogHasBeen`, which fails without the fix.
