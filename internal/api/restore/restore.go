@@ -1,6 +1,3 @@
-// Package restore is the operator's side of a restore, which `tso restore` and the public package admin share. It works out once
-// what lead each tenant will get (plan.go). It holds that against the receipts of earlier restores and against what servers
-// remember, records it, and reads it back from the store. Start reading at Request.Run.
 package restore
 
 import (

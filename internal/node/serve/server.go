@@ -1,4 +1,3 @@
-// Package serve runs a timestamp server as a real process: its core in a node.Shell, and the file in which it remembers its cluster.
 package serve
 
 import (

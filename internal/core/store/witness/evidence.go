@@ -1,11 +1,3 @@
-// Package witness keeps what running processes have told a store member that its disks may lack, and says who stands against a restart.
-//
-// Disks can forget, but a running process does not. A witness is a member or a server, heard lately, that remembers
-// what the disks at hand lack: a cluster, a membership, or a committed entry. While it hears a witness, the store does not
-// form, does not elect a leader in a restart, and takes no `tso init` or `tso restore`.
-//
-// A witness may be left over from a cluster that is gone for good, or may lie. So its word changes nothing that lasts,
-// and an operator can overrule it. A server stops a store that is running only with a member's signature: see proofs.go.
 package witness
 
 import (
