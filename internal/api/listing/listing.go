@@ -1,7 +1,3 @@
-// Package listing carries a status that lists millions of tenants from a store member to an operator, and prints it. Neither
-// end holds a copy of the tenants in memory, so each needs memory only in proportion to the number of groups.
-//
-// Start reading at Send and Receive in pages.go.
 package listing
 
 import (

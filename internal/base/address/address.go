@@ -1,8 +1,3 @@
-// Package address reads addresses, host names, lists and other settings as people type and save them, for every command
-// and for the Go client. What no process could dial is refused, with the reason. Start with Parse.
-//
-// A host keeps its spelling, because a process is known by the text of its address, in certificates and on the store's
-// disks. Same tells whether two spellings mean one address.
 package address
 
 import (

@@ -86,4 +86,11 @@
 // This build serves only from version 4 on. Members with older disks restart the store by the old rules, and the leader
 // raises the version to 4 before any member grants or answers. They take no part with a member that still runs below
 // that version (core/store/replica/upgrade.go).
+//
+// # Limits
+//
+// docs/operations.md lists the limits that an operator can meet. The records of servers that are neither up nor in a
+// group are dropped to make room. Once the archive is full, a deleted tenant that was advanced keeps its place for
+// good. Members also keep for good where each transferred tenant went. With a random ID that takes the room of two
+// tenants, and with consecutive ones next to none.
 package catalog

@@ -15,4 +15,9 @@
 // the machines' pauses keeps lapsing. So each server measures how long its rounds of renewals take, and asks for four
 // times the longest recent delay, up to a cap of 250 ms (length.go). A lone stall of the store does not count, since
 // members do not hold it against a server. Any length is safe.
+//
+// The least length is 30 ms, or 0.1 ms for each server in a fleet of over 300. A server that has been idle for 10 s
+// holds 250 ms. A fixed --lease that is very short makes servers send more than their shared budget of renewals, as 600
+// do below 45 ms. If round trips between the members exceed 100 ms, a lease of over 1 s rides out a shorter stall, down
+// to half its length.
 package lease

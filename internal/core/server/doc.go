@@ -30,6 +30,7 @@
 //
 // A member reads these datagrams on up to four lanes, each a socket with a core of its own, and uses as many as its
 // load needs. A gatherer takes 30,000 offers a second for each lane but the first, which its servers share equally.
+// A member with fewer than three cores does not gather, and each server then adds up to 25 µs to every wait.
 //
 // Behind a queue, rounds do not overlap. On a slow link they would also take all the room that requests leave. So they
 // pause for as long as the link takes for 16 packets, but for 16 ms at most, and only until 24 requests wait.

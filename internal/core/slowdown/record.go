@@ -1,10 +1,3 @@
-// Package slowdown describes the spells in which tenants had to wait, so that an operator can find their causes days later.
-//
-// A server notes the requests that it throttles or keeps waiting, and sends Records with its load reports. Every member keeps
-// those that its catalog lacks. The leader adds them to an entry that it proposes anyway, and the catalog keeps them in a Log.
-// A record holds only spans, sets and a maximum, so one that arrives twice changes nothing. No decision rests on any of this.
-//
-// journal/decisions/slowdowns.md has the reasons.
 package slowdown
 
 import (
