@@ -44,6 +44,7 @@ type Peer struct {
 	Appended     ids.Position  // The last entry that Raft has sent the peer, with the term in which it did.
 	Lagged       clock.Instant // When the link to the peer was last seen to hold messages up.
 	NextHedge    clock.Instant // When the peer may next be sent entries in datagrams.
+	RaftBeat     msg.Origin    // Of the latest Raft heartbeat that has come from the peer.
 }
 
 // Table is one member's peers. Its answers are as of the last call of Advance.

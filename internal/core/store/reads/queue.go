@@ -32,12 +32,16 @@ const (
 	repeatInterval = 50 * time.Millisecond
 	// commitPatience is how long a read waits for saved entries to be committed, before it looks at what they are.
 	commitPatience = 2 * repeatInterval
+	// questionsPerRoundTrip limits the questions of a member that is far from a majority. Reads that arrive between two share the
+	// second. A member that falls behind makes the round trips longer, so it is then asked less, and can catch up.
+	questionsPerRoundTrip = 6
 )
 
 // Queue is one member's reads. The zero value is empty.
 type Queue struct {
 	waiting []*read       // In the order of their arrival.
 	asked   clock.Instant // When the other members were last asked what they have saved.
+	token   uint64        // Of that question.
 	scans   [OnlyEra + 1]scan
 }
 
@@ -84,8 +88,8 @@ func (q *Queue) Begin(now clock.Instant, about Concern, self ids.Address, reply 
 // Ask returns the token of the latest read, and those of some members that have yet to answer it. Their answers serve the
 // earlier reads too.
 func (q *Queue) Ask(now clock.Instant, members []ids.Address) (token uint64, unanswered []ids.Address) {
-	q.asked = now
 	latest := q.waiting[len(q.waiting)-1]
+	q.asked, q.token = now, latest.token
 	for _, address := range members {
 		if _, answered := latest.replies[address]; !answered {
 			unanswered = append(unanswered, address)
@@ -94,9 +98,12 @@ func (q *Queue) Ask(now clock.Instant, members []ids.Address) (token uint64, una
 	return latest.token, unanswered
 }
 
-// ShouldAskAgain reports whether a question or an answer may have been lost.
-func (q *Queue) ShouldAskAgain(now clock.Instant) bool {
-	return len(q.waiting) > 0 && !q.asked.Within(repeatInterval, now)
+// ShouldAsk reports whether a read has had no question yet, or a question or an answer may have been lost. Distance is as in Finish.
+func (q *Queue) ShouldAsk(now clock.Instant, distance time.Duration) bool {
+	if len(q.waiting) == 0 || distance > 0 && q.asked.Within(distance/questionsPerRoundTrip, now) {
+		return false
+	}
+	return q.waiting[len(q.waiting)-1].token != q.token || !q.asked.Within(repeatInterval, now)
 }
 
 // NoteReply takes in a member's reply, and reports whether a waiting read had asked for it.

@@ -31,8 +31,11 @@ func (r *Replica) Propose(data []byte) bool {
 	if request == nil {
 		return false
 	}
+	// A far leader's tick repeats every request many times in a round trip, so a place that follows others can wait for that.
 	//plant:unreserved-append instead r.appendReserved()
-	r.askToReserve(request)
+	if !r.peers.Far() || r.role.unreserved.Len() == 1 {
+		r.askToReserve(request)
+	}
 	return true
 }
 

@@ -188,6 +188,12 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 				return
 			}
 		}
+		if message.GetType() == pb.MsgHeartbeat {
+			needless := r.noteRaftHeartbeat(from, sent.Origin)
+			if needless {
+				return
+			}
+		}
 	}
 	r.stepUnlessCloned(message, sent.Subject)
 }

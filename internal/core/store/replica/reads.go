@@ -37,7 +37,11 @@ func (r *Replica) beginRead(about reads.Concern, done reads.Done) {
 	r.askWhatIsSaved()
 }
 
+// askWhatIsSaved sends the waiting reads' question, if one is due.
 func (r *Replica) askWhatIsSaved() {
+	if !r.reads.ShouldAsk(r.now, r.peers.Distance()) {
+		return
+	}
 	token, unanswered := r.reads.Ask(r.now, r.ServedCatalog().Membership.Followers()) // A doubtful entry may make a newcomer a member.
 	for _, address := range unanswered {
 		r.sendPeer(r.peers.At(address), &msg.Message{Read: token})
@@ -50,9 +54,7 @@ func (r *Replica) tickReads() {
 		r.led = r.now
 	}
 	r.finishReads()
-	if r.reads.ShouldAskAgain(r.now) {
-		r.askWhatIsSaved()
-	}
+	r.askWhatIsSaved()
 }
 
 func (r *Replica) readReply(token uint64) msg.ReadReply {

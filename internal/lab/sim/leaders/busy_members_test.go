@@ -19,12 +19,21 @@ func keepDoing(s scene.Scenario, interval time.Duration, do func()) {
 	})
 }
 
-// The members have just enough capacity for reads and moves on quick links. Slow links must not make them send each other
+// The members have enough capacity for reads and moves on quick links. Slow links must not make them send each other
 // so much more that they fall behind, which would make the links slower still.
 func TestFailoverIsInTimeThoughBusyMembersPathsHaveJitter(t *testing.T) {
+	failOverThroughJitter(t, 2500)
+}
+
+func TestFailoverIsInTimeThoughMembersWithNoCapacityToSpareHaveJitter(t *testing.T) {
 	if knownbug.Expect(t, `not served`) {
 		return
 	}
+	failOverThroughJitter(t, 2000)
+}
+
+// failOverThroughJitter demands a failover of members that can each handle so many messages a second.
+func failOverThroughJitter(t *testing.T, messages int) {
 	const groups, tenants = 12, 24
 	s := scene.NewScenario(t, scene.WithMembers(6), scene.WithLease(scene.Adaptive), func(s *sim.Setup) {
 		s.Size, s.CompactBytes = sim.Size{Servers: 6, Groups: groups, Tenants: tenants, Clients: 3}, 0
@@ -38,7 +47,7 @@ func TestFailoverIsInTimeThoughBusyMembersPathsHaveJitter(t *testing.T) {
 		s.Submit(scene.Move(ids.GroupID(1+s.Rand.IntN(groups)), moved...), func(catalog.Outcome) {})
 	})
 	for _, m := range s.Members {
-		m.Limit(sim.Capacity{Messages: 2500, Queue: 3 * time.Second, LeasesApart: true})
+		m.Limit(sim.Capacity{Messages: messages, Queue: 3 * time.Second, LeasesApart: true})
 	}
 	s.Run(3 * time.Second)
 	s.Disturb(s.Members, s.Members, sim.Noise{Late: 1, Delay: 500 * sim.Milli})
