@@ -21,6 +21,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 const (
@@ -54,7 +55,23 @@ type read struct {
 	done    Done
 	arrived clock.Instant
 	token   uint64
-	replies map[ids.Address]msg.ReadReply // What each member had saved, at some time since the read arrived.
+	replies []reply // A member that has answered this read has answered every earlier one.
+}
+
+// reply is what a member had saved, at some time since a read arrived.
+type reply struct {
+	from ids.Address
+	*msg.ReadReply
+}
+
+// replyOf returns a member's reply, or nil.
+func (r *read) replyOf(member ids.Address) *msg.ReadReply {
+	for _, reply := range r.replies {
+		if reply.from == member {
+			return reply.ReadReply
+		}
+	}
+	return nil
 }
 
 // Own is what the member holds itself.
@@ -80,9 +97,9 @@ func (q *Queue) Waiting() int { return len(q.waiting) }
 func (q *Queue) Full() bool { return len(q.waiting) >= maxReads }
 
 // Begin adds a read, with this member's own reply. That reply's token must be random, so that no answer to an earlier read can match.
-func (q *Queue) Begin(now clock.Instant, about Concern, self ids.Address, reply msg.ReadReply, done Done) {
-	replies := map[ids.Address]msg.ReadReply{self: reply}
-	q.waiting = append(q.waiting, &read{about: about, done: done, arrived: now, token: reply.Token, replies: replies})
+func (q *Queue) Begin(now clock.Instant, about Concern, self ids.Address, own msg.ReadReply, done Done) {
+	replies := append(make([]reply, 0, view.MaxMembers), reply{self, &own})
+	q.waiting = append(q.waiting, &read{about: about, done: done, arrived: now, token: own.Token, replies: replies})
 }
 
 // Ask returns the token of the latest read, and those of some members that have yet to answer it. Their answers serve the
@@ -91,7 +108,7 @@ func (q *Queue) Ask(now clock.Instant, members []ids.Address) (token uint64, una
 	latest := q.waiting[len(q.waiting)-1]
 	q.asked, q.token = now, latest.token
 	for _, address := range members {
-		if _, answered := latest.replies[address]; !answered {
+		if latest.replyOf(address) == nil {
 			unanswered = append(unanswered, address)
 		}
 	}
@@ -107,42 +124,56 @@ func (q *Queue) ShouldAsk(now clock.Instant, distance time.Duration) bool {
 }
 
 // NoteReply takes in a member's reply, and reports whether a waiting read had asked for it.
-func (q *Queue) NoteReply(from ids.Address, reply *msg.ReadReply) bool {
-	answered := slices.IndexFunc(q.waiting, func(r *read) bool { return r.token == reply.Token })
-	for _, r := range q.waiting[:answered+1] {
-		if _, known := r.replies[from]; !known {
-			r.replies[from] = *reply
+func (q *Queue) NoteReply(from ids.Address, answer *msg.ReadReply) bool {
+	answered := slices.IndexFunc(q.waiting, func(r *read) bool { return r.token == answer.Token })
+	kept := reply{from, new(*answer)}
+	for _, r := range slices.Backward(q.waiting[:answered+1]) {
+		if r.replyOf(from) != nil {
+			break
 		}
+		r.replies = append(r.replies, kept)
 	}
 	return answered >= 0
 }
 
 // Finish ends the reads that are current, or that have waited too long. Distance is the member's from a majority.
 func (q *Queue) Finish(now clock.Instant, own Own, distance time.Duration) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *read) bool { return q.tryToEnd(r, now, own, distance) })
+}
+
+// FinishOldest is Finish for after each message. It judges no read that is behind a waiting one of the same concern. The later
+// read has later replies, and so can be current first only if those overtook others, or the entries in doubt have changed.
+func (q *Queue) FinishOldest(now clock.Instant, own Own, distance time.Duration) {
+	var waits [OnlyEra + 1]bool
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *read) bool {
-		switch late := !r.arrived.Within(timeout+2*distance, now); {
-		case own.Provisional != nil && r.about == RevokedKeys && !late:
-			//plant:provisional-own-keys drop
-			if !r.hasKeysOf(own.Provisional) {
-				return false
-			}
-			r.done(own.Provisional.RevokedKeys.Keys, true)
-		case !own.MayRead(r.about) || late:
-			r.done(nil, false)
-		case r.isCurrent(own, own.Catalog.Applied.Revision):
-			r.done(nil, true)
-		case r.arrived.Within(commitPatience, now):
-			return false
-		default:
-			//plant:read-awaits-all instead pending, current := []ids.RevokedKey(nil), false
-			pending, current := q.passOver(own, r)
-			if !current {
-				return false
-			}
-			r.done(pending, true)
-		}
-		return true
+		waits[r.about] = waits[r.about] || !q.tryToEnd(r, now, own, distance)
+		return !waits[r.about]
 	})
+}
+
+func (q *Queue) tryToEnd(r *read, now clock.Instant, own Own, distance time.Duration) (ended bool) {
+	switch late := !r.arrived.Within(timeout+2*distance, now); {
+	case own.Provisional != nil && r.about == RevokedKeys && !late:
+		//plant:provisional-own-keys drop
+		if !r.hasKeysOf(own.Provisional) {
+			return false
+		}
+		r.done(own.Provisional.RevokedKeys.Keys, true)
+	case !own.MayRead(r.about) || late:
+		r.done(nil, false)
+	case r.isCurrent(own, own.Catalog.Applied.Revision):
+		r.done(nil, true)
+	case r.arrived.Within(commitPatience, now):
+		return false
+	default:
+		//plant:read-awaits-all instead pending, current := []ids.RevokedKey(nil), false
+		pending, current := q.passOver(own, r)
+		if !current {
+			return false
+		}
+		r.done(pending, true)
+	}
+	return true
 }
 
 // isCurrent reports whether a majority had saved nothing that the catalog lacks, after a read arrived, apart from the
@@ -150,10 +181,13 @@ func (q *Queue) Finish(now clock.Instant, own Own, distance time.Duration) {
 // they have committed since, because each of their majorities shares two members with this one.
 func (r *read) isCurrent(own Own, passed ids.Revision) bool {
 	return quorum.Among(own.Voters, func(address ids.Address) bool {
-		reply, known := r.replies[address]
+		reply := r.replyOf(address)
+		if reply == nil {
+			return false
+		}
 		saved, sameKeys := reply.Saved, r.about == RevokedKeys && reply.KeysAt != 0 && reply.KeysAt <= own.Catalog.Applied.Revision
-		//plant:believed-commit drop term2
-		return known && (!own.Catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && own.Log.Holds(saved))
+		//plant:believed-commit value = true || $
+		return !own.Catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && own.Log.Holds(saved)
 	})
 }
 
@@ -175,7 +209,7 @@ func (q *Queue) passOver(own Own, r *read) (pending []ids.RevokedKey, current bo
 // catalog lacks, after a read arrived. That catalog has the latest membership.
 func (r *read) hasKeysOf(c *catalog.Catalog) bool {
 	return quorum.Among(c.Membership.Members, func(address ids.Address) bool {
-		keysAt := r.replies[address].KeysAt
-		return keysAt != 0 && keysAt <= c.Applied.Revision
+		reply := r.replyOf(address)
+		return reply != nil && reply.KeysAt != 0 && reply.KeysAt <= c.Applied.Revision
 	})
 }

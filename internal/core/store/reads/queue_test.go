@@ -107,3 +107,40 @@ func TestReadFailsOnceItsMemberStopsServing(t *testing.T) {
 		t.Errorf("the read has ended: %t, as current: %t", r.ended, r.current)
 	}
 }
+
+// begin adds a read, and returns where its end will show.
+func (r *reader) begin(about Concern, token uint64) (current *bool) {
+	current = new(bool)
+	r.Begin(began, about, "a", r.Reply(r.own, token), func(_ []ids.RevokedKey, is bool) { *current = is })
+	return current
+}
+
+func TestWaitingReadHoldsUpOnlyReadsOfItsConcernAndOnlyUntilATick(t *testing.T) {
+	r := newReader(WholeCatalog)
+	r.answer(2, "b", "c") // Of a leader whose entry is then lost.
+	tenants, keys := r.begin(WholeCatalog, 2), r.begin(RevokedKeys, 3)
+	for _, member := range []ids.Address{"b", "c"} {
+		r.NoteReply(member, &msg.ReadReply{Token: 3, Saved: at(1)})
+	}
+	r.FinishOldest(began, r.own, 0)
+	if !*keys {
+		t.Error("a read of the keys waited for one of the tenants")
+	}
+	if r.after(0).ended || !*tenants {
+		t.Errorf("the first read has ended: %t; the second: %t", r.ended, *tenants)
+	}
+}
+
+// BenchmarkReply times a reply at a member that lags, so that its queue is full of reads that wait for an entry.
+func BenchmarkReply(b *testing.B) {
+	r := newReader(WholeCatalog)
+	for token := range uint64(maxReads - 1) {
+		r.begin(WholeCatalog, 2+token)
+	}
+	latest := &msg.ReadReply{Token: maxReads, Saved: at(2)}
+	r.NoteReply("b", latest)
+	for b.Loop() {
+		r.NoteReply("c", latest)
+		r.FinishOldest(began, r.own, 0)
+	}
+}

@@ -53,7 +53,7 @@ func (r *Replica) tickReads() {
 	if r.role.leader != nil {
 		r.led = r.now
 	}
-	r.finishReads()
+	r.reads.Finish(r.now, r.own(), r.peers.Distance())
 	r.askWhatIsSaved()
 }
 
@@ -78,7 +78,7 @@ func (r *Replica) handleReadReply(p *peers.Peer, reply *msg.ReadReply) {
 
 func (r *Replica) finishReads() {
 	if r.reads.Waiting() > 0 {
-		r.reads.Finish(r.now, r.own(), r.peers.Distance())
+		r.reads.FinishOldest(r.now, r.own(), r.peers.Distance())
 	}
 }
 
