@@ -27,6 +27,7 @@ type Catalog struct {
 	announced map[ids.TenantID]bool                       // The tenants whose Offsets have an announcement.
 	archive   archive                                     // The offsets of deleted tenants; see archive.go.
 	change    change                                      // What the entry being applied has done so far.
+	lull      lull                                        // See advanceTransfers.
 
 	highestOffset stamp.Timestamp // Of those that are in use.
 }
@@ -209,7 +210,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		}
 	}
 	c.recordSlowdowns(cmd.Slowdowns)
-	c.advanceTransfers()
+	c.advanceTransfers(cmd)
 	c.archiveOffsets()
 	return c.finishChange()
 }

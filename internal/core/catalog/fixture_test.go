@@ -93,7 +93,15 @@ func (s *fixture) commit(cmd Command) Result {
 
 func (s *fixture) applyAndVerify(at ids.Position, cmd *Command) Result {
 	s.t.Helper()
+	var restarted *Catalog // A member that has just loaded a snapshot knows of no lull, and must come to the same state.
+	if s.lull.since != 0 && len(s.Transfers) > 0 {
+		restarted = s.Clone()
+		restarted.Apply(at, cmd)
+	}
 	result := s.Apply(at, cmd)
+	if restarted != nil && !bytes.Equal(restarted.Snapshot(), s.Snapshot()) {
+		s.t.Fatalf("a lull changed the effect of %s", show(cmd))
+	}
 	if err := s.Verify(); err != nil {
 		s.t.Fatalf("after %s: %v", show(cmd), err)
 	}

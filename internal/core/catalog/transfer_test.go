@@ -107,6 +107,20 @@ func TestTransferWithNowhereToGoGivesUpAndTheSourceServesOn(t *testing.T) {
 	}
 }
 
+func TestTransferGivesUpInTimeThoughOnlyCeilingsChangeMeanwhile(t *testing.T) {
+	s := small(t)
+	s.suspect("s2")
+	request := s.ask(move(2, 1))
+	s.wait(transferTimeout / 2) // A lull begins here at the latest.
+	for range transferTimeout/2/stamp.Second + 1 {
+		s.now += stamp.Second
+		s.from("s1", Proposal{Raise: []Raise{{Group: 1, Epoch: s.Groups[1].Epoch}}})
+	}
+	if s.outcome(request).Err == nil {
+		t.Fatal("a move to a group with no live primary did not give up")
+	}
+}
+
 func TestRequestThatFailedInPartIsNotLaterCalledASuccess(t *testing.T) {
 	s := small(t)
 	request := s.ask(move(2, 1), move(99, 3))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -18,13 +19,14 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 // BenchmarkCost takes a cluster through its life, and tells for each episode how long it took in
 // simulated time, and the longest step of any member and any server in real processor time.
 // Leases wait for a step. The largest size needs about 20 GB, so name the one you want:
 //
-//	go test ./internal/lab/sim -run - -bench Cost/600x -benchtime 1x
+//	go test ./internal/lab/sim/simulator -run - -bench Cost/600x -benchtime 1x
 func BenchmarkCost(b *testing.B) {
 	for _, size := range []sim.Size{
 		{Servers: 60, Groups: 2000, Tenants: 40_000},
@@ -43,16 +45,19 @@ func BenchmarkCost(b *testing.B) {
 	}
 }
 
+const members = 6
+
 type costs struct {
 	*sim.World
 	b *testing.B
 
-	began, members               time.Duration // Of processor time; members is their sum.
+	began                        time.Duration // Of processor time.
+	members                      [members]time.Duration
 	longestMember, longestServer time.Duration
 }
 
 func newCosts(b *testing.B, size sim.Size) *costs {
-	c := &costs{b: b, World: sim.NewWorld(sim.Setup{Size: size, Seed: 1, Members: 6, Zones: 3, Lease: lease.AdaptiveCap, Latency: sim.Milli / 4, Sync: sim.Milli})}
+	c := &costs{b: b, World: sim.NewWorld(sim.Setup{Size: size, Seed: 1, Members: members, Zones: 3, Lease: lease.AdaptiveCap, Latency: sim.Milli / 4, Sync: sim.Milli})}
 	c.OnWork = c.time
 	for _, m := range c.Servers[1:] {
 		m.Launch = func(m *sim.Machine) sim.Process { return tenantless{sim.StartServer(m).(*sim.TimestampServer)} }
@@ -87,7 +92,8 @@ func (c *costs) time(m *sim.Machine, begins bool) {
 	case m.Drive == nil:
 		c.longestServer = max(c.longestServer, took)
 	default:
-		c.longestMember, c.members = max(c.longestMember, took), c.members+took
+		c.longestMember = max(c.longestMember, took)
+		c.members[m.Index] += took
 	}
 }
 
@@ -97,6 +103,9 @@ func (c *costs) live() {
 	rested := c.Now() + 8*time.Second
 	c.episode("rest", func() {}, func() bool { return c.Now() >= rested })
 	c.episode("status", func() { c.Members[0].Member().Status(c.Members[0].Perform) }, c.allLive)
+
+	churned := c.Now() + 3*time.Second
+	c.episode("churn", func() { c.churn(churned+time.Second, 0) }, func() bool { return c.Now() >= churned })
 
 	victim, zone := c.Servers[1:2], sim.Where(c.Servers, func(m *sim.Machine) bool { return m.Index%c.Setup.Zones == c.Servers[2].Index%c.Setup.Zones })
 	c.episode("server dies", toAll(victim, (*sim.Machine).Kill), c.dismissed(victim))
@@ -109,11 +118,22 @@ func (c *costs) live() {
 		func() bool { return c.Catalog().Era != era && c.allLive() })
 }
 
+// churn creates a tenant and deletes an old one each millisecond.
+func (c *costs) churn(until time.Duration, done ids.TenantID) {
+	if c.Now() >= until {
+		return
+	}
+	c.Submit(scene.Create(1<<40+done), func(catalog.Outcome) {})
+	c.Submit(scene.Remove(1+done*7919%ids.TenantID(c.Setup.Tenants)), func(catalog.Outcome) {})
+	c.After(sim.Milli, func() { c.churn(until, done+1) })
+}
+
 // episode lets a second pass after it is done, so that what follows from it counts too.
 func (c *costs) episode(name string, begin func(), done func() bool) {
 	runtime.GC()
-	c.members, c.longestMember, c.longestServer = 0, 0, 0
-	began := c.Now()
+	c.members, c.longestMember, c.longestServer = [members]time.Duration{}, 0, 0
+	pprof.SetGoroutineLabels(pprof.WithLabels(c.b.Context(), pprof.Labels("episode", name))) // For -tagfocus.
+	began, first := c.Now(), c.Catalog().Applied.Revision
 	for begin(); !done(); c.Run(sim.Milli) {
 		if c.Failure != nil || c.Now()-began > sim.RecoveryLimit {
 			c.b.Fatalf("%s has not ended: %v", name, c.Failure)
@@ -121,8 +141,8 @@ func (c *costs) episode(name string, begin func(), done func() bool) {
 	}
 	took := c.Now() - began
 	c.Run(time.Second)
-	c.b.Logf("%-16s took %5d ms; longest step %5.1f ms in a member, %5.1f ms in a server; %.3f cores a member", name, took.Milliseconds(),
-		c.longestMember.Seconds()*1000, c.longestServer.Seconds()*1000, float64(c.members)/float64(c.Now()-began)/float64(len(c.Members)))
+	c.b.Logf("%-16s took %5d ms; longest step %5.1f ms in a member, %5.1f ms in a server; %.3f cores in the busiest member; %d entries", name, took.Milliseconds(),
+		c.longestMember.Seconds()*1000, c.longestServer.Seconds()*1000, float64(slices.Max(c.members[:]))/float64(c.Now()-began), c.Catalog().Applied.Revision-first)
 }
 
 func toAll(machines []*sim.Machine, act func(*sim.Machine)) func() {
