@@ -32,9 +32,13 @@ const (
 // answers to the name of its store's present members together, and to that of any one present or former member. A server
 // answers to that of its own address. A name is even and an ID is odd, so neither is taken for the other.
 func Name(addresses ...ids.Address) ids.ClusterID {
+	if len(addresses) > 1 {
+		addresses = distinct(addresses)
+	}
 	hash := fnv.New64a()
-	for _, address := range distinct(addresses) {
-		hash.Write(append([]byte(address), 0))
+	for _, address := range addresses {
+		hash.Write([]byte(address))
+		hash.Write([]byte{0})
 	}
 	return ids.ClusterID(hash.Sum64()<<2 | 2)
 }
@@ -46,7 +50,9 @@ func IsName(cluster ids.ClusterID) bool { return cluster%4 == 2 }
 func IsID(cluster ids.ClusterID) bool { return cluster%2 == 1 }
 
 func distinct(addresses []ids.Address) []ids.Address {
-	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+	sorted := slices.Clone(addresses)
+	slices.Sort(sorted)
+	return slices.Compact(sorted)
 }
 
 // Chooser collects the answers about one list of addresses. An answer lasts until another comes from the same address. If silence

@@ -23,7 +23,7 @@ func (m *Member) addressesHad() []ids.Address {
 // answersTo reports whether a request names this member's cluster by its addresses: see identity.Name.
 func (m *Member) answersTo(name ids.ClusterID) bool {
 	single := func(address ids.Address) bool { return name == identity.Name(address) }
-	return identity.IsName(name) && (name == identity.Name(m.replica.Latest().Members...) || slices.ContainsFunc(m.addressesHad(), single))
+	return identity.IsName(name) && (slices.ContainsFunc(m.addressesHad(), single) || name == identity.Name(m.replica.Latest().Members...))
 }
 
 // askForServer handles a server's requests. A server that is choosing its cluster names it by an address, and is told its descent too.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/store/storage"
 	"github.com/ledgerline/tso/internal/core/view"
 )
@@ -121,14 +122,28 @@ func (t *Table) ofUse(p *Peer) bool {
 	restHave := func(has func(*Peer) bool) bool {
 		return !has(p) && t.Count(func(q *Peer) bool { return t.Reachable(q) && has(q) }) >= t.Majority()-1
 	}
+	return p.voteTime() < StallLimit && !restHave(Proven) && !restHave(hasLog) && !t.lacksSuspect(p)
+}
+
+// lacksSuspect reports whether the rest of a majority suspect a server that p does not. A zone's servers may be hundreds.
+func (t *Table) lacksSuspect(p *Peer) bool {
+	suspectedBy := map[ids.Incarnation]int{}
 	for _, q := range t.Members {
-		for _, suspect := range q.Heartbeat.Suspects {
-			if restHave(func(r *Peer) bool { return slices.Contains(r.Heartbeat.Suspects, suspect) }) {
-				return false
+		if t.Reachable(q) {
+			for _, suspect := range q.Heartbeat.Suspects {
+				suspectedBy[suspect]++
 			}
 		}
 	}
-	return p.voteTime() < StallLimit && !restHave(Proven) && !restHave(hasLog)
+	for _, suspect := range p.Heartbeat.Suspects {
+		delete(suspectedBy, suspect)
+	}
+	for _, members := range suspectedBy {
+		if members >= t.Majority()-1 {
+			return true
+		}
+	}
+	return false
 }
 
 func hasLog(p *Peer) bool { return p.Heartbeat.Last != storage.Genesis }

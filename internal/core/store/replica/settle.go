@@ -122,6 +122,7 @@ func (r *Replica) replaceCatalog(c *catalog.Catalog) {
 	catchesUp := r.Serving() && c.Era == r.catalog.Era && !c.Restarting()
 	r.endProvisional()
 	r.catalog, r.savedMembership, r.deliveredBy = c, c.Membership.Since, 0
+	r.hearsay.disk.last = lastServers{}
 	r.learnMembership(c.Cluster, c.Membership)
 	r.updateProven()
 	r.config.StateMachine.CatalogReplaced(c)
