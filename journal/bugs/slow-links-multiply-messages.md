@@ -30,7 +30,7 @@ Date: 2027-01-10. Found by the episode `members-jitter` of [the outside check](.
 - **In the simulator** jitter alone does no harm: 12 seeds each waited under 1 s. Nor does a limit of 2,500 messages a
   second for each member, in 6 seeds. With both, 7 seeds of 9 were not served in 10 s. The simulator charges the same for
   every message, and reorders a connection's messages where TCP would stall.
-- **A fix, not applied yet,** is `experiments/slow-answers.patch`, with the second test below. It has four rules, of which the last three apply only at a distance of over 200 ms. Each row adds one to those above it;
+- **The fix** has four rules, of which the last three apply only at a distance of over 200 ms. Each row adds one to those above it;
   only the first was measured by itself. In the middle rows the leader still dropped any second confirmation of a server's.
 
   | rule | not served in 10 s | median of the rest |
@@ -50,7 +50,8 @@ Date: 2027-01-10. Found by the episode `members-jitter` of [the outside check](.
   to a question that was asked after it arrived.
 - **Cost.** A read waits up to a sixth of the distance longer, and a far leader's entry up to one tick. A far member whose
   monotonic clock has frozen asks for no more reads.
-- **What stays.** The fix has not been run on real processes. In the simulator, at 2,000 messages a second, 1 seed of 12 is
+- **On real processes,** with the fix, three runs of `members-jitter` on four shared cores waited 2.5, 2.7 and 2.4 s.
+- **What stays.** In the simulator, at 2,000 messages a second, 1 seed of 12 is
   still late, against 6 of 6 before. At 1,500 the members fail without any jitter. Detours still double or triple the members'
   heartbeats. On real processes, the others also ignored a leader that was committing, as they do once
   [its links have looked poor for 3 s](jitter-bars-the-leader.md). That stopped commits for 3 to 5 s at a time.
