@@ -42,7 +42,8 @@ func (ts StaleTimestamp) Time() time.Time { return Timestamp(ts).Time() }
 //
 // It never advances the tenant, but waits until the tenant's time has passed value. If that lies beyond ctx's deadline, or over
 // a minute away and there is no deadline, it fails after one round trip with ErrAhead. Each time that it asks counts as a call
-// of Next, for observers and for the tenant's limit.
+// of Next, for observers and for the tenant's limit. It can also fail with ErrAhead later, since time stands still in a group
+// that is ahead of real time. For a range of timestamps above value, call Reserve afterwards.
 func (c *Client) NextAbove(ctx context.Context, tenant TenantID, value Timestamp) (Timestamp, error) {
 	deadline, limited := ctx.Deadline()
 	if !limited {

@@ -1,10 +1,3 @@
-// Package pd lets TiKV's unmodified PD (Placement Driver) client use the oracle. A PD keyspace is a tenant.
-//
-// The PD client sees the store's members as PD (discovery.go), and the timestamp servers as PD's timestamp service
-// (timestamps.go). Any server answers for any keyspace, and assignment.go decides which one a client is told to use.
-// A member forwards for a client that has lost its server, or another member (detour.go).
-// An agent plays both parts by itself.
-// Start reading at Register.
 package pd
 
 import (

@@ -1,13 +1,3 @@
-// Package ticket authenticates clients' datagrams, in the manner of NTS (RFC 8915).
-//
-// Over TLS, a store member gives a client a ticket and two keys: one for servers and one for store members. The
-// ticket is public, and goes with every request. The receiving process derives the key from the ticket and from a
-// secret that clients do not know. A process therefore needs no handshake with a client and no state for it, and an
-// altered ticket yields a key that nobody has. Servers share one secret and store members another, so a server
-// cannot answer as a member.
-//
-// A process keeps its secrets in a Keyring, and checks requests with a Verifier. A client keeps its ticket in a
-// Cache. Start with Keyring.Issue and Verifier.Open. docs/protocol.md specifies the bytes.
 package ticket
 
 import (

@@ -1,6 +1,3 @@
-// Package trust establishes who is at the other end of a TLS connection. It issues certificates (Authority), loads
-// and reloads them (Credentials), and reads a role and a name out of them (Identity). Start with Identity.
-// docs/threat-model.md says what a stolen key can do.
 package trust
 
 import (

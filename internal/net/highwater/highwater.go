@@ -1,4 +1,3 @@
-// Package highwater remembers the highest timestamp that a client has returned for each tenant: its high-water mark.
 package highwater
 
 import (

@@ -1,4 +1,3 @@
-// Package local is the agent's port, which only this machine can reach: a loopback address or a Unix socket.
 package local
 
 import (

@@ -1,5 +1,3 @@
-// Package port takes in the connections at one address: it limits them, tells their protocols apart, and hands each of HTTP and
-// gRPC to its server. Packages transport and local decide who is at the other end.
 package port
 
 import (
