@@ -14,4 +14,10 @@
 //
 // An agent keeps a request for 5 s too. While over 512 requests wait, it refuses at once the excess of a tenant that is
 // held back, as docs/agent-protocol.md defines that. A 503 has "Retry-After: 1", but a caller may retry sooner.
+//
+// # The service Admin
+//
+// admin.proto is the reference. A change without based_on is refused with INVALID_ARGUMENT, unless it is a dry run. In
+// the JSON that the service returns, an ID is a number below 2^53, and a decimal string from there on. The outline of a
+// deleted tenant has deleted_at.
 package api
