@@ -78,7 +78,7 @@ type run struct {
 	Config
 	cluster  *cluster.Cluster
 	admin    admin.Client
-	clients  *clients
+	callers  *callers
 	deck     *deck
 	oldDisks map[*cluster.Process][]byte
 	highest  map[uint64]history.Call // By tenant.
@@ -97,12 +97,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	defer c.Close()
+	callers, err := startCallers(ctx, c, config)
+	if err != nil {
+		return nil, err
+	}
 	r := &run{
 		Config: config, cluster: c,
-		clients: newClients(c), deck: deck,
+		callers: callers, deck: deck,
 		oldDisks: map[*cluster.Process][]byte{}, highest: map[uint64]history.Call{}, began: bench.Now(),
 	}
-	defer r.clients.close()
 
 	result := newResult(config, c, r.began)
 	for number := 1; bench.Now()-r.began < config.Duration && len(result.Violations) == 0; number++ {
@@ -115,6 +118,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		if config.Progress != nil {
 			config.Progress(e)
 		}
+	}
+	if err := callers.close(); err != nil && ctx.Err() == nil {
+		result.Violations = append(result.Violations, err)
 	}
 	return result, nil
 }
@@ -152,7 +158,7 @@ func (r *run) play(ctx context.Context, number int) (*Episode, []history.Call) {
 	stage := r.newStage(random, before)
 	r.admin, e.storeBefore = admin.Client{Members: stage.members, Credentials: r.cluster.Credentials()}, stage.members
 	e.Faults = r.deck.deal(stage)
-	stop, err := r.clients.offer(ctx, r.Config, random.Uint64())
+	stop, err := r.callers.offer(random.Uint64())
 	if err != nil {
 		e.addViolation(fmt.Errorf("with every fault healed, a tenant is not served: %w", err))
 		return e, nil
@@ -177,6 +183,9 @@ func (r *run) play(ctx context.Context, number int) (*Episode, []history.Call) {
 		e.members = lastingMembers(before, after)
 	}
 	calls, err := stop()
+	if errors.Is(err, errCallersLost) {
+		e.addViolation(err)
+	}
 	e.firstError = err
 	return e, calls
 }

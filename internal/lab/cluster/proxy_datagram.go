@@ -81,11 +81,14 @@ func (p *proxy) forward(from, to *ipv4.PacketConn, readdress func(*ipv4.Message)
 	overdue, stop := make(chan ipv4.Message, maxOverdue), make(chan struct{})
 	defer close(stop)
 	go sendOverdue(to, overdue, stop)
+	// The race detector marks every buffer that a read is offered. Whole batches for single datagrams cost a quarter of a test's CPU.
+	offered := 1
 	for outbox := []ipv4.Message(nil); ; outbox = outbox[:0] {
-		n, err := from.ReadBatch(inbox, 0)
+		n, err := from.ReadBatch(inbox[:offered], 0)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		offered = min(max(2*n, 1), datagramBatch)
 		for i := range max(n, 0) {
 			out, way := readdress(&inbox[i])
 			out.Buffers = [][]byte{inbox[i].Buffers[0][:inbox[i].N]}
