@@ -358,6 +358,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [`tso member overrule` missed the member that it named](bugs/overrule-missed-its-member.md)
 - [Jitter deposed a leader that was committing](bugs/jitter-bars-the-leader.md)
 - [Slow links made busy members send each other more](bugs/slow-links-multiply-messages.md) (**open**)
+- [In a chaos run, the waiting callers held up the network](bugs/callers-held-up-the-network.md)
 
 ### Full, slow and failing disks
 
