@@ -1,9 +1,3 @@
-// Package identity decides which cluster a list of the store's addresses stands for. Clients, servers and commands use
-// it when they start with no cluster's ID.
-//
-// An address outlives its member, and may pass to another cluster, so the first to answer must not decide. But the
-// cluster that the list was written for has had all its addresses, and a cluster remembers its former members. So each
-// process that answers says which of the addresses its cluster has had, and a Chooser weighs the answers.
 package identity
 
 import (
