@@ -127,6 +127,9 @@ const (
 
 	// Rests lets an idle server rest between its renewals, and members rouse it when somebody waits for it.
 	Rests = Fifth
+
+	// SharedProposals lets servers' raises and confirmations of seals share a log entry.
+	SharedProposals = Fifth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -3,8 +3,10 @@ package catalog
 import (
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 func TestBlanketRaisesEveryGroupOfItsServerAndNoOther(t *testing.T) {
@@ -72,6 +74,28 @@ func TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed(t *testing.T)
 		}
 		if known, unknown := s.Groups[2].Passed, s.Groups[3].Passed; known != s.now-10*stamp.Second-1 || unknown != before {
 			t.Errorf("the groups have passed %d and %d; want %d and %d", known, unknown, s.now-10*stamp.Second-1, before)
+		}
+	}
+}
+
+func TestSharersTakeEffectOnlyAtTheirVersionAndOnlyIfTheyMayShare(t *testing.T) {
+	for v, works := range map[version.Cluster]bool{version.Fourth: false, version.SharedProposals: true} {
+		s := smallAt(t, v)
+		request := s.ask(move(3, 1))
+		s.wait(10 * stamp.Second)
+		from := func(address ids.Address, p Proposal) Proposal {
+			p.Server, p.Incarnation = address, s.Servers[address].Incarnation
+			return p
+		}
+		raiseOf := func(id ids.GroupID) Proposal {
+			return from(s.Groups[id].Primary, Proposal{Raise: []Raise{{Group: id, Epoch: s.Groups[id].Epoch}}})
+		}
+		result := s.commit(Command{Proposal: new(raiseOf(2)), Sharers: []Proposal{
+			from("s1", Proposal{Fenced: s.Changed.Revision}), raiseOf(4), from("s2", Proposal{Leave: true}),
+		}})
+		raised := len(result.Sharers) == 3 && len(result.Sharers[1].Raised) == 1 && result.Sharers[1].Raised[0].Group == 4
+		if moved := len(s.outcomes[request]) > 0; moved != works || raised != works || len(result.Raised) != 1 || s.Servers["s2"].State != view.Live {
+			t.Errorf("at version %d the result is %s", v, show(result))
 		}
 	}
 }

@@ -155,12 +155,18 @@ func (c *Catalog) Restarting() bool { return c.Cluster == 0 || ids.EraOf(c.Appli
 // Result is what servers and operators must be told about one entry.
 type Result struct {
 	Delta    *view.Delta       // Nil if the view did not change.
-	Raised   []Raise           // The saved ceilings, which are sent only to the server that asked for them.
-	Blanket  stamp.Timestamp   // Likewise. No group that the server leads has a lower ceiling.
+	Ceilings                   // For the entry's Proposal.
+	Sharers  []Ceilings        // For each of its Sharers.
 	Shared   []ids.Incarnation // The servers that a SharedRaise has given that Blanket.
 	Outcomes []Outcome         // One for each submission that ended in this entry.
 
 	decidesMove bool // A tenant has left for another cell. To lose the entry would be as bad as to lose a command.
+}
+
+// Ceilings is what a raise has saved. It is sent only to the server that asked.
+type Ceilings struct {
+	Raised  []Raise
+	Blanket stamp.Timestamp // No group that the server leads has a lower ceiling.
 }
 
 // Apply applies the log entry at a position. The zero Command advances the position and changes nothing else.
@@ -202,7 +208,8 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.SharedRaise != nil:
 		c.raiseShared(cmd.SharedRaise)
 	case cmd.Proposal != nil:
-		c.applyProposal(cmd.Proposal)
+		c.change.result.Ceilings = c.applyProposal(cmd.Proposal)
+		c.applySharers(cmd)
 	case cmd.Submit != nil:
 		c.submit(cmd.Submit)
 		for _, more := range cmd.Submit.More {

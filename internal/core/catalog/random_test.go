@@ -115,7 +115,7 @@ func (a *adversary) command() Command {
 	case n < 20:
 		return Command{Membership: a.membership()}
 	case n < 70:
-		return Command{Proposal: a.proposal()}
+		return a.proposals()
 	}
 	return Command{Submit: &Submit{Operations: some(a, a.operation)}}
 }
@@ -126,6 +126,14 @@ func (a *adversary) membership() *view.Membership {
 	next.Members = pick(a, [][]ids.Address{{"m1", "m2", "m3"}, {"m1", "m2", "m3"}, {"m1", "m2", "m3", "m4"}, {"m1"}})
 	next.Joining, next.Leaving, next.Unsaved = pick(a, newcomers), pick(a, newcomers), next.Members[a.IntN(len(next.Members)):]
 	return &next
+}
+
+func (a *adversary) proposals() Command {
+	cmd := Command{Proposal: a.proposal()}
+	for a.Version >= version.SharedProposals && a.IntN(2) == 0 {
+		cmd.Sharers = append(cmd.Sharers, *a.proposal())
+	}
+	return cmd
 }
 
 func (a *adversary) proposal() *Proposal {
@@ -233,23 +241,30 @@ func (w *checker) commit(cmd Command) {
 	if cmd.Submit != nil && !w.Restarting() {
 		w.submitted = append(w.submitted, cmd.Submit.Request)
 	}
-	if p := cmd.Proposal; p != nil {
-		w.confirmed[p.Incarnation] = max(w.confirmed[p.Incarnation], p.Fenced)
+	if cmd.Proposal != nil {
+		w.noteProposal(cmd.Proposal, result.Ceilings)
 	}
-	for tenant, i := range w.issuers {
-		if result.Blanket != 0 && i.incarnation == cmd.Proposal.Incarnation {
-			w.past[tenant] = max(w.past[tenant], result.Blanket+w.offset(tenant))
-		}
-		for _, raise := range result.Raised {
-			if raise.Group == i.group && raise.Epoch == i.epoch {
-				w.past[tenant] = max(w.past[tenant], raise.Ceiling+w.offset(tenant))
-			}
-		}
+	for i, saved := range result.Sharers {
+		w.noteProposal(&cmd.Sharers[i], saved)
 	}
 	w.nothingGoesBack(before)
 	w.fenceThenCarry()
 	w.followerAgrees(result.Delta)
 	w.briefedAgree(result.Delta)
+}
+
+func (w *checker) noteProposal(p *Proposal, saved Ceilings) {
+	w.confirmed[p.Incarnation] = max(w.confirmed[p.Incarnation], p.Fenced)
+	for tenant, i := range w.issuers {
+		if saved.Blanket != 0 && i.incarnation == p.Incarnation {
+			w.past[tenant] = max(w.past[tenant], saved.Blanket+w.offset(tenant))
+		}
+		for _, raise := range saved.Raised {
+			if raise.Group == i.group && raise.Epoch == i.epoch {
+				w.past[tenant] = max(w.past[tenant], raise.Ceiling+w.offset(tenant))
+			}
+		}
+	}
 }
 
 func (w *checker) offset(tenant ids.TenantID) stamp.Timestamp {

@@ -35,7 +35,7 @@ func (c *Catalog) raiseShared(r *SharedRaise) {
 		listed[incarnation] = true
 	}
 	for _, s := range c.ServersWhere(func(s *view.Server) bool { return s.State == view.Live && listed[s.Incarnation] }) {
-		c.raiseAll(s, r.View, r.Passed)
+		c.change.result.Blanket = c.raiseAll(s, r.View, r.Passed)
 		c.change.result.Shared = append(c.change.result.Shared, s.Incarnation)
 	}
 }

@@ -35,7 +35,16 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 		m.Grants.SetBlanket(result.Shared, m.catalog.Applied, result.Blanket)
 	}
 	if p := command.Proposal; p != nil && p.Raises() {
-		m.sendRaised(p.Incarnation, &result, command.Time)
+		m.sendRaised(p.Incarnation, result.Ceilings, command.Time)
+	}
+	for i, saved := range result.Sharers {
+		if p := &command.Sharers[i]; p.Raises() {
+			//plant:sharers-ceilings-mixed arg2 = [...]catalog.Ceilings{result.Ceilings, saved}[0]
+			m.sendRaised(p.Incarnation, saved, command.Time)
+		}
+	}
+	if command.Proposal != nil && command.Proposal.MayShare() {
+		m.proposeShared()
 	}
 }
 

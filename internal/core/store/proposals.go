@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// Each proposal of a server becomes an entry of the log. A server's key may have been stolen, so each address may
+// Each proposal of a server enters the log. A server's key may have been stolen, so each address may
 // propose only so much. The limits are several times what a server needs that is the primary of every group. A server
 // repeats a proposal that is dropped.
 
@@ -25,8 +25,8 @@ const (
 // longestList returns how many groups a server may list in one message. Its view may be from before some merges.
 func (m *Member) longestList() int { return 2*len(m.catalog.Groups) + catalog.MaxCommandGroups }
 
-// chargeProposal counts a proposal against its server's limit, and reports whether the proposal may enter the log.
-func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
+// lengthOf returns the work of a proposal, as a number of listed groups.
+func (m *Member) lengthOf(p *catalog.Proposal) int {
 	length := len(p.Raise) + len(p.Claim)
 	if p.Closing != nil {
 		length += len(p.Closing.Taken)
@@ -37,7 +37,12 @@ func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
 	if r := p.Register; r != nil {
 		length += (len(r.Zone) + len(r.Build.Name)) / 16 // About the bytes of one raise.
 	}
-	bucket := m.contacts.proposals[p.Server]
+	return length
+}
+
+// chargeProposal counts a proposal against its server's limit, and reports whether the proposal may enter the log.
+func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
+	length, bucket := m.lengthOf(p), m.contacts.proposals[p.Server]
 	if length > m.longestList() || bucket.Debt(m.now) > proposalCredit {
 		return false
 	}

@@ -86,7 +86,7 @@ func (m *Member) sendDeltas(c *contact, messages []*msg.Message) {
 // sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
 // to every server would cost the square of the fleet's size. A member that has lately passed on a raise answers too: a server
 // keeps changing its upstream while the store is slow, and each might apply the entry while another is the upstream.
-func (m *Member) sendRaised(incarnation ids.Incarnation, saved *catalog.Result, proposed stamp.Timestamp) {
+func (m *Member) sendRaised(incarnation ids.Incarnation, saved catalog.Ceilings, proposed stamp.Timestamp) {
 	c := m.contacts.byIncarnation[incarnation]
 	if c == nil {
 		return

@@ -115,6 +115,10 @@ var testedBugs = []bug{
 		caughtBy("internal/core/catalog", "TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed"),
 	plant("shared-raise-by-latest-view", "a shared raise says what a group has passed that its server has yet to hear of").
 		caughtBy("internal/core/catalog", "TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed"),
+	plant("read-skips-sharers", "a read passes over a confirmation of seals that shares a raise's entry").
+		caughtBy("internal/core/store/reads", "TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern"),
+	plant("sharers-ceilings-mixed", "a server is told the ceilings of another whose entry it shared").
+		caughtBy(simulator+"commands", "TestEachServerLearnsItsOwnCeilingsFromASharedEntry"),
 	plant("stray-brief", "a server takes a brief delta that was made for another").
 		caughtBy("internal/core/server", "TestPrimaryTakesNoBriefThatWasMadeForAnotherServer"),
 	plant("inherited-seal", "a successor keeps a seal whose end it was not told").

@@ -76,6 +76,7 @@ func TestReadNeedsAMajorityThatHasSavedNothingMore(t *testing.T) {
 func TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern(t *testing.T) {
 	routine := catalog.Command{Proposal: &catalog.Proposal{Raise: []catalog.Raise{{Group: 1}}}}
 	create := catalog.Command{Submit: &catalog.Submit{Request: 1, Operations: []catalog.Operation{{Kind: catalog.Create}}}}
+	sharedFence := catalog.Command{Proposal: routine.Proposal, Sharers: []catalog.Proposal{{Fenced: 1}}}
 	restart := catalog.Command{Restart: &catalog.Restart{}}
 	for name, test := range map[string]struct {
 		about   Concern
@@ -85,6 +86,7 @@ func TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern(t *testing.T) {
 		"tenants, behind a raise":    {WholeCatalog, routine, true},
 		"ceilings, behind a raise":   {Ceilings, routine, false},
 		"tenants, behind a creation": {WholeCatalog, create, false},
+		"tenants, behind a sharer":   {WholeCatalog, sharedFence, false},
 		"keys, behind a creation":    {RevokedKeys, create, true},
 		"the era, behind a restart":  {OnlyEra, restart, false},
 	} {

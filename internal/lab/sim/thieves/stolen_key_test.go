@@ -2,6 +2,7 @@ package thieves
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -140,7 +141,8 @@ func TestProposalsOfAServerCannotStopTheStore(t *testing.T) {
 			image, _, _ := raftlog.Decode(s.Leader().Backup())
 			for _, e := range image.Entries { // Those that the log no longer has count as the thief's.
 				cmd, err := storage.CommandOf(e)
-				honest := err == nil && (cmd == nil || cmd.Proposal == nil || cmd.Proposal.Incarnation != proposal.Incarnation)
+				isThiefs := func(p *catalog.Proposal) bool { return p.Incarnation == proposal.Incarnation }
+				honest := err == nil && (cmd == nil || !slices.ContainsFunc(slices.Collect(cmd.Proposals), isThiefs))
 				if at := storage.PositionOf(e).Revision; honest && before < at && at <= after {
 					entries--
 				}
