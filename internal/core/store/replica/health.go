@@ -13,8 +13,17 @@ func (r *Replica) patience() time.Duration { return min(r.log.LastSaveTime(), ti
 
 // selfHealthy reports whether this member's disk keeps up, it has steady links with a majority, and it is no useless leader.
 func (r *Replica) selfHealthy() bool {
-	keepsUp := r.peers.KeepsUp(r.log.SyncTime(r.now)) && !(r.Leading() && r.diskLags())
+	keepsUp := r.peers.KeepsUp(r.judgedSyncTime()) && !(r.Leading() && r.diskLags())
 	return keepsUp && r.peers.LinkedWithMajority(r.patience()) && !r.leadsInVain()
+}
+
+// judgedSyncTime returns the time for a save that counts against this member. Where every majority is slow, an election stops commits
+// for several saves, and each disk is the slowest in turn. So a leader is then judged only by the save that it has under way.
+func (r *Replica) judgedSyncTime() time.Duration {
+	if r.Leading() && r.peers.VotersSyncTime() >= peers.SlowSync {
+		return r.log.PresentSaveTime(r.now)
+	}
+	return r.log.SyncTime(r.now)
 }
 
 // diskLags reports whether a majority's disks are far quicker than this member's. It then makes a poor leader, but a sound follower.
@@ -80,7 +89,7 @@ func (r *Replica) stalled() bool {
 // so that it is replaced even when the other members are not healthy enough to bar it from leading. It bears a little
 // more if the voters' disks are slow too, since an election would then take longer than its save.
 func (r *Replica) hung() bool {
-	return r.stalled() && r.log.SyncTime(r.now) >= peers.StallLimit+min(r.peers.VotersSyncTime(), peers.StallLimit/3)
+	return r.stalled() && r.judgedSyncTime() >= peers.StallLimit+min(r.peers.VotersSyncTime(), peers.StallLimit/3)
 }
 
 // CanCommit reports whether this member can get entries committed. A leader needs to reach a majority that

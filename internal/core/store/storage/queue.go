@@ -26,10 +26,15 @@ func (l *Log) Idle() bool { return len(l.queued)+len(l.saving) == 0 }
 
 // SyncTime is how long the last batch took to save, or the present one has taken if that is longer.
 func (l *Log) SyncTime(now clock.Instant) time.Duration {
+	return max(l.saveTime, l.PresentSaveTime(now))
+}
+
+// PresentSaveTime is how long the present batch has taken, or zero if there is none.
+func (l *Log) PresentSaveTime(now clock.Instant) time.Duration {
 	if !l.busy {
-		return l.saveTime
+		return 0
 	}
-	return max(l.saveTime, now.Sub(l.savingSince))
+	return now.Sub(l.savingSince)
 }
 
 // Enqueue queues a write, which may be nil, and a function to call once it and all earlier writes are saved.
