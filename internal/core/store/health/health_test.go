@@ -1,7 +1,9 @@
 package health
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -210,4 +212,30 @@ func TestWellServerThatDiesKeepsItsShare(t *testing.T) {
 	f.run(time.Second)
 	f.servers[0].NoteDismissed(f.now)
 	f.expectShare(t, 1)
+}
+
+func TestMiddleIsTheLowerMedian(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		values, spread := make([]int, 1+random.IntN(40)), 1+random.IntN(50)
+		for i := range values {
+			values[i] = random.IntN(spread)
+		}
+		sorted := slices.Sorted(slices.Values(values))
+		if got := middle(values); got != sorted[(len(sorted)-1)/2] {
+			t.Fatalf("the middle of %v is given as %d", sorted, got)
+		}
+	}
+}
+
+// BenchmarkJudge times what each tick of a member does for 1,000 servers.
+func BenchmarkJudge(b *testing.B) {
+	random, servers := rand.New(rand.NewPCG(1, 0)), make([]*Server, 1000)
+	for i := range servers {
+		symptoms := msg.Symptoms{Queue: time.Duration(random.IntN(1e6)), Rate: random.Uint64N(5000)}
+		servers[i] = &Server{Symptoms: symptoms, RoundTrip: time.Duration(random.IntN(1e6)), Zone: fmt.Sprint("zone-", i%3)}
+	}
+	for b.Loop() {
+		Judge(clock.Instant(time.Hour), servers, nil)
+	}
 }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -13,14 +14,14 @@ type norm struct {
 	msg.Symptoms               // The medians.
 	roundTrip    time.Duration // Likewise.
 	crowded      bool          // At least half have a queue.
-	zones        map[string]quickest
+	zones        map[string]*quickest
 }
 
 // quickest has the two servers of a zone whose round trips are the shortest.
 type quickest struct{ first, second *Server }
 
 func normOf(servers []*Server) norm {
-	n := norm{zones: map[string]quickest{}}
+	n := norm{zones: map[string]*quickest{}}
 	n.Stalled = median(servers, func(s *Server) time.Duration { return s.Stalled })
 	n.Queue = median(servers, func(s *Server) time.Duration { return s.Queue })
 	n.Rate = median(servers, func(s *Server) uint64 { return s.Rate })
@@ -30,11 +31,16 @@ func normOf(servers []*Server) norm {
 		if s.Queue > harmlessQueue {
 			queues++
 		}
-		switch z := n.zones[s.Zone]; {
+		z := n.zones[s.Zone]
+		if z == nil {
+			z = new(quickest)
+			n.zones[s.Zone] = z
+		}
+		switch {
 		case z.first == nil || s.RoundTrip < z.first.RoundTrip:
-			n.zones[s.Zone] = quickest{s, z.first}
+			*z = quickest{s, z.first}
 		case z.second == nil || s.RoundTrip < z.second.RoundTrip:
-			n.zones[s.Zone] = quickest{z.first, s}
+			z.second = s
 		}
 	}
 	n.crowded = 2*queues >= len(servers)
@@ -50,9 +56,10 @@ func (n norm) stallLimit() time.Duration { return harmlessStalls + stallRatio*n.
 
 // queueLimit allows for a delay that all the other servers of a zone have. That is a longer path, which less load would not shorten.
 func (n norm) queueLimit(s *Server) time.Duration {
-	limit, neighbour := harmlessQueue+queueRatio*n.Queue, n.zones[s.Zone].first
+	zone := n.zones[s.Zone]
+	limit, neighbour := harmlessQueue+queueRatio*n.Queue, zone.first
 	if neighbour == s {
-		neighbour = n.zones[s.Zone].second
+		neighbour = zone.second
 	}
 	if neighbour == nil {
 		return limit
@@ -69,11 +76,37 @@ func median[T cmp.Ordered](servers []*Server, of func(*Server) T) T {
 	return middle(values)
 }
 
-// middle sorts some values, and returns the lower median, or zero if there are none.
+// middle reorders some values, and returns the lower median, or zero if there are none. It is a quickselect, since a member
+// takes four medians of the whole fleet at each tick.
 func middle[T cmp.Ordered](values []T) (none T) {
 	if len(values) == 0 {
 		return none
 	}
+	wanted := (len(values) - 1) / 2
+	for rounds := 2 * bits.Len(uint(len(values))); rounds > 0; rounds-- { // Only an order that defeats every pivot takes more.
+		pivot := values[wanted]
+		below := moveToFront(values, func(v T) bool { return v < pivot })
+		if wanted < below {
+			values = values[:below]
+			continue
+		}
+		upTo := below + moveToFront(values[below:], func(v T) bool { return v == pivot })
+		if wanted < upTo {
+			return pivot
+		}
+		values, wanted = values[upTo:], wanted-upTo
+	}
 	slices.Sort(values)
-	return values[(len(values)-1)/2]
+	return values[wanted]
+}
+
+// moveToFront moves the values that match before the others, and returns their number.
+func moveToFront[T any](values []T, match func(T) bool) (count int) {
+	for i, v := range values {
+		if match(v) {
+			values[i], values[count] = values[count], v
+			count++
+		}
+	}
+	return count
 }
