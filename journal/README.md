@@ -839,6 +839,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An empty member waited for ever for a leader that had no connections](bugs/empty-member-beside-a-cut-leader.md)
 - [A limited tenant paid for every repeat of a slow request](bugs/repeats-paid-for.md)
 - [One tenant ID could be alive in two linked cells](bugs/namesakes.md)
+- [Restores of cells that had forgotten a move lost the tenant's offset](bugs/forgotten-moves.md)
+- [The committee could confirm a move, or a command after a lull](bugs/committee-window.md)
 
 ## Words that have changed
 

@@ -92,6 +92,9 @@ been emptied, or is lost for good, and remove it from every other cell.`,
 	cmd.Flags().BoolVar(&options.Force, "force", false, "you vouch that it is gone for good, though it has not confirmed arrivals, or answered since a restore")
 	return change(cmd, func(req *draft, args []string) (string, error) {
 		status, err := req.before()
+		if cell, found := linkedCell(status, args[0]); found && err == nil {
+			err = prepareRemoval(req, status, cell, options.Force)
+		}
 		if err == nil {
 			err = req.RemoveCell(req.ctx, options, args[0])
 		}
@@ -138,8 +141,10 @@ ends early, the two stores finish by themselves. Repeat it to wait again, or giv
 		case cancel:
 			return "kept " + report.Some("tenant", tenants), req.CancelTransfer(req.ctx, tenants...)
 		}
-		if status, err := req.before(); err == nil && !req.dryRun {
+		status, _ := req.before() // The transfer itself says what is wrong.
+		if cell, found := linkedCell(status, to); found && !req.dryRun {
 			noteCell(status, to, true)
+			noteSentLeads(req, status, cell, tenants)
 		}
 		ctx, options, stop := followProgress(cmd)
 		defer stop()

@@ -39,11 +39,10 @@ func notePath(of, about string) string {
 
 // noteCell leaves the notes of a cell that has been linked, or with no link removes them.
 func noteCell(status report.Status, name string, linked bool) {
-	at := slices.IndexFunc(status.Cells, func(c report.Cell) bool { return strings.EqualFold(c.Name, name) && c.ID != "" })
-	if at < 0 || status.CellID == "" {
+	other, found := linkedCell(status, name)
+	if !found {
 		return
 	}
-	other := status.Cells[at]
 	if !linked {
 		_ = os.Remove(notePath(status.CellID, other.ID))
 		return
@@ -58,9 +57,10 @@ func noteCell(status report.Status, name string, linked bool) {
 	write(other.ID, cellNote{status.CellName, status.CellID, own})
 }
 
-// addNotedCells tells a new store of the cells that notes name, and its backup lacks or has as removed.
-func addNotedCells(ctx context.Context, store admin.Client, r restore.Request, file string) error {
-	notes, _ := filepath.Glob(notePath("*", "*"))
+// addNotedCells tells a new store of the cells that notes name, and its backup lacks or has as removed. It gives the restore the
+// notes of those that are gone.
+func addNotedCells(ctx context.Context, store admin.Client, r *restore.Request, file string) error {
+	notes, _ := filepath.Glob(filepath.Join(serve.StateDirs()[0], "cell-*"))
 	if info, err := os.Stat(file); len(notes) == 0 || err != nil || !info.Mode().IsRegular() || r.Drill || !r.Stopped {
 		return nil // The restore itself says what is wrong with a file, and a pipe can be read only once.
 	}
@@ -85,7 +85,8 @@ func addNotedCells(ctx context.Context, store admin.Client, r restore.Request, f
 				"start that cell, or give the new store its addresses with `tso cell add`. If it is gone for good, delete %s", note.Name, err, path)
 		}
 	}
-	return nil
+	r.Noted, err = leadsOfGoneCells(b)
+	return err
 }
 
 func addNotedCell(ctx context.Context, store admin.Client, note cellNote, dryRun bool) error {

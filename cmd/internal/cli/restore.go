@@ -61,7 +61,7 @@ backup. If the backup is older than "tso cell add", run that on the new store fi
 		"`ADDRESSES` and IDs of clusters that a refusal has named: you vouch that nothing there can serve these tenants again")
 	cmd.Flags().BoolVar(&r.Overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		if err := addNotedCells(ctx, store, r, args[0]); err != nil {
+		if err := addNotedCells(ctx, store, &r, args[0]); err != nil {
 			return result{}, err
 		}
 		outcome, err := r.Run(ctx, store, args[0])

@@ -75,6 +75,13 @@ func (s *shortfall) add(leads catalog.Leads, e evidence) (lacks bool) {
 
 // check returns an error unless the plan covers all of some evidence. The error has one value of --advanced-to that does.
 func (p plan) check(all []evidence) error {
+	if err := p.lacks(all); err != nil {
+		return fmt.Errorf("nothing was restored, since %w", err)
+	}
+	return nil
+}
+
+func (p plan) lacks(all []evidence) error {
 	short := newShortfall()
 	var what, unless string
 	for _, e := range all {
@@ -85,7 +92,7 @@ func (p plan) check(all []evidence) error {
 	if what == "" {
 		return nil
 	}
-	return fmt.Errorf("nothing was restored, since timestamps would go back:%s\ngive --advanced-to %v; or else:%s", what, p.covering(short), unless)
+	return fmt.Errorf("timestamps would go back:%s\ngive --advanced-to %v; or else:%s", what, p.covering(short), unless)
 }
 
 // covering returns the value of --advanced-to that makes up for a shortfall.

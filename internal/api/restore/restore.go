@@ -34,6 +34,8 @@ type Request struct {
 	Overrule    bool
 	Force       bool
 	Gone        []string // Addresses and IDs of clusters, in lists with commas between.
+
+	Noted []Noted // What the operator's machine remembers of cells that the new cluster cannot ask.
 }
 
 // Outcome is what the operator must be told of a restore.
@@ -235,6 +237,7 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 	for _, e := range earlier {
 		a.keepGroupsLead(e.leads.Groups)
 	}
+	earlier = append(earlier, report.List(a.Noted, Noted.evidence)...)
 	return cmp.Or(a.checkNewStore(a.before.Store, earlier...), a.checkEarlierRestoresEnded())
 }
 
@@ -406,7 +409,7 @@ A restore is safe only if all of this is so, and it will not guess:
   2. You know the furthest that any tenant was advanced, or created above, after %s.
      Give --advanced-to TENANT=TIMESTAMP for each, or say --advanced-to none. If you do not know which tenants,
      give --advanced-to TIMESTAMP, which sets every tenant ahead for good.
-     With several cells, count the advances in all of them, since a tenant may have moved.
+     An advanced tenant that has come from another cell counts too, if that cell is gone.
      An earlier restore may be an advance too. If its receipt is not beside this file, give the value that it printed.
   3. The old store's clocks were never more than %d s ahead of the new store's.
      If they were, give as --advanced-to the timestamp that they would show now,

@@ -160,7 +160,7 @@ type Result struct {
 	Shared   []ids.Incarnation // The servers that a SharedRaise has given that Blanket.
 	Outcomes []Outcome         // One for each submission that ended in this entry.
 
-	decidesMove bool // A tenant has left for another cell. To lose the entry would be as bad as to lose a command.
+	DecidesMove bool // A tenant has left for another cell. To lose the entry would be as bad as to lose a command.
 }
 
 // Ceilings is what a raise has saved. It is sent only to the server that asked.

@@ -152,8 +152,9 @@ func (c *Catalog) checkCellCommand(op Operation) *Error {
 		return refuse("let it come back, or give --force if it is gone for good", "cell %s has not confirmed the arrival of %s, which nobody would then serve",
 			operands.Name, report.Count(len(c.Cells.Cells[at].Leaving), "tenant"))
 	case c.Cells.Cells[at].AskFrom != 0:
-		return refuse("let it answer, or give --force if it is gone for good and will never be restored",
-			"cell %s has not said which tenants have moved since the backup, so both might serve one", operands.Name)
+		return refuse("let it answer. Give --force only if it is gone for good, will never be restored, and this cluster's restore had an --advanced-to "+
+			"for every advanced tenant that has gone there or come from there since the backup; otherwise restore again, with those",
+			"cell %s has not said which tenants have moved since the backup, or how far they were advanced, so both might serve one, or one might go back", operands.Name)
 	}
 	return nil
 }

@@ -93,7 +93,7 @@ func (c *Catalog) depart(to cells.Index, parts []cells.Sealed) {
 	c.forgetTenants(left)
 	c.Cells.Settled(left)
 	//plant:cells-decision-unmarked drop
-	c.change.result.decidesMove = true
+	c.change.result.DecidesMove = true
 	what := fmt.Sprintf("transfer %s to cell %s", someTenants(left), c.Cells.Cells[to].Label())
 	if to == cells.Here {
 		what = fmt.Sprintf("drop %s, which had left for another cell after the backup", someTenants(left))

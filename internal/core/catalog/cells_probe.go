@@ -110,11 +110,11 @@ func (c *Catalog) checkMovedOn(op Operation, f cells.Finding, to cells.Listing) 
 
 // checkAbovePast keeps a tenant that another cell has deleted from starting below its timestamps there.
 func (c *Catalog) checkAbovePast(op Operation, f cells.Finding, cell cells.Contact) *Error {
-	switch {
+	switch past := c.floorFor(f.Tenant, f.Past); {
 	//plant:namesake-below-its-past cond = true
-	case op.To >= f.Past || c.Time > f.Past+ClockSkew:
+	case op.To >= f.Past || c.Time > past+ClockSkew:
 		return nil
-	case f.Past <= c.Time+cells.MaxLift:
+	case past <= c.Time+cells.MaxLift:
 		return busy("tenant %d has only just been deleted in cell %s", f.Tenant, cell.Label())
 	}
 	return refuse(fmt.Sprintf("create it there, or give --above %d", min(f.Past, stamp.Max)),

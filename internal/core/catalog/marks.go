@@ -17,7 +17,7 @@ import (
 func (c *Catalog) ApplyEntry(at ids.Position, cmd *Command, data []byte) Result {
 	result := c.Apply(at, cmd)
 	if c.Version >= version.Witnesses {
-		c.extendTrail(cmd, data, result.decidesMove)
+		c.extendTrail(cmd, data, result.DecidesMove)
 	}
 	return result
 }

@@ -23,6 +23,10 @@ type Host interface {
 	// Has reports whether a tenant exists, or a command is about to make it.
 	Has(ids.TenantID) bool
 	TermsOf(ids.TenantID) Terms
+	// OffsetsFrom returns the least offset of any tenant, and in order up to so many higher ones, those of deleted tenants included.
+	OffsetsFrom(first ids.TenantID, most int) (least stamp.Timestamp, higher []Offset)
+	// Inherit raises this cell's offsets to those of another, while no tenant is served.
+	Inherit(from Contact, least stamp.Timestamp, higher []Offset)
 	// Prepare judges whether there is room for an offer, and gets its offset ready. Far says that it will need one.
 	Prepare(offer Record, far bool) Refusal
 	// Unreserved is told of IDs that are no longer reserved.

@@ -44,6 +44,12 @@ type Page struct {
 	First   ids.TenantID `cbor:"1,keyasint"`
 	Next    ids.TenantID `cbor:"2,keyasint,omitempty"`
 	Records []Record     `cbor:"3,keyasint,omitempty"`
+
+	// An asker that is withholding gives its Covered of the other cell. If that has been restored since, it answers with the offsets
+	// of these tenants, and the least that any tenant has. See offsets.go.
+	Covered *uint64         `cbor:"4,keyasint,omitempty"`
+	Offsets []Offset        `cbor:"5,keyasint,omitempty"`
+	Least   stamp.Timestamp `cbor:"6,keyasint,omitempty"`
 }
 
 // Answer is the reply to a Call.
@@ -166,14 +172,13 @@ func validAddresses(members []ids.Address) bool {
 }
 
 func (h Header) coversPage(p *Page) bool {
-	return p == nil || p.First != 0 && (p.Next == 0 || p.Next > p.First) && len(p.Records) <= 2*pageRecords && h.covers(p.Records)
+	return p == nil || p.First != 0 && (p.Next == 0 || p.Next > p.First) && len(p.Records) <= 2*pageRecords && h.covers(p.Records) && validOffsets(p)
 }
 
 func (h Header) covers(records []Record) bool {
 	return !slices.ContainsFunc(records, func(r Record) bool {
 		m := r.Move
-		return r.Tenant == 0 || m.Number == 0 || m.Number >= maxNumber || int(m.To) >= len(h) || m.Visited>>len(h) != 0 ||
-			m.Terms.Offset > stamp.Max+1 || m.Terms.Offset.Counter() != 0
+		return r.Tenant == 0 || m.Number == 0 || m.Number >= maxNumber || int(m.To) >= len(h) || m.Visited>>len(h) != 0 || !validOffset(m.Terms.Offset)
 	})
 }
 
@@ -183,7 +188,7 @@ func Records(c *Call, a *Answer) (n int) {
 		n += len(c.Offers) + len(c.Moves)
 	}
 	if a != nil && a.Page != nil {
-		n += len(a.Page.Records)
+		n += len(a.Page.Records) + len(a.Page.Offsets)
 	}
 	return n
 }

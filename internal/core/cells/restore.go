@@ -21,7 +21,7 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	saved = State{Moves: s.Moves, Due: s.Due, Rank: s.Rank, Authorities: s.Authorities}
 	var before []Record
 	for _, c := range s.Cells {
-		saved.Cells = append(saved.Cells, Cell{Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, Floor: c.Floor})
+		saved.Cells = append(saved.Cells, Cell{Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, Floor: c.Floor, Covered: s.covered(&c)})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
 		for _, d := range c.Leaving {
 			undone, before = append(undone, d), append(before, Record{Tenant: d.Tenant, Move: d.Before})
@@ -134,7 +134,9 @@ func (s *State) page(h Host, first, next ids.TenantID) *Page {
 // answerPage returns what this cell knows of a page's tenants. Of those that have never moved, it names only the ones that the
 // asker believes to have: a restore here has undone those moves.
 func (s *State) answerPage(h Host, t translation, asked *Page) *Page {
-	p := s.page(h, asked.First, asked.Next)
+	least, offsets, next := s.offsetsFor(h, asked)
+	p := s.page(h, asked.First, next)
+	p.Least, p.Offsets = least, offsets
 	for _, r := range s.translate(t, asked.Records[:min(len(asked.Records), pageRecords)]) {
 		known := s.known(h, r.Tenant, s.Rank)
 		if s.Moves.Of(r.Tenant).Number == 0 && known.Number != 0 && known.isOfSameTenant(r.Move) {
@@ -156,6 +158,9 @@ func (s *State) takePage(h Host, t translation, a *Answer) {
 		}
 	}
 	s.learn(h, s.translate(t, a.Page.Records), floor, s.SavedRank)
+	if s.Withholding {
+		h.Inherit(c.Contact, a.Page.Least, a.Page.Offsets)
+	}
 	c.AskFrom = a.Page.Next
 	c.Asked = c.AskFrom == 0
 	if c.Asked && !s.Withholding {

@@ -50,6 +50,9 @@ func (s *State) Compose(h Host, to Index) *Call {
 	c.Turn, c.Placed = call.Turn, Placement{}
 	if c.AskFrom != 0 {
 		call.Ask = s.page(h, c.AskFrom, 0)
+		if s.Withholding {
+			call.Ask.Covered = new(c.Covered)
+		}
 		return call
 	}
 	for _, d := range c.Leaving {

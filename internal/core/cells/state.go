@@ -77,6 +77,8 @@ type Cell struct {
 	AskFrom  ids.TenantID `cbor:"30,keyasint,omitempty"`
 	HandFrom ids.TenantID `cbor:"31,keyasint,omitempty"`
 	Asked    bool         `cbor:"32,keyasint,omitempty"` // It has told this cluster all that it knows.
+	// Covered is the cell's generation when this one's backup was taken. The backup holds all that restores had made it forget by then.
+	Covered uint64 `cbor:"33,keyasint,omitempty"`
 
 	// How many tenants have gone there, and come from there, since this cluster began.
 	Sent     uint64 `cbor:"40,keyasint,omitempty"`

@@ -14,7 +14,7 @@ type stateMachine struct{ m *Member }
 func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result catalog.Result) {
 	m := s.m
 	m.duties.applied(command)
-	m.noteCommand(command)
+	m.noteCommand(command, &result)
 	if command.Proposal != nil {
 		m.servers().NoteClaimant(command.Proposal)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
@@ -46,6 +47,14 @@ type confirmations struct {
 type loggedCommand struct {
 	revision ids.Revision
 	applied  clock.Instant // Zero if an earlier leader committed it.
+	made     stamp.Timestamp
+}
+
+// isJustBefore reports whether a later command is within streamWindow. An entry can be applied long after it has reached the disks,
+// as by a new leader, and the store's time can stand still. So both must say so.
+func (c loggedCommand) isJustBefore(later loggedCommand) bool {
+	//plant:committee-after-a-late-entry drop term2
+	return c.applied.Within(streamWindow, later.applied) && c.made.Time().Sub(later.made.Time()).Abs() <= streamWindow
 }
 
 type heldOutcome struct {
@@ -56,16 +65,17 @@ type heldOutcome struct {
 }
 
 // noteCommand takes in an entry that has just been applied.
-func (m *Member) noteCommand(command *catalog.Command) {
+func (m *Member) noteCommand(command *catalog.Command, result *catalog.Result) {
 	c, revision := &m.duties.confirmations, m.catalog.Trail.Command.Revision
 	if revision != m.catalog.Applied.Revision {
 		return
 	}
 	//plant:committee-for-any-command drop term2
-	if c.latest.revision == 0 || !isRoutine(command.Submit) {
+	//plant:committee-for-a-move drop term3
+	if c.latest.revision == 0 || !isRoutine(command.Submit) || result.DecidesMove { // Any entry may end a departure's wait.
 		c.stream = revision
 	}
-	c.latest = loggedCommand{revision, m.now}
+	c.latest = loggedCommand{revision, m.now, command.Time}
 }
 
 // isRoutine reports whether an entry holds only routine commands.
@@ -99,7 +109,7 @@ func (m *Member) conclude(outcome catalog.Outcome) {
 func (c *confirmations) inStream(h *heldOutcome) bool {
 	saved := c.fleet.saved
 	//plant:committee-after-a-lull drop term3
-	return c.committee.servers != nil && saved.revision >= h.stream && saved.applied.Within(streamWindow, h.applied)
+	return c.committee.servers != nil && saved.revision >= h.stream && saved.isJustBefore(h.loggedCommand)
 }
 
 // confirmSaved ends the rounds that are complete, passes on the outcomes that need wait no longer, and begins the next rounds.

@@ -44,6 +44,10 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestCellThatWasRestoredWithoutEvidenceDropsTheTenantOnceTheyMeet"),
 	plant("cells-namesake-dropped", "a restore takes another tenant's move for that of its own").
 		caughtBy(cellsPackage, "TestRestoreKeepsACellsOwnTenantThoughAnotherOfThatIDHasMoved"),
+	plant("cells-offsets-untold", "a restored cell keeps what it was told of advances to itself").
+		caughtBy(cellsPackage, "TestCellsThatHaveBothForgottenAMoveShareItsAdvance"),
+	plant("cells-offsets-covered-early", "a backup of withheld tenants claims to have other cells' offsets").
+		caughtBy(cellsPackage, "TestCellsThatHaveBothForgottenAMoveShareItsAdvance"),
 	plant("namesake-created", "a tenant is created though another cell has its ID").
 		caughtBy(cellsPackage, "TestCreationIsRefusedAnIDThatAnotherCellHasOrHasHadAhead"),
 	plant("namesake-intent-ignored", "a leader says that an ID is free while it is creating it").

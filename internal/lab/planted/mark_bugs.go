@@ -22,6 +22,10 @@ var markBugs = []bug{
 		caughtBy(simulator+"recovery", "TestMostServersSaveACommandThatIsNoPartOfAStream"),
 	plant("committee-after-a-lull", "the committee confirms a command long after the last that most servers have saved").
 		caughtBy(simulator+"recovery", "TestMostServersSaveACommandThatIsNoPartOfAStream"),
+	plant("committee-after-a-late-entry", "the committee's window begins when an old command is applied").
+		caughtBy("internal/core/store", "TestCommitteeConfirmsNeitherAMoveNorTheSequelOfAnEntryThatWasAppliedLate"),
+	plant("committee-for-a-move", "the committee confirms a move that a routine command's entry has decided").
+		caughtBy("internal/core/store", "TestCommitteeConfirmsNeitherAMoveNorTheSequelOfAnEntryThatWasAppliedLate"),
 	plant("committee-need-not-save", "a command in a stream waits for no file").
 		caughtBy(simulator+"recovery", "TestEachCommandOfAStreamIsInFiveFilesAndOneOfTheLastSecondInMost"),
 	plant("mark-file-ignored", "a server that starts ignores the mark in its file").
