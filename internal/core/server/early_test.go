@@ -95,6 +95,18 @@ func TestRoundsDoNotOverlapAfterALoss(t *testing.T) {
 	}
 }
 
+func TestFullRoundOverlapsEvenAfterALoss(t *testing.T) {
+	s := beginOnPath(t, 2*time.Millisecond)
+	s.store.pacer.NoteLost(s.at)
+	first := s.askTogether(1)
+	s.at = s.at.Add(time.Millisecond)
+	second := s.askTogether(30)
+	s.grantEach(first)
+	s.expectIssued(1)
+	s.grantEach(second)
+	s.expectIssued(30)
+}
+
 // beginBehindAQueue returns a server whose rounds have met a long queue and a loss, at a port that takes some time for each packet.
 func beginBehindAQueue(t *testing.T, packetTime time.Duration) *fixture {
 	s := beginOnPath(t, time.Millisecond)
