@@ -13,7 +13,7 @@
 // silent, the caller should try the route's other servers.
 //
 // An agent keeps a request for 5 s too. While over 512 requests wait, it refuses at once the excess of a tenant that is
-// held back, as docs/agent-protocol.md defines that. A 503 has "Retry-After: 1", but a caller may retry sooner.
+// held back, as package agent defines that. A 503 has "Retry-After: 1", but a caller may retry sooner.
 //
 // # The service Admin
 //

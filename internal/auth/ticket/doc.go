@@ -58,4 +58,39 @@
 //     answers that has missed the revocation.
 //   - A replayed request is served again. Whoever can capture one can also drop or flood that client's packets, so
 //     remembering every request would deny an attacker nothing.
+//
+// # The bytes of pings, passes and exchanges
+//
+// These are optional for a client. With them a client needs one handshake, and waits for no silent member. Each
+// datagram begins with a "head" of 10 bytes: "fd", a form, and 8 random bytes. The answer repeats the head with "80"
+// added to the form, and is never longer than its request.
+//
+// A ping has the form 1, and is padded to 139 bytes. Send one to every member, and turn to the first that is current.
+// The answer adds a byte of flags: 1 if the member is current, so that it would pass a check, and 2 if it takes offers.
+// While a member gets over 100 pings a second, it also adds the address of a server. Nothing authenticates this answer.
+// The padding is zeros, or begins with a ticket's first 33 bytes. The flag 4 then says that the member serves that
+// ticket.
+//
+// A pass comes from that server: "POST /v1/passes", as for a ticket. The answer is a ticket's, without "store_key" or a
+// voucher. Drop a pass whose tenants are not your certificate's. Both kinds of answer have "chains", which maps each
+// member's address to its certificates in DER, end to end.
+//
+// An offer exchanges a pass, or a ticket, for a new ticket and the member's voucher. After a head of form 2 it is like
+// a request's envelope: the pass, a nonce, a text that is encrypted under "servers_key", and the tag. The text is a new
+// P-256 public key, uncompressed, and then zeros. Pad the datagram to 262 bytes more than the longest chain, or to
+// 1,200. The head alone is a refusal: get a ticket from a member instead. The head and a zero byte say that the member
+// is busy: give it a second to answer, and then make the offer again. Any other answer goes on as follows.
+//
+//	bytes       field
+//	1 and more  the member's address, after a byte of length
+//	251         the terms, encrypted to your key by HPKE (RFC 9180): base mode, DHKEM(P-256), HKDF-SHA256, AES-256-GCM
+//	the rest    the member's signature: ECDSA or RSA-PSS with SHA-256, or Ed25519
+//
+// HPKE's info is "exchange", the address with its length, the pass, your public key, the digest of the pass's
+// "revoked", as in a question under a voucher, and the pass's "members", sorted, each after a byte of length. Drop a
+// pass with an address of over 128 bytes. The signature is of "tso signed message", a zero byte, that info and the
+// encrypted terms. Check the member's chain as you would in a handshake at that address, and then the signature.
+//
+// The terms are the ticket's first 33 bytes, "voucher" (33), "servers_key", "store_key", "voucher_key" (32 each) and
+// "life_ms" (8). The ticket's ranges, "revoked" and "members" are the pass's. The answer counts as a "current" one.
 package ticket

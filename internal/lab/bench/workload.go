@@ -1,8 +1,3 @@
-// Package bench puts a database's load on the oracle, records every call, and measures how long callers waited.
-// The load is open-loop: a request is timed from when it was due, even if it was sent late.
-//
-// Start reading at [Workload] and [Load], the generator that any test can use for traffic. [Run] is the whole of
-// `tso bench`.
 package bench
 
 import (
