@@ -55,6 +55,11 @@
 // With no evidence at all, the cluster serves every tenant of its backup, and drops those that have left only when the
 // cells meet.
 //
+// Two cells that have both been restored may have forgotten a transfer, so they share all their offsets. An --advanced-to that
+// names no tenant in one of them then sets the other's tenants ahead too. `tso tenant transfer` and `tso cell remove` note
+// offsets on the operator's machine, in files named cell-*-leads-*. Once the source is retired, a restore or a
+// `tso cell remove --force` that falls short of such a note is refused, and prints the value to give.
+//
 // # Halting the old cluster
 //
 // Each member of a restored cluster calls the members of the last three clusters, four times a second. The calls need
