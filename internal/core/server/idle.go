@@ -13,6 +13,9 @@ import (
 // Nobody waits for an idle server's failover. So it asks for the longest lease, and rests between its rounds while it has nothing
 // else to do. Each renewal announces the rest that follows it. No answer relies on a lease, so a request is served from a rest as from
 // any other moment. When somebody does wait, members rouse the server: see rest.go in package detector. spec/rests.pml models this.
+//
+// Trouble ends a rest early, but in a large fleet only after its least part. Most trouble is then shared, as when the store is slow or
+// has just restarted, and more renewals, marks and registrations would add to it. All of those are sent at ticks, and so keep one pace.
 
 const (
 	// idleAfter is how long after its last request a server is idle.
@@ -26,7 +29,8 @@ const (
 type rest struct {
 	round     lease.Round   // The latest round of renewals,
 	idle      bool          // whether it said that the server is idle,
-	announced time.Duration // and the rest that it announced.
+	announced time.Duration // the rest that it announced,
+	least     time.Duration // and how much of that no trouble ends.
 
 	awaited ids.Incarnation // For the next round: see msg.Idleness.
 
@@ -55,16 +59,25 @@ func (s *Server) noteAwaited(primary ids.Incarnation) {
 // announceIdleness completes the renewal of a round that is about to begin.
 func (s *Server) announceIdleness(renew *msg.Renew) {
 	c := &s.current
-	if s.view.Version < version.Rests || c.fixed != 0 {
+	idleness := msg.Idleness{Awaited: c.rest.awaited, Rest: c.rest.least}
+	if c.holder == nil {
+		c.rest.announced = idleness.Rest
+		renew.HasIdleness, renew.Idleness = idleness.Rest != 0 && s.view.Version >= version.Rests, idleness
 		return
 	}
-	idleness := msg.Idleness{Awaited: c.rest.awaited}
+	if s.view.Version < version.Rests || c.fixed != 0 {
+		c.rest.announced = 0
+		return
+	}
 	if !s.lastAsked.Within(s.config.IdleAfter, s.now) {
 		idleness.Roused = s.estimator.Length(s.now, min(c.holder.Delay(s.now), s.now.Sub(c.registered)), 1)
 		// A new server may be about to get its first requests. But a large fleet that starts has no CPU to spare for that.
 		isNew := c.registered.Within(s.config.IdleAfter, s.now) && len(s.view.Servers) < lease.GatherFrom
 		if !isNew && s.hasNothingToDo() && !s.isSentinel() {
-			idleness.Rest, idleness.Passed = s.drawRest(), s.skipToRealTime()
+			idleness.Rest = max(idleness.Rest, s.drawRest())
+		}
+		if idleness.Rest != 0 {
+			idleness.Passed = s.skipToRealTime()
 		}
 	}
 	c.rest.round, c.rest.idle, c.rest.announced, c.rest.awaited = c.holder.Next(), idleness.Roused != 0, idleness.Rest, 0
@@ -80,36 +93,69 @@ func (s *Server) drawRest() time.Duration {
 	return lease.Rest - time.Duration(s.config.Rand.Int64N(int64(lease.Rest)))
 }
 
-// restAfter returns the rest that the server has announced with a round, unless another has begun since.
+// leastRest returns the rest that is sure to follow a round which begins now, unless somebody comes to wait for this server.
+func (s *Server) leastRest() time.Duration {
+	c := &s.current
+	switch {
+	case s.isAwaited() || s.hasUsableView() && s.view.Version < version.Rests:
+		return 0
+	case c.holder != nil && (c.fixed != 0 || s.isSentinel()):
+		return 0
+	case s.unregisteredSince == 0:
+		return lease.LeastRest(len(s.view.Servers))
+	}
+	// A new process cannot tell how many others are starting with it. It goes by how long the store has kept it waiting.
+	return max(lease.LeastRest(len(s.view.Servers)), min(s.now.Sub(s.unregisteredSince)/2, lease.Rest))
+}
+
+// isAwaited reports whether a caller or an operator may be waiting for this server.
+func (s *Server) isAwaited() bool {
+	c := &s.current
+	return s.lastAsked.Within(s.config.IdleAfter, s.now) || len(s.census.watched) > 0 || s.leave != staying || c.stopped || len(c.sealed) > 0
+}
+
+// restAfter returns the rest that the server has announced with a round. If another has begun since, only the least rest is sure.
 func (r *rest) restAfter(round lease.Round) time.Duration {
 	if round != r.round {
-		return 0
+		return r.least
 	}
 	return r.announced
 }
 
-// restTaken returns by how much the next routine round is put off. Whatever gives the server work thus makes that round due at once.
-// So does a lost grant, since its member may not have heard of the rest.
+// restTaken returns by how much the next routine round is put off. Whatever gives the server work thus ends the rest, or all but its
+// least part. So does a lost grant, since its member may not have heard of the rest.
 func (s *Server) restTaken() time.Duration {
 	c := &s.current
-	if c.rest.announced == 0 || c.exclusive < c.rest.round || !s.hasNothingToDo() {
+	if c.rest.announced == 0 || s.isAwaited() || s.pacingLease() < lease.AdaptiveCap {
 		return 0
 	}
-	if slices.ContainsFunc(s.store.members, func(m *member) bool { return s.heardRecently(m) && !m.window.Granted(c.rest.round) }) {
-		return 0
+	if c.exclusive >= c.rest.round && c.holder != nil && slices.ContainsFunc(s.store.members, s.awaitsRound) {
+		return 0 // The store has answered all that it was sent, so it sets the pace.
+	}
+	lost := func(m *member) bool { return s.heardRecently(m) && !m.window.Granted(c.rest.round) }
+	if c.holder == nil || c.exclusive < c.rest.round || !s.hasNothingToDo() || slices.ContainsFunc(s.store.members, lost) {
+		return c.rest.least
 	}
 	return c.rest.announced
 }
 
-// endRest is called before each round of renewals. It returns the most by which a rest has put that round off.
-func (s *Server) endRest() time.Duration {
+// awaitsRound reports whether a member has asked for the time, or has started again and counts only after another round.
+func (s *Server) awaitsRound(m *member) bool {
+	return m.clockQuery != nil || s.current.exclusive < m.history.countsFrom
+}
+
+// nextRest is called before each round of renewals. It returns the most by which a rest has put that round off.
+func (s *Server) nextRest() time.Duration {
 	c := &s.current
-	if c.rest.announced == 0 {
+	c.rest.least = s.leastRest()
+	if c.rest.announced == 0 && c.rest.least == 0 {
 		return 0
 	}
-	c.holder.EndRest(s.now)
+	if c.holder != nil {
+		c.holder.NextRest(s.now, c.rest.least)
+	}
 	for _, m := range s.store.members {
-		m.rest = min(m.rest, s.now.Sub(m.heard))
+		m.rest = min(m.rest, s.now.Sub(m.heard)) + c.rest.least
 	}
 	return c.rest.announced
 }
@@ -125,13 +171,10 @@ func (s *Server) takeSharedRaise(grant *msg.Grant) {
 // hasNothingToDo reports whether nobody asks this server, and it awaits nothing from the store, nor the store from it.
 func (s *Server) hasNothingToDo() bool {
 	c, l := &s.current, &s.store
-	unasked := !s.lastAsked.Within(s.config.IdleAfter, s.now) && len(s.census.watched) == 0
-	staysAsItIs := s.leave == staying && !c.stopped && len(c.sealed) == 0
 	storeWorks := l.upstream != nil && l.upstream.canCommit && s.heardRecently(l.upstream) && l.untimedSince == 0 && c.unansweredSince == 0
 	upToDate := l.behindSince == 0 && !c.fenced.Before(s.marks.changed) && s.markWait() == markInterval // Nobody awaits word of a brief.
-	needs := func(m *member) bool { return m.clockQuery != nil || c.exclusive < m.history.countsFrom }
 	recollects := len(s.view.Groups) == 0 && len(s.config.Memories) > 0
-	return unasked && staysAsItIs && storeWorks && upToDate && !recollects && !slices.ContainsFunc(l.members, needs)
+	return !s.isAwaited() && storeWorks && upToDate && !recollects && !slices.ContainsFunc(l.members, s.awaitsRound)
 }
 
 // isSentinel reports whether this server is among the available ones with the lowest incarnations, which are random.

@@ -35,10 +35,10 @@ func (s *Server) advance(now clock.Instant) {
 }
 
 // tickDue is when the next routine round is due, or the next pulse. Without pulses, an idle server would sleep through
-// most of its stalls, and seem to have recovered.
+// most of its stalls, and seem to have recovered. A large fleet does without: if its machines were short of CPU, pulses would take the rest.
 func (s *Server) tickDue() clock.Instant {
 	due := s.ticked.Add(s.interval() + s.restTaken())
-	if s.traffic.stalls.Stalled(s.now) > 0 {
+	if s.current.rest.least == 0 && s.traffic.stalls.Stalled(s.now) > 0 {
 		return min(due, s.now.Add(pulse))
 	}
 	return due

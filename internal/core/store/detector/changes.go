@@ -47,7 +47,7 @@ func (j Judge) timeChanges() {
 func (j Judge) mostHave(position ids.Position) bool {
 	live, have := 0, 0
 	for _, c := range j.all {
-		if s := j.Record(c); s != nil && s.State == view.Live {
+		if s := j.Record(c); s != nil && s.State == view.Live && j.retryRests(c) == 0 { // The rest confirm when they next renew.
 			live++
 			if !c.View.Before(position) {
 				have++

@@ -28,12 +28,12 @@ func (c *Server) BeingRoused(now clock.Instant) bool {
 	return c.wasRoused() && c.Heard.Within(lease.Rest+lease.Interval(lease.AdaptiveCap), now)
 }
 
-func (c *Server) wasRoused() bool { return c.rest > 0 && c.roused == 0 }
+func (c *Server) wasRoused() bool { return c.rest > 0 && c.roused == 0 && c.Round != 0 }
 
 // TryRouse takes in that somebody waits for a server, or that it may have died. If it returns true, the server must be sent a Rouse.
 func (j Judge) TryRouse(c *Server) bool {
 	s := j.Record(c)
-	if s == nil || s.State != view.Live || c.roused == 0 || j.now.Add(c.roused) >= c.Awake().Add(c.excused+c.Length) {
+	if s == nil || s.State != view.Live || c.roused == 0 || j.now.Add(c.roused) >= c.Awake().Add(c.excused+c.Length+j.retryRests(c)) {
 		return false
 	}
 	c.rest, c.Length, c.roused, c.excused = max(j.now.Sub(c.Heard), 1), c.roused, 0, 0
@@ -58,6 +58,17 @@ func (c *Server) noteIdleness(s *view.Server, renew *grant.Renewal) {
 	if idle := renew.Idleness; s != nil && s.Adaptive && idle.Roused > 0 {
 		c.roused, c.rest = max(idle.Roused, lease.Min), min(max(idle.Rest, 0), lease.Rest)
 	}
+	if renew.Round == 0 { // It has yet to see itself registered, so it has no lease to shorten.
+		c.rest = min(max(renew.Idleness.Rest, 0), lease.Rest)
+	}
+}
+
+// retryRests returns how much of an idle server's silence is explained by the rests that it takes after two lost rounds.
+func (j Judge) retryRests(c *Server) time.Duration {
+	if c.roused == 0 && c.Round != 0 || c.rest == 0 {
+		return 0
+	}
+	return 2 * min(c.rest, lease.LeastRest(len(j.catalog.Servers)))
 }
 
 // heardReadyFor returns for how long this member has heard a ready server without a break, or a rest.

@@ -24,6 +24,7 @@ func (j Judge) silentAt(c *Server, s *view.Server, fleet fleetHealth) clock.Inst
 		return j.now.Add(lease.Interval(length) + lease.RetryInterval(length)/2 - silence)
 	}
 	borne := silenceBorne(j.leaseBorne(c, s, fleet.patient), fleet.distance)
+	borne = max(borne, min(j.LeaseOf(c, s), borne)+j.retryRests(c))
 	if c.amidQueues && s.Adaptive { // A server that has spent its CPU falls silent before its lease can follow, and the rest have no room.
 		borne = max(borne, lease.AdaptiveCap)
 	}

@@ -32,7 +32,7 @@ func (j Judge) overduePrimaries(doubted []*Server) (n int) {
 	shared := slices.ContainsFunc(doubted, troubled)
 	for _, c := range j.all {
 		s := j.Record(c)
-		overdue := s != nil && s.State == view.Live && (!j.renewsOnTime(c, s) || shared && troubled(c))
+		overdue := s != nil && s.State == view.Live && (!j.renewsOnTime(c, s) || shared && troubled(c)) && j.retryRests(c) == 0
 		if overdue && j.catalog.Leads(s.Address) > 0 && !slices.Contains(doubted, c) {
 			n++
 		}
