@@ -138,7 +138,7 @@ func main() {
 	time.AfterFunc(*limit, func() {
 		ending.Lock()
 		fmt.Println("out of time;", watch().after(time.Second).cpu())
-		fmt.Println(whole.commonest(14))
+		fmt.Println(whole.commonest(10))
 		exit(2)
 	})
 	start()

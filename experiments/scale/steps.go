@@ -33,7 +33,7 @@ var steps = map[string]func(time.Duration){
 
 func settle(lasts time.Duration) {
 	w := watch().after(cmp.Or(lasts, 5*time.Second))
-	fmt.Println(takeWaits() + w.timeline("begins"))
+	fmt.Println(takeWaits() + w.failovers())
 }
 
 // measure prints what the fleet costs for some time.
@@ -57,7 +57,7 @@ func measure(lasts time.Duration) {
 	}
 	slices.Sort(leases)
 	fmt.Printf("%s%s; lease %d; MiB %d and %d; %s%s%s\n", takeWaits(), cpu, leases[len(leases)/2],
-		fleet.Servers()[0].RSS()>>20, fleet.Members()[0].RSS()>>20, w.timeline("begins"), members, servers)
+		fleet.Servers()[0].RSS()>>20, fleet.Members()[0].RSS()>>20, w.failovers(), members, servers)
 }
 
 func status() admin.Status {
@@ -126,7 +126,7 @@ func bringBack(time.Duration) {
 		}
 	}
 	awaitServers()
-	fmt.Printf("alive after %.1f s; %s%s\n", time.Since(w.began).Seconds(), takeWaits(), w.timeline("begins"))
+	fmt.Printf("alive after %.1f s; %s%s\n", time.Since(w.began).Seconds(), takeWaits(), w.failovers())
 }
 
 func blackout(lasts time.Duration) {
@@ -137,7 +137,7 @@ func blackout(lasts time.Duration) {
 	for _, p := range fleet.Members() {
 		check(p.Start())
 	}
-	fmt.Println(takeWaits() + w.timeline("member started", "restarting", "a leader", "proven", "registered", "primary"))
+	fmt.Println(takeWaits() + w.timeline("member started", "restarting", "a leader", "proven", "registered", "primary", "begins"))
 }
 
 func create(tenant tso.TenantID) {

@@ -57,6 +57,8 @@ func (w *window) cpu() string {
 
 var logLine = regexp.MustCompile(`^time=(\S+) .*?msg="?([^"=]{1,24})`)
 
+var reason = regexp.MustCompile(`failover begins.* why="(?:it is|it|its) (\w+)`)
+
 // logged returns when each message was logged, in order.
 func (w *window) logged() map[string][]time.Duration {
 	times := map[string][]time.Duration{}
@@ -69,6 +71,9 @@ func (w *window) logged() map[string][]time.Duration {
 			at, _ := time.Parse(time.RFC3339Nano, parts[1])
 			if at.Before(w.began.Add(-time.Millisecond)) {
 				break
+			}
+			if why := reason.FindStringSubmatch(line); why != nil {
+				parts[2] += ": " + why[1]
 			}
 			times[parts[2]] = append(times[parts[2]], at.Sub(w.began))
 		}
@@ -97,7 +102,10 @@ func (w *window) timeline(words ...string) string {
 	return strings.Join(parts, ", ")
 }
 
-func (w *window) failovers() string { return w.timeline("begins", "done", "primary") }
+// failovers also tells those of servers that keep stalling, that serve badly, or whose round trips are long.
+func (w *window) failovers() string {
+	return w.timeline("begins", ": keeps", ": serves", ": round", "done", "primary", "a leader")
+}
 
 // commonest gives the n messages that have been logged most often.
 func (w *window) commonest(n int) string {
