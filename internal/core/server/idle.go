@@ -97,11 +97,11 @@ func (s *Server) drawRest() time.Duration {
 func (s *Server) leastRest() time.Duration {
 	c := &s.current
 	switch {
-	case s.isAwaited() || s.hasUsableView() && s.view.Version < version.Rests:
+	case s.hasUsableView() && s.view.Version < version.Rests:
 		return 0
-	case c.holder != nil && (c.fixed != 0 || s.isSentinel()):
+	case c.holder != nil && (s.isAwaited() || c.fixed != 0 || s.isSentinel()):
 		return 0
-	case s.unregisteredSince == 0:
+	case s.unregisteredSince == 0 || s.isAwaited(): // Until it has registered, more renewals would not help its callers.
 		return lease.LeastRest(len(s.view.Servers))
 	}
 	// A new process cannot tell how many others are starting with it. It goes by how long the store has kept it waiting.
@@ -126,23 +126,26 @@ func (r *rest) restAfter(round lease.Round) time.Duration {
 // least part. So does a lost grant, since its member may not have heard of the rest.
 func (s *Server) restTaken() time.Duration {
 	c := &s.current
-	if c.rest.announced == 0 || s.isAwaited() || s.pacingLease() < lease.AdaptiveCap {
-		return 0
-	}
-	if c.exclusive >= c.rest.round && c.holder != nil && slices.ContainsFunc(s.store.members, s.awaitsRound) {
-		return 0 // The store has answered all that it was sent, so it sets the pace.
-	}
 	lost := func(m *member) bool { return s.heardRecently(m) && !m.window.Granted(c.rest.round) }
-	if c.holder == nil || c.exclusive < c.rest.round || !s.hasNothingToDo() || slices.ContainsFunc(s.store.members, lost) {
+	switch {
+	case c.rest.announced == 0:
+		return 0
+	case c.holder == nil:
+		return min(c.rest.least, s.leastRest())
+	case s.isAwaited() || s.pacingLease() < lease.AdaptiveCap:
+		return 0
+	case c.exclusive < c.rest.round:
+		return c.rest.least
+	case slices.ContainsFunc(s.store.members, s.awaitsRound):
+		return 0 // The last round has been granted, so the store sets the pace.
+	case !s.hasNothingToDo() || slices.ContainsFunc(s.store.members, lost):
 		return c.rest.least
 	}
 	return c.rest.announced
 }
 
-// awaitsRound reports whether a member has asked for the time, or has started again and counts only after another round.
-func (s *Server) awaitsRound(m *member) bool {
-	return m.clockQuery != nil || s.current.exclusive < m.history.countsFrom
-}
+// awaitsRound reports whether a member has started again, and counts only after another round.
+func (s *Server) awaitsRound(m *member) bool { return s.current.exclusive < m.history.countsFrom }
 
 // nextRest is called before each round of renewals. It returns the most by which a rest has put that round off.
 func (s *Server) nextRest() time.Duration {

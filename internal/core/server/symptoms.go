@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -26,18 +27,22 @@ const (
 )
 
 // advance moves the server's time to that of an event, and notes a stall before it. A busy server handles one event after
-// another, so no amount of load is taken for a stall.
+// another, so no amount of load is taken for a stall. Nor is the time that it takes over a change of routes, which may be large.
 func (s *Server) advance(now clock.Instant) {
-	if gap := now.Sub(s.now); gap >= stall.Least && s.ticked != 0 && now.Sub(s.tickDue()) >= pulse {
+	if gap := now.Sub(s.now); gap >= stall.Least && s.ticked != 0 && s.rerouted != s.now && now.Sub(s.tickDue()) >= pulse {
 		s.traffic.stalls.Add(now, max(gap-s.restTaken(), stall.Least))
 	}
 	s.now = now
 }
 
-// tickDue is when the next routine round is due, or the next pulse. Without pulses, an idle server would sleep through
+// tickDue is when the next routine round is due, a resting server must read its clock for a member, or the next pulse is due.
+// Without pulses, an idle server would sleep through
 // most of its stalls, and seem to have recovered. A large fleet does without: if its machines were short of CPU, pulses would take the rest.
 func (s *Server) tickDue() clock.Instant {
 	due := s.ticked.Add(s.interval() + s.restTaken())
+	if s.current.rest.announced != 0 && slices.ContainsFunc(s.store.members, func(m *member) bool { return m.clockQuery != nil }) {
+		return min(due, s.now)
+	}
 	if s.current.rest.least == 0 && s.traffic.stalls.Stalled(s.now) > 0 {
 		return min(due, s.now.Add(pulse))
 	}

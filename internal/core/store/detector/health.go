@@ -41,6 +41,9 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 			continue
 		}
 		machine := j.machineOf(c, s)
+		if j.retryRests(c) > 0 && !machine.Sick && machine.Share() == 1 {
+			continue // It sleeps through its stalls, so it is no measure of the others. And it keeps nobody waiting.
+		}
 		j.describe(c, s, machine)
 		machine.Failover, machine.Patient = failover, j.allowanceSpent.Within(sharedMemory, j.now)
 		running, machines = append(running, c), append(machines, machine)
