@@ -7,7 +7,9 @@
 #include "judge.pml"
 
 mtype = {
-	granted_rests, /* A server rests only after a round that the member has granted. */
+	granted_rests, /* In a small fleet, a server rests only after a round that the member has granted. */
+	known_rests,   /* In a large one it rests after any round, but only once the member has heard of a rest. */
+	bears_retries, /* The member then bears the rests that follow lost rounds. */
 	deaf_in_rests, /* That the member heard others during a rest does not count against the server. */
 	rouses_again,  /* The member repeats its message until the server renews. */
 	ends_rest      /* To rouse a server ends its rest, and shortens the silence that is borne. */
@@ -25,7 +27,9 @@ byte quiet, others, rest, borne = LONG;
 bool rousing, suspects, suspected_before_death;
 byte waited_before_verdict; /* For a dead server, while the member was not cut off. */
 
-bool arrives, rests;
+bool arrives, rests, large, expected;
+
+#define RETRIES (large && rest > 0 && kept(bears_retries) -> 2 * REST : 0)
 
 inline transmit() {
 	if
@@ -36,6 +40,7 @@ inline transmit() {
 }
 
 active proctype world() {
+	if :: large = true :: skip fi;
 end:	do
 	:: atomic {
 		!suspects ->
@@ -45,7 +50,7 @@ end:	do
 		:: !cut && !awaited_before_verdict ->
 			awaited_before_verdict = true;
 			if
-			:: kept(ends_rest) && quiet + ROUSED < rest + LONG -> quiet = 0; others = 0; rest = 0; borne = ROUSED; rousing = true
+			:: kept(ends_rest) && quiet + ROUSED < rest + LONG + RETRIES -> quiet = 0; others = 0; rest = 0; borne = ROUSED; rousing = true
 			:: else
 			fi
 		:: skip
@@ -59,7 +64,8 @@ end:	do
 		:: !dead && sleep == 0 ->
 			if :: rests = !awaited_before_verdict :: rests = false fi;
 			transmit();
-			sleep = (rests && (arrives || !kept(granted_rests)) -> REST : 0);
+			expected = rests && (arrives || expected || !kept(known_rests));
+			sleep = (rests && (arrives || (large -> expected : !kept(granted_rests))) -> REST : 0);
 			if
 			:: arrives -> quiet = 0; others = 0; rest = (rests -> REST : 0); borne = (awaited_before_verdict -> ROUSED : LONG); rousing = false
 			:: else
@@ -67,12 +73,12 @@ end:	do
 		:: else -> sleep = (sleep > 0 -> sleep - 1 : 0)
 		fi;
 
-		suspects = quiet >= rest + borne && others >= (kept(deaf_in_rests) -> rest : 0) + borne;
+		suspects = quiet >= rest + borne + RETRIES && others >= (kept(deaf_in_rests) -> rest : 0) + borne + RETRIES;
 		suspected_before_death = suspects && !dead;
 		assert(!suspected_before_death);
-		assert(suspects || waited_before_verdict < ROUSED || borne == LONG && quiet >= rest + LONG);
-		quiet = min(quiet + 1, REST + LONG);
-		others = min(others + !cut, REST + LONG);
+		assert(suspects || waited_before_verdict < ROUSED || borne == LONG && quiet >= rest + LONG + RETRIES);
+		quiet = min(quiet + 1, 3 * REST + LONG);
+		others = min(others + !cut, 3 * REST + LONG);
 		waited_before_verdict = min(waited_before_verdict + (dead && awaited_before_verdict && !cut), ROUSED);
 		arrives = false; rests = false
 	}

@@ -52,6 +52,10 @@
 // client waits for it, they rouse it. It must then renew within the short lease that it would have if it were busy
 // (core/store/detector/rest.go). Three servers are sentinels and never rest, since members judge each server by others.
 //
+// In a small fleet, trouble such as a lost grant ends a rest. In a large one most trouble is shared, and comes from a store
+// that is short of time. So there an idle or unregistered server keeps its pace whatever goes wrong (lease.LeastRest), and
+// members bear two lost rounds of that pace. A new process, which cannot know the fleet's size, slows down as it waits.
+//
 // # Any server answers for any tenant
 //
 // A server that is not a tenant's primary can forward a request, by making a call on a client core of its own

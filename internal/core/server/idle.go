@@ -31,6 +31,7 @@ type rest struct {
 	idle      bool          // whether it said that the server is idle,
 	announced time.Duration // the rest that it announced,
 	least     time.Duration // and how much of that no trouble ends.
+	expected  bool          // A majority has heard of a rest since the last round without one, and so bears a lost round.
 
 	awaited ids.Incarnation // For the next round: see msg.Idleness.
 
@@ -61,7 +62,7 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 	c := &s.current
 	idleness := msg.Idleness{Awaited: c.rest.awaited, Rest: c.rest.least}
 	if c.holder == nil {
-		c.rest.announced = idleness.Rest
+		c.rest.announced, c.rest.expected = idleness.Rest, idleness.Rest != 0
 		renew.HasIdleness, renew.Idleness = idleness.Rest != 0 && s.view.Version >= version.Rests, idleness
 		return
 	}
@@ -81,6 +82,7 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 		}
 	}
 	c.rest.round, c.rest.idle, c.rest.announced, c.rest.awaited = c.holder.Next(), idleness.Roused != 0, idleness.Rest, 0
+	c.rest.expected = c.rest.expected && c.rest.least != 0
 	renew.HasIdleness, renew.Idleness = idleness != msg.Idleness{}, idleness
 }
 
@@ -132,7 +134,7 @@ func (s *Server) restTaken() time.Duration {
 		return 0
 	case c.holder == nil:
 		return min(c.rest.least, s.leastRest())
-	case s.isAwaited() || s.pacingLease() < lease.AdaptiveCap:
+	case s.isAwaited() || !c.rest.expected:
 		return 0
 	case c.exclusive < c.rest.round:
 		return c.rest.least

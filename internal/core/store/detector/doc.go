@@ -10,7 +10,9 @@
 //	                some other server is ready, or a new process is
 //	                ready at its address; then for 250 ms at most.
 //	                A far server gets its distance, up to 0.9 s.
-//	                While most servers queue, each gets 250 ms
+//	                While most servers queue, each gets 250 ms.
+//	                An idle one gets its rest, and in a large fleet
+//	                two more
 //	hung up         its side has closed its connection, and one renewal  suspect, whatever the allowance
 //	                is missing; only under an adaptive lease
 //	awaited         it is idle, and has hung up, or a standby says that  rouse it: end its rest, and judge it

@@ -28,6 +28,14 @@ type fleet struct {
 }
 
 func newFleet(t *testing.T, changes ...func(*sim.Setup)) fleet {
+	f := startFleet(t, changes...)
+	f.form()
+	f.Served()
+	f.Run(f.Between(12*time.Second, 13*time.Second))
+	return f
+}
+
+func startFleet(t *testing.T, changes ...func(*sim.Setup)) fleet {
 	t.Parallel()
 	setup := sim.Setup{
 		Size: sim.Size{Servers: servers, Groups: 2 * servers, Tenants: 2 * servers, Clients: 1},
@@ -40,14 +48,18 @@ func newFleet(t *testing.T, changes ...func(*sim.Setup)) fleet {
 		setup.Trace = os.Stdout
 	}
 	f := fleet{scene.Scenario{World: sim.NewWorld(setup), T: t}, map[*sim.Machine]int{}, map[*sim.Machine]int{}}
-	f.Form()
 	t.Cleanup(func() {
 		if err := f.Verdict(); err != nil {
 			t.Error(err)
 		}
 	})
+	return f
+}
+
+// form makes the tenants, and begins to count the servers' messages.
+func (f fleet) form() {
+	f.Form()
 	f.Perform(catalog.Operation{Kind: catalog.Pause})
-	f.Served()
 	for _, m := range f.Servers {
 		f.Disturb([]*sim.Machine{m}, f.Members[:1], sim.Noise{Only: func(message *msg.Message) bool {
 			switch {
@@ -60,8 +72,6 @@ func newFleet(t *testing.T, changes ...func(*sim.Setup)) fleet {
 			return false
 		}})
 	}
-	f.Run(f.Between(12*time.Second, 13*time.Second))
-	return f
 }
 
 // resting lets two seconds pass, and returns the running servers that renewed seldom in them, and the others.
