@@ -1,7 +1,8 @@
 /* An idle server rests between its renewals, and a member rouses it once somebody waits for it.
  *
- * Time passes in renewal intervals. One message may be lost, and the member may be cut off from all servers, for any time. The server
- * may die. It judges no timestamp, since no answer relies on a lease: see confirm.pml. It judges that a live server is never
+ * Time passes in renewal intervals. One message may be lost, and the member may be cut off from all servers, for any time: again and
+ * again in a small fleet, and once in a large one, where three short cuts could each take a round. The server may die.
+ * It judges no timestamp, since no answer relies on a lease: see confirm.pml. It judges that a live server is never
  * suspected, and that a dead one is suspected soon after somebody waits for it. */
 
 #include "judge.pml"
@@ -27,7 +28,7 @@ byte quiet, others, rest, borne = LONG;
 bool rousing, suspects, suspected_before_death;
 byte waited_before_verdict; /* For a dead server, while the member was not cut off. */
 
-bool arrives, rests, large, expected;
+bool arrives, rests, large, expected, healed;
 
 #define RETRIES (large && rest > 0 && kept(bears_retries) -> 2 * REST : 0)
 
@@ -44,7 +45,7 @@ active proctype world() {
 end:	do
 	:: atomic {
 		!suspects ->
-		if :: cut = true :: cut = false fi;
+		if :: !healed -> cut = true :: healed = healed || large && cut; cut = false fi;
 		if :: dead = true :: skip fi;
 		if
 		:: !cut && !awaited_before_verdict ->

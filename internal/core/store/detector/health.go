@@ -55,7 +55,7 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 	}
 	for _, i := range verdict.Dismiss {
 		running[i].onTrial = true
-		if c := running[i]; !j.spared(c, j.Record(c)) {
+		if c := running[i]; !j.spared(c) {
 			sick = append(sick, c.Incarnation)
 		}
 	}
