@@ -32,7 +32,7 @@
 // load needs. A gatherer takes 30,000 offers a second for each lane but the first, which its servers share equally.
 // A member with fewer than three cores does not gather, and each server then adds up to 25 µs to every wait.
 //
-// Behind a queue, rounds do not overlap. On a slow link they would also take all the room that requests leave. So they
+// Behind a queue, rounds overlap only once 24 requests wait. On a slow link they would also take all the room that requests leave. So they
 // pause for as long as the link takes for 16 packets, but for 16 ms at most, and only until 24 requests wait.
 //
 // Waking a thread costs more than answering a request. So on Linux a server leaves requests in their socket while no
