@@ -106,8 +106,9 @@ func (s *Server) leastRest() time.Duration {
 	case s.unregisteredSince == 0 || s.isAwaited(): // Until it has registered, more renewals would not help its callers.
 		return lease.LeastRest(len(s.view.Servers))
 	}
-	// A new process cannot tell how many others are starting with it. It goes by how long the store has kept it waiting.
-	return max(lease.LeastRest(len(s.view.Servers)), min(s.now.Sub(s.unregisteredSince)/2, lease.Rest))
+	// A new process cannot tell how many others are starting with it. It goes by how long the store has kept it waiting,
+	// beyond the time in which a new store forms and sends a view.
+	return max(lease.LeastRest(len(s.view.Servers)), min(s.now.Sub(s.unregisteredSince)-firstViewTimeout, lease.Rest))
 }
 
 // isAwaited reports whether a caller or an operator may be waiting for this server.
