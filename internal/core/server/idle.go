@@ -157,11 +157,15 @@ func (s *Server) nextRest() time.Duration {
 	if c.rest.announced == 0 && c.rest.least == 0 {
 		return 0
 	}
+	sure := c.rest.least
 	if c.holder != nil {
-		c.holder.NextRest(s.now, c.rest.least)
+		if !c.rest.expected {
+			sure = 0
+		}
+		c.holder.NextRest(s.now, sure)
 	}
 	for _, m := range s.store.members {
-		m.rest = min(m.rest, s.now.Sub(m.heard)) + c.rest.least
+		m.rest = lease.AddRest(m.rest, s.now.Sub(m.heard), sure)
 	}
 	return c.rest.announced
 }

@@ -68,7 +68,7 @@ func (j Judge) retryRests(c *Server) time.Duration {
 	if c.roused == 0 && c.Round != 0 || c.rest == 0 {
 		return 0
 	}
-	return 2 * min(c.rest, lease.LeastRest(len(j.catalog.Servers)))
+	return lease.RetryRests * min(c.rest, lease.LeastRest(len(j.catalog.Servers)))
 }
 
 // heardReadyFor returns for how long this member has heard a ready server without a break, or a rest.
