@@ -20,6 +20,9 @@ import (
 
 // This file has the calls of `tso agent --manage`, which docs/openapi.yaml describes. The package admin finds the leader, and makes
 // each change take effect once. manage_callers.go decides who may call, and manage_input.go reads the requests.
+//
+// The flag spares a control plane that is not in Go from writing those retries. It is off because the agent then holds an operator's
+// key, and can delete tenants. Turn it on only for the control plane's own agent. See journal/decisions/manage-by-http.md.
 
 const (
 	// manageFor is how long a call keeps trying. It outlasts a restart of the store, and ends before package api cuts off the response.
