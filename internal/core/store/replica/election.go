@@ -41,12 +41,20 @@ func (r *Replica) leaderTimeout() time.Duration {
 		// Turns that are shorter than a message takes can split the vote in every term, so a split makes them longer.
 		// Three times as long, a turn outlasts the one-way delay of any link that can keep an adaptive lease.
 		return max(electionTimeout+3*patience, electionTimeout*time.Duration(min(elections, 3)))
-	case r.FailoverWaits() && r.leaderHasHungUp():
+	case r.FailoverWaits() && r.leaderHasHungUp(), r.restartIsGathered():
 		return 0
 	case r.FailoverWaits():
 		return urgentTimeout + patience
 	}
 	return electionTimeout + patience
+}
+
+// restartIsGathered reports whether every member has just entered this member's restart, and none has been called to vote. There is
+// then no leader whose silence must be waited out, and no latecomer whose later era would undo the election.
+func (r *Replica) restartIsGathered() bool {
+	term := r.log.Term()
+	isFresh := r.catalog.Cluster != 0 && r.restarting() && term == ids.EraOf(term).FirstTerm() && r.role.quietSince.Within(electionTimeout, r.now)
+	return isFresh && r.peers.Every(func(p *peers.Peer) bool { return r.peers.Reachable(p) && peers.InRaft(p) && p.Heartbeat.Term == term })
 }
 
 // NoteHangUp takes in that the process at an address has closed its connection to this member.

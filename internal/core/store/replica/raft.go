@@ -45,7 +45,7 @@ type role struct {
 	transferred   clock.Instant // When commits last waited for entries that were crossing a link.
 	behindSince   clock.Instant // Since when this member has lacked entries that its leader has applied, or zero.
 
-	urgent   bool // A failover was waiting when this member last looked.
+	urgent   bool // The turns to campaign were short when this member last looked.
 	wantsLog bool // This member has asked the leader of a later era for its whole log, and asks until the log comes.
 
 	unreserved reserve.Queue // Used only while this member leads.
@@ -105,10 +105,11 @@ func (r *Replica) tickRaft() {
 	if r.role.leader != nil && r.peers.LeaderIsSilent(r.role.quietSince, timeout) {
 		_ = r.node.ForgetLeader() // From now on this member will vote for another candidate.
 	}
-	if r.FailoverWaits() && !r.role.urgent {
+	urgent := r.FailoverWaits() || r.restartIsGathered()
+	if urgent && !r.role.urgent {
 		r.role.looked = r.now // The turns have just become shorter. To take one that has passed could split the vote with the next.
 	}
-	r.role.urgent = r.FailoverWaits()
+	r.role.urgent = urgent
 	myTurn := r.takeTurn(timeout)
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
 	yields := r.diskLags() && r.role.quietSince.Within(peers.StallLimit, r.now)
