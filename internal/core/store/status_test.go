@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store/stats"
+	"github.com/ledgerline/tso/internal/core/store/walltime"
 	"github.com/ledgerline/tso/internal/core/view"
 )
 
@@ -128,5 +129,19 @@ func TestMemberLogsAnAdvanceThatItMissed(t *testing.T) {
 	target := fmt.Sprint("furthest=2 advanced_to=", uint64(m.catalog.Horizon.Time+3600*stamp.Second))
 	if strings.Count(logged.String(), "an advance took effect") != 1 || !strings.Contains(logged.String(), target) {
 		t.Errorf("the member has logged %q; want one advance, with %s", logged, target)
+	}
+}
+
+// BenchmarkEmptyStep times what every step of a member costs, whatever it is for.
+func BenchmarkEmptyStep(b *testing.B) {
+	m := fullSized(b)
+	join(b, m)
+	m.Tick(1, stamp.Second)
+	for _, peer := range m.config.Peers[1:] {
+		m.clocks.NotePeer(1, peer, walltime.Reading{Wall: stamp.Second, At: 1}, 2, 0)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		m.TakeRenewals(2)
 	}
 }

@@ -69,3 +69,12 @@ func TestRestoreWaitsUntilMostServersSettleADisagreement(t *testing.T) {
 		t.Errorf("two servers of three agree, and the restore has the time %v", restore.Time.Time())
 	}
 }
+
+// BenchmarkTime times what a member works out for its grants after a step.
+func BenchmarkTime(b *testing.B) {
+	c := heard(someTime+2, someTime, someTime+3, someTime+1)
+	b.ReportAllocs()
+	for b.Loop() {
+		c.Time(someInstant + 5000)
+	}
+}
