@@ -25,8 +25,8 @@ func medianBounds(walls []stamp.Timestamp, clocks int) (least, most stamp.Timest
 
 // timeBounds returns the bounds on the median of the members' clocks, narrowed by the servers' clocks.
 func (c *Clocks) timeBounds(now clock.Instant) (least, most stamp.Timestamp) {
-	_, most = medianBounds(c.memberClocks(now), len(c.members))
-	least, _ = medianBounds(c.confirmedClocks(now), len(c.members))
+	_, most = medianBounds(c.memberClocks(now, new(room)), len(c.members))
+	least, _ = medianBounds(c.confirmedClocks(now, new(room)), len(c.members))
 	if c.serverMedian.most.Extrapolate(now) == 0 {
 		return least, most
 	}
@@ -40,7 +40,7 @@ func disagree(least, most stamp.Timestamp) bool { return most-least > catalog.Cl
 // Disagree reports whether any two members' clocks disagree, or one has jumped. The servers are asked from then on, even if
 // a third member settles the matter, so that their answers are at hand if that member is lost.
 func (c *Clocks) Disagree(now clock.Instant) bool {
-	walls := c.memberClocks(now)
+	walls := c.memberClocks(now, new(room))
 	return c.hearsAJump(now) || len(walls) > 0 && disagree(slices.Min(walls), slices.Max(walls))
 }
 
@@ -54,7 +54,7 @@ func (c *Clocks) median(now clock.Instant) stamp.Timestamp {
 
 // middleClock returns the middle one of the members' clocks that are heard, or the slower of the middle two, within some bounds.
 func (c *Clocks) middleClock(now clock.Instant, least, most stamp.Timestamp) stamp.Timestamp {
-	walls := c.confirmedClocks(now)
+	walls := c.confirmedClocks(now, new(room))
 	slices.Sort(walls)
 	//plant:slowest-clock cond = false
 	if len(walls) > 2 {
@@ -67,7 +67,7 @@ func (c *Clocks) middleClock(now clock.Instant, least, most stamp.Timestamp) sta
 // ago, and doubt says how long; it is zero if the clocks agree and are near. The time is zero if too few members have been heard.
 func (c *Clocks) Latest(now clock.Instant) (_ stamp.Timestamp, doubt time.Duration) {
 	least, most := c.timeBounds(now)
-	//plant:restart-faster-clock before least, most = medianBounds(c.memberClocks(now), len(c.members))
+	//plant:restart-faster-clock before least, most = medianBounds(c.memberClocks(now, new(room)), len(c.members))
 	//plant:restart-faster-clock value = max(least, most)
 	latest := min(most, least+catalog.ClockSkew)
 	//plant:restart-slower-clock value1 = min(least, $)
