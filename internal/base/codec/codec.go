@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -54,6 +55,16 @@ type Part = cbor.RawMessage
 
 // EncodePart returns v as a Part.
 func EncodePart(v any) Part { return assert.Must(encoder.Marshal(v)) }
+
+// EncodeWithParts is Encode for a record whose last field is a list of parts. That field of v must be empty, and not nil. Encode
+// would parse each part again.
+func EncodeWithParts(v any, parts []Part) []byte {
+	const list = 0x80 // A list's head is its length, as a number, with these bits set.
+	record, head := Encode(v), EncodePart(len(parts))
+	assert.That(record[len(record)-1] == list, "a record does not end in an empty list")
+	head[0] |= list
+	return slices.Concat(append([]Part{record[:len(record)-1], head}, parts...)...)
+}
 
 // DecodePart is the inverse of EncodePart.
 func DecodePart(part Part, v any) error { return decoder.Unmarshal(part, v) }

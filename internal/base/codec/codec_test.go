@@ -57,3 +57,19 @@ func TestANewerRecordIsRefusedByName(t *testing.T) {
 		t.Errorf("Decode = %v; want it to name the version", err)
 	}
 }
+
+func TestPartsAreJoinedAsEncodeWouldJoinThem(t *testing.T) {
+	type record struct {
+		Name  string `cbor:"1,keyasint"`
+		Parts []Part `cbor:"2,keyasint"`
+	}
+	for _, count := range []int{0, 1, 23, 24, 255, 256, 70_000} {
+		parts := make([]Part, count)
+		for i := range parts {
+			parts[i] = EncodePart(i)
+		}
+		if string(EncodeWithParts(record{"a", []Part{}}, parts)) != string(Encode(record{"a", parts})) {
+			t.Errorf("%d parts are encoded differently", count)
+		}
+	}
+}

@@ -17,7 +17,7 @@ func FrozenDelta(d *view.Delta) *Message {
 
 // JoinDeltas returns one message with the deltas of several that FrozenDelta made.
 func JoinDeltas(parts []*Message) *Message {
-	m := &Message{Cluster: parts[0].Cluster, Deltas: make([]view.Delta, 0, len(parts))}
+	m := &Message{Cluster: parts[0].Cluster, Deltas: make([]view.Delta, 0, len(parts)), encodedDeltas: make([]codec.Part, 0, len(parts))}
 	for _, part := range parts {
 		m.Deltas, m.encodedDeltas = append(m.Deltas, part.Deltas...), append(m.encodedDeltas, part.encodedDeltas...)
 	}
@@ -27,8 +27,8 @@ func JoinDeltas(parts []*Message) *Message {
 
 // assemble makes m's bytes from those of its deltas. The keys are those of the same fields in Message.
 func (m *Message) assemble() {
-	m.encoded = codec.Encode(struct {
+	m.encoded = codec.EncodeWithParts(struct {
 		Cluster ids.ClusterID `cbor:"1,keyasint"`
 		Deltas  []codec.Part  `cbor:"10,keyasint"`
-	}{m.Cluster, m.encodedDeltas})
+	}{m.Cluster, []codec.Part{}}, m.encodedDeltas)
 }

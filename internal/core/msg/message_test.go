@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -67,4 +68,15 @@ func FuzzMessage(f *testing.F) {
 			t.Errorf("%x was read as a message that is written as %x", data, written)
 		}
 	})
+}
+
+// BenchmarkJoinDeltas times what a member does for each server that has missed some changes of other servers.
+func BenchmarkJoinDeltas(b *testing.B) {
+	parts := make([]*Message, 100)
+	for i := range parts {
+		parts[i] = FrozenDelta(&view.Delta{Cluster: 1, Servers: []view.Server{{Address: "server:7400"}}, Resumed: make([]view.Resumed, 20)})
+	}
+	for b.Loop() {
+		JoinDeltas(parts)
+	}
 }
