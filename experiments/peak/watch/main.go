@@ -22,7 +22,7 @@ const nap = 2 * time.Millisecond
 type readings map[string]float64
 
 func main() {
-	pidFile := flag.String("pid-file", "", "a file with the ID of the process to watch, which may change")
+	pidFile := flag.String("pid-file", "", "a file with the IDs of the processes to watch, one to a line, which may change")
 	metricsURL := flag.String("metrics", "", "the URL of that process's metrics, if it has any")
 	certificates := flag.String("tls", "", "the directory with the certificates for -metrics")
 	listen := flag.String("listen", "", "the UDP address at which to tell other watchers the time")

@@ -34,6 +34,8 @@ var metrics = map[string]metric{
 	`tso_server_parked_seconds_bucket{le="0.1"}`: {"parked_within_100ms", 1, false},
 	"tso_store_save_seconds":                     {"save_ms", 1000, true},
 	"tso_store_gathered_rounds_total":            {"gathered", 1, false},
+	`tso_servers{state="alive"}`:                 {"alive", 1, true},
+	"tso_store_leader":                           {"leader", 1, true},
 	"tso_server_primaries":                       {"primaries", 1, true},
 	"tso_server_lease_seconds":                   {"lease_ms", 1000, true},
 	"tso_longest_step_seconds":                   {"step_ms", 1000, true},

@@ -47,10 +47,13 @@ func readMachine(counters readings) {
 	for _, r := range rows("/proc/net/snmp") {
 		if r[0] == "Udp:" {
 			counters["udp_dropped"] += r.sum(5, 6)
+			counters["udp_in"] += r.sum(1)
 		}
 	}
 	for _, r := range rows("/proc/net/dev") {
 		counters["link_dropped"] += r.sum(4, 12)
+		counters["in "+r[0]], counters["out "+r[0]] = r.sum(2), r.sum(10)
+		counters["bytes out "+r[0]] = r.sum(9)
 	}
 }
 
@@ -58,8 +61,9 @@ func readProcess(pidFile string, counters, gauges readings) {
 	for _, pid := range rows(pidFile) {
 		dir := "/proc/" + pid[0]
 		for _, r := range rows(dir + "/stat") {
-			counters["user_ms"], counters["kernel_ms"] = r.sum(13)*tickMillis, r.sum(14)*tickMillis
-			gauges["resident_mib"] = r.sum(23) * float64(os.Getpagesize()) / (1 << 20)
+			counters["user_ms"] += r.sum(13) * tickMillis
+			counters["kernel_ms"] += r.sum(14) * tickMillis
+			gauges["resident_mib"] += r.sum(23) * float64(os.Getpagesize()) / (1 << 20)
 		}
 		threads, _ := filepath.Glob(dir + "/task/*/schedstat")
 		for _, thread := range threads {

@@ -1,0 +1,13 @@
+# The largest fleet: six members and a thousand real servers
+
+Date: 2027-01-10
+
+## The questions, each written before its run
+
+[A thousand servers on one machine](thousand-servers.md) fill its 32 cores and never settle. There the members get no
+CPU, so the run cannot say whether they would cope if they had their own.
+
+1. **Do six members carry 1,000 real peers under TLS: when all start at once, when a server dies, when a zone fails and
+   returns, and after a blackout?** A member sees only addresses, so 20 servers can share a machine. Those on one machine
+   took 0.026 cores each, so four cores leave room for the tunnel and for a start. That is 50 machines, six of eight cores
+   for the members, and six of four for the clients.
