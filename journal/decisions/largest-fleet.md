@@ -11,3 +11,4 @@ CPU, so the run cannot say whether they would cope if they had their own.
    returns, and after a blackout?** A member sees only addresses, so 20 servers can share a machine. Those on one machine
    took 0.026 cores each, so four cores leave room for the tunnel and for a start. That is 50 machines, six of eight cores
    for the members, and six of four for the clients.
+2. **They do not. With the causes in those profiles removed, do they, and what is next?** The same fleet, once for each set of changes.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ type choice struct {
 	chooser *identity.Chooser // Nil once the choice is final.
 	asked   []ids.Address     // The configured addresses, and then members that have called this server.
 	firstID wire.RequestID    // A question's ID says who was asked, and about which address: a reply may come from an alias.
+
+	began, repeated clock.Instant // When the first questions were sent, and the latest.
 }
 
 // firstChoice is final if the server is given a cluster that it may join. Otherwise the server must ask.
@@ -44,12 +47,17 @@ func (s *Server) choosing() bool {
 	return s.choice.chooser != nil && !s.choice.at.Within(firstViewTimeout, s.now) && !slices.ContainsFunc(s.store.members, heard)
 }
 
-// tickChoice asks every address which of them its cluster has had.
+// tickChoice asks every address which of them its cluster has had. The questions become fewer and rarer, since a whole fleet
+// may be asking a store that has yet to restart.
 func (s *Server) tickChoice() {
 	if !s.choosing() {
 		return
 	}
 	c := &s.choice
+	c.began = cmp.Or(c.began, s.now)
+	if !c.repeated.TryReset(min(s.now.Sub(c.began)/4, markRetry), s.now) {
+		return
+	}
 	c.chooser.NoteAsked(s.now)
 	if c.chooser.Undecided() && s.store.lastForeignLog.TryReset(10*time.Second, s.now) {
 		s.config.Log.Warn("joining no cluster yet", "why", errUndecided)
@@ -57,8 +65,11 @@ func (s *Server) tickChoice() {
 	id := c.firstID
 	for _, to := range c.asked {
 		var questions []wire.Request
+		open := c.chooser.ToAsk(to)
 		for _, address := range c.chooser.Addresses() {
-			questions = append(questions, wire.Request{ID: id, Cluster: identity.Name(address), Tenant: 1, Count: 1, Mode: wire.Locate})
+			if slices.Contains(open, address) {
+				questions = append(questions, wire.Request{ID: id, Cluster: identity.Name(address), Tenant: 1, Count: 1, Mode: wire.Locate})
+			}
 			id++
 		}
 		for batch := range slices.Chunk(questions, msg.MaxBatch) {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -18,6 +17,9 @@ import (
 type oustedServers struct {
 	addresses map[ids.Address]bool
 	list      wire.Ousted
+	// bearers has the view's servers by their tags, from the first dismissal on. When a zone fails, each server gets hundreds of deltas,
+	// so none may cost a pass over the fleet.
+	bearers map[uint16][]ids.Address
 }
 
 // follow takes in a delta that the view has just followed.
@@ -26,50 +28,68 @@ func (o *oustedServers) follow(followed *view.View, d *view.Delta) {
 		*o = oustedServers{}
 		return
 	}
-	for i := range d.Servers {
-		if d.Servers[i].State != view.Dismissed {
-			continue
+	if o.addresses == nil {
+		if !slices.ContainsFunc(d.Servers, func(s view.Server) bool { return s.State == view.Dismissed }) {
+			return
 		}
-		if o.addresses == nil {
-			o.addresses = map[ids.Address]bool{}
+		o.addresses, o.bearers = map[ids.Address]bool{}, map[uint16][]ids.Address{}
+		for address := range followed.Servers {
+			o.addBearer(address)
 		}
-		o.addresses[d.Servers[i].Address] = true
 	}
-	before := len(o.addresses)
-	if before == 0 {
-		return
+	for i := range d.Servers {
+		s := &d.Servers[i]
+		if s.State == view.Dismissed {
+			o.addresses[s.Address] = true
+		}
+		o.addBearer(s.Address)
+		o.relist(tagOf(s.Address))
 	}
 	for _, address := range d.RemovedServers {
+		tag := tagOf(address)
+		o.bearers[tag] = slices.DeleteFunc(o.bearers[tag], func(other ids.Address) bool { return other == address })
+		if len(o.bearers[tag]) == 0 {
+			delete(o.bearers, tag)
+		}
 		delete(o.addresses, address)
+		o.relist(tag)
+	}
+	if len(o.addresses) == 0 {
+		return
 	}
 	for _, s := range d.Successions {
-		if len(s.Members) > 0 {
-			delete(o.addresses, s.Members[0])
-		}
+		o.reinstateFirst(s.Members)
 	}
 	for _, id := range d.ChangedGroupsFor("") {
-		if g := followed.Groups[id]; g != nil && len(g.Members) > 0 {
-			delete(o.addresses, g.Members[0]) // Even if the group is vacant: it has no better route.
+		if g := followed.Groups[id]; g != nil {
+			o.reinstateFirst(g.Members) // Even if the group is vacant: it has no better route.
 		}
-	}
-	if len(d.Servers) > 0 || len(o.addresses) != before {
-		o.list = o.tags(followed)
 	}
 }
 
-// tags leaves out a tag that a server which is not ousted has too.
-func (o *oustedServers) tags(view *view.View) (list wire.Ousted) {
-	tags := map[uint16]bool{}
-	for address := range o.addresses {
-		tags[wire.ZoneTag(string(address))] = true
+func tagOf(address ids.Address) uint16 { return wire.ZoneTag(string(address)) }
+
+func (o *oustedServers) addBearer(address ids.Address) {
+	tag := tagOf(address)
+	if !slices.Contains(o.bearers[tag], address) {
+		o.bearers[tag] = append(o.bearers[tag], address)
 	}
-	for address := range view.Servers {
-		if !o.addresses[address] {
-			delete(tags, wire.ZoneTag(string(address)))
-		}
+}
+
+// reinstateFirst takes in that the first of a group's members leads it.
+func (o *oustedServers) reinstateFirst(members []ids.Address) {
+	if len(members) > 0 && o.addresses[members[0]] {
+		delete(o.addresses, members[0])
+		o.relist(tagOf(members[0]))
 	}
-	for _, tag := range slices.Sorted(maps.Keys(tags)) {
-		list = list.With(tag)
+}
+
+// relist brings a tag up to date in the list. It leaves out a tag that a server which is not ousted has too.
+func (o *oustedServers) relist(tag uint16) {
+	works := func(address ids.Address) bool { return !o.addresses[address] }
+	if bearers := o.bearers[tag]; len(bearers) == 0 || slices.ContainsFunc(bearers, works) {
+		o.list = o.list.Without(tag)
+	} else {
+		o.list = o.list.With(tag)
 	}
-	return list
 }

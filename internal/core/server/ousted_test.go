@@ -2,6 +2,9 @@ package server
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -71,4 +74,42 @@ func TestTagThatAWorkingServerSharesIsNotNamed(t *testing.T) {
 	}
 	s.registerAt(ids.Address(twin), 3)
 	s.expectOusted()
+}
+
+func TestListOfOustedServersIsThatOfAPassOverTheFleet(t *testing.T) {
+	var fleet []ids.Address
+	for i := 0; len(fleet) < 12; i++ { // Some share their tags.
+		if address := ids.Address(fmt.Sprint("s", i)); tagOf(address) < 8 {
+			fleet = append(fleet, address)
+		}
+	}
+	random, followed := rand.New(rand.NewPCG(1, 2)), view.View{Servers: map[ids.Address]*view.Server{}}
+	var o oustedServers
+	ousted := map[ids.Address]bool{}
+	for step := range 2000 {
+		address, d := fleet[random.IntN(len(fleet))], view.Delta{}
+		switch random.IntN(4) {
+		case 0:
+			d.Servers = []view.Server{{Address: address, State: view.Live}}
+			followed.Servers[address] = &d.Servers[0]
+		case 1:
+			d.Servers, ousted[address] = []view.Server{{Address: address, State: view.Dismissed}}, true
+			followed.Servers[address] = &d.Servers[0]
+		case 2:
+			d.RemovedServers, ousted[address] = []ids.Address{address}, false
+			delete(followed.Servers, address)
+		case 3:
+			d.Successions, ousted[address] = []view.Succession{{Members: []ids.Address{address}}}, false
+		}
+		o.follow(&followed, &d)
+
+		working := map[uint16]bool{}
+		for address := range followed.Servers {
+			working[tagOf(address)] = working[tagOf(address)] || !ousted[address]
+		}
+		maps.DeleteFunc(working, func(_ uint16, works bool) bool { return works })
+		if got, want := slices.Collect(o.list.Tags()), slices.Sorted(maps.Keys(working)); !slices.Equal(got, want) {
+			t.Fatalf("after step %d the list is %v; want %v", step, got, want)
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "iter"
+import (
+	"cmp"
+	"iter"
+	"sort"
+)
 
 const (
 	tagBytes = 2
@@ -12,14 +16,37 @@ const (
 // clients, which no timestamp depends on. It is a string so that all of a server's replies can share one.
 type Ousted string
 
-// With returns a list that has one more tag.
-func (o Ousted) With(tag uint16) Ousted { return o + Ousted(be.AppendUint16(nil, tag)) }
+// With returns a list that has a tag too. A list that With has made is in rising order.
+func (o Ousted) With(tag uint16) Ousted {
+	at, found := o.search(tag)
+	if found {
+		return o
+	}
+	return o[:at] + Ousted(be.AppendUint16(nil, tag)) + o[at:]
+}
+
+// Without undoes With.
+func (o Ousted) Without(tag uint16) Ousted {
+	at, found := o.search(tag)
+	if !found {
+		return o
+	}
+	return o[:at] + o[at+tagBytes:]
+}
+
+// search returns the offset at which a tag is, or belongs.
+func (o Ousted) search(tag uint16) (at int, found bool) {
+	i, found := sort.Find(len(o)/tagBytes, func(i int) int { return cmp.Compare(tag, o.tagAt(i*tagBytes)) })
+	return i * tagBytes, found
+}
+
+func (o Ousted) tagAt(at int) uint16 { return uint16(o[at])<<8 | uint16(o[at+1]) }
 
 // Tags yields the list's tags.
 func (o Ousted) Tags() iter.Seq[uint16] {
 	return func(yield func(uint16) bool) {
 		for i := 0; i+tagBytes <= len(o); i += tagBytes {
-			if !yield(uint16(o[i])<<8 | uint16(o[i+1])) {
+			if !yield(o.tagAt(i)) {
 				return
 			}
 		}
