@@ -91,7 +91,8 @@ func (t *Table) measureDistance() time.Duration {
 	if t.Every(func(p *Peer) bool { return p.roundTrip.length <= nearRoundTrip }) {
 		return 0
 	}
-	length, found := t.roundTripToMajority(t.ofUse)
+	suspects := t.commonSuspects()
+	length, found := t.roundTripToMajority(func(p *Peer) bool { return t.ofUse(p, suspects) })
 	if !found {
 		length, _ = t.roundTripToMajority(Anyone)
 	}
@@ -115,35 +116,39 @@ func (t *Table) roundTripToMajority(match func(*Peer) bool) (length time.Duratio
 
 // ofUse reports whether p may do its part in a majority. It does not if it cannot save, or lacks something that the rest of a
 // majority have: a log, a vote, or a suspect. Nothing is known against a member that is unreachable.
-func (t *Table) ofUse(p *Peer) bool {
+func (t *Table) ofUse(p *Peer, commonSuspects []ids.Incarnation) bool {
 	if !t.Reachable(p) {
 		return true
 	}
 	restHave := func(has func(*Peer) bool) bool {
 		return !has(p) && t.Count(func(q *Peer) bool { return t.Reachable(q) && has(q) }) >= t.Majority()-1
 	}
-	return p.voteTime() < StallLimit && !restHave(Proven) && !restHave(hasLog) && !t.lacksSuspect(p)
+	return p.voteTime() < StallLimit && !restHave(Proven) && !restHave(hasLog) && suspectsAll(p, commonSuspects)
 }
 
-// lacksSuspect reports whether the rest of a majority suspect a server that p does not. A zone's servers may be hundreds.
-func (t *Table) lacksSuspect(p *Peer) bool {
-	suspectedBy := map[ids.Incarnation]int{}
+// commonSuspects returns the servers that all but one of a majority suspect. A zone's servers may be hundreds.
+func (t *Table) commonSuspects() (common []ids.Incarnation) {
+	var all []ids.Incarnation
 	for _, q := range t.Members {
 		if t.Reachable(q) {
-			for _, suspect := range q.Heartbeat.Suspects {
-				suspectedBy[suspect]++
-			}
+			all = append(all, q.Heartbeat.Suspects...)
 		}
 	}
-	for _, suspect := range p.Heartbeat.Suspects {
-		delete(suspectedBy, suspect)
-	}
-	for _, members := range suspectedBy {
-		if members >= t.Majority()-1 {
-			return true
+	slices.Sort(all)
+	for first, last := 0, max(t.Majority()-2, 0); last < len(all); first, last = first+1, last+1 {
+		if all[first] == all[last] {
+			common = append(common, all[first])
 		}
 	}
-	return false
+	return slices.Compact(common)
+}
+
+func suspectsAll(p *Peer, servers []ids.Incarnation) bool {
+	own := slices.Sorted(slices.Values(p.Heartbeat.Suspects))
+	return !slices.ContainsFunc(servers, func(server ids.Incarnation) bool {
+		_, found := slices.BinarySearch(own, server)
+		return !found
+	})
 }
 
 func hasLog(p *Peer) bool { return p.Heartbeat.Last != storage.Genesis }

@@ -155,8 +155,11 @@ func (r *Replica) writtenOffVoter() *peers.Peer {
 
 // writtenOffError explains a restart that has a bare majority, of which one disk is written off. Otherwise it returns nil.
 func (r *Replica) writtenOffError() error {
+	if r.peers.Count(r.peers.Reachable) != r.peers.Majority() {
+		return nil // To find the voter takes a pass over the log, and every scrape and status asks.
+	}
 	voter := r.writtenOffVoter()
-	if voter == nil || !r.peers.Reachable(voter) || r.peers.Count(r.peers.Reachable) != r.peers.Majority() || r.holderOfLogAfter(r.log.Last()) != nil {
+	if voter == nil || !r.peers.Reachable(voter) || r.holderOfLogAfter(r.log.Last()) != nil {
 		return nil
 	}
 	return fmt.Errorf("the store waits for one more member, because the disk of %[1]s had failed, and may lack entries. "+
