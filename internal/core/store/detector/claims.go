@@ -43,7 +43,8 @@ func (j Judge) fallingSilent(s *view.Server) bool {
 	if c.Length == lease.TroubleCap && (c.Length < s.Lease || c.Registered.Within(lease.TroublePeriod, j.now)) {
 		borne = length * 3 / 4
 	}
-	return !j.renewsOnTime(c, s) && c.Awake().Within(borne, j.now)
+	// No claim hastens the failover of a dead process, but the claims for a whole zone's groups can delay it.
+	return !j.renewsOnTime(c, s) && (c.Awake().Within(borne, j.now) || j.hasHungUp(c, s))
 }
 
 // newlyOverloaded reports whether load may be why a server has lately begun to lose its grants. Its standbys then find it
