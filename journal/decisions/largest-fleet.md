@@ -12,3 +12,5 @@ CPU, so the run cannot say whether they would cope if they had their own.
    took 0.026 cores each, so four cores leave room for the tunnel and for a start. That is 50 machines, six of eight cores
    for the members, and six of four for the clients.
 2. **They do not. With the causes in those profiles removed, do they, and what is next?** The same fleet, once for each set of changes.
+3. **How much of what is left is the servers' sharing of machines?** After a zone's loss those were 85% busy, since 20 servers apply each
+   delta at the same moment. Take 100 machines with ten each, and ten for the clients.
