@@ -54,7 +54,8 @@
 //	on trial        its last incarnation was degraded to the end         give it no groups until it has been
 //	                                                                     free of trouble for 2 s
 //	falling silent  its renewal is overdue, but one came within the      drop standbys' claims to its groups,
-//	                length of a grant (see fallingSilent)                which will soon fail over anyway
+//	                length of a grant, or it has hung up (see            which will soon fail over anyway
+//	                fallingSilent)
 //	newly           degraded for under 3 s, with many bad renewals,      drop standbys' claims to its groups,
 //	overloaded      and busier than any healthy server                   while the balancer relieves it
 //	busy and        over a tenth of its renewals are bad, and it serves  drop standbys' claims to its groups

@@ -93,3 +93,17 @@ func TestMembersOwnStallIsNoServersSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimsAgainstASilentPrimaryWaitForGoodOnlyIfItHasHungUp(t *testing.T) {
+	f := newFleet(6)
+	dead, paused := f.All()[0].Address, f.All()[1].Address
+	f.catalog.Servers[dead].Adaptive, f.catalog.Servers[paused].Adaptive = true, true
+	f.NoteHangUp(f.now, dead)
+	j := f.At(f.now.Add(2*time.Second), f.catalog)
+	if !j.HoldsBackClaims(f.catalog.Servers[dead]) {
+		t.Error("claims against a dead process go to the log")
+	}
+	if j.HoldsBackClaims(f.catalog.Servers[paused]) {
+		t.Error("claims against a primary that has been silent for 2 s are still held back")
+	}
+}
