@@ -82,6 +82,9 @@ func (c *cell) concludeFor(owner async.Receiver, from clientconn.Source, known b
 	if err == nil {
 		call.Cluster, call.Max = w.call.Cluster, w.call.Max
 	}
+	if call.Probe {
+		call.Via = w.call.Via
+	}
 	var ended async.Flushers
 	ended.End(owner)
 	ended.Flush()

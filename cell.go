@@ -33,6 +33,8 @@ type cell struct {
 	// See succession.go. It is replaced only under mu.
 	identity atomic.Pointer[async.Identity]
 
+	neighbors atomic.Pointer[neighbors] // See neighbors.go.
+
 	// See order.go.
 	marks      *highwater.Marks
 	startOvers atomic.Uint64

@@ -14,6 +14,9 @@ import (
 // WithCell gives the client a further cell, by the addresses of its store's members. The client then finds each tenant's
 // cell, and follows the tenant when it is transferred. Give every cell that your tenants may move to.
 //
+// An ID that two cells have gets [ErrNamesakes]. So a tenant's first call waits for a cell that is down, unless `tso cell add` has linked
+// that to the tenant's own.
+//
 // The cell has the client's other options, except WithCluster. Those given here replace them for this cell: WithCertificates,
 // WithTLS, WithCluster, WithZone and WithStreamsOnly.
 //

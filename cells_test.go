@@ -224,7 +224,8 @@ func TestBoundsEncloseThoseOfEveryCell(t *testing.T) {
 
 func TestCellThatWasRestoredIntoAnotherIsNeverUsedAgain(t *testing.T) {
 	lost, standby := startFakeCell(t, clusterOf(1, 1000, 1, 2)), startFakeCell(t, fakeCluster{down: true})
-	c := dialFakeCells(t, lost, standby)
+	c := dialUnlinked(t, lost, standby)
+	c.all[1].takeNeighbors(&wire.Reply{Neighbors: &wire.Neighbors{Vacant: true}})
 	mustGet(t, c, 1)
 	mustGet(t, c, 2)
 	lost.change(func() { lost.down = true })

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/identity"
@@ -130,7 +131,26 @@ func (c *fakeCell) move(tenant ids.TenantID, to *fakeCell) {
 	to.arrive(tenant, c.send(tenant, to))
 }
 
+// dialFakeCells returns a client whose cells have told it that they have no ID in common. They take no streams, and so cannot be asked.
 func dialFakeCells(t testing.TB, first *fakeCell, others ...*fakeCell) *Client {
+	return vouch(dialUnlinked(t, first, others...), ids.Span{}, append([]*fakeCell{first}, others...)...)
+}
+
+// vouch has each of a client's cells say that it has no ID in common with another, outside a span.
+func vouch(c *Client, doubted ids.Span, all ...*fakeCell) *Client {
+	var word wire.Neighbors
+	for _, cell := range all {
+		cell.change(func() {
+			word.Cells = append(word.Cells, wire.Neighbor{Founder: cell.id, Store: []ids.Address{ids.Address(cell.address)}, Doubted: doubted})
+		})
+	}
+	for i, cell := range c.all {
+		cell.neighbors.Store(&neighbors{word, word.Cells[i].Founder, clock.Now()})
+	}
+	return c
+}
+
+func dialUnlinked(t testing.TB, first *fakeCell, others ...*fakeCell) *Client {
 	var options []Option
 	for _, other := range others {
 		options = append(options, WithCell([]string{other.address}))

@@ -34,11 +34,14 @@ type inquiries struct {
 	name   ids.ClusterID
 	nameID wire.RequestID // In place of forName. It differs for each inquiry, since an answer does not repeat the name.
 	asked  clock.Instant
+
+	askedNeighbors clock.Instant
 }
 
 const (
 	forMembers wire.RequestID = iota // Of a server.
 	forDescent
+	forNeighbors
 	forName // Whether an ID is that of a cell which the client's own is linked to.
 )
 
@@ -98,6 +101,8 @@ func (c *cell) takeInquiryAnswer(from ids.Address, byMember bool, reply *wire.Re
 			c.inquire(q.leads[0], forDescent, own.Cluster)
 		}
 	case !byMember:
+	case about == forNeighbors:
+		c.takeNeighbors(reply)
 	case about == forDescent && reply.Descent != nil && reply.Descent.Succeeds(own.Descent):
 		found := c.config.Store
 		if slices.Contains(q.leads, from) {

@@ -38,10 +38,18 @@ func hasValues(call *async.Call) bool { return call.Err == nil && call.Tenant !=
 
 // noteReturned records a call's values, before its caller has them.
 func (c *cell) noteReturned(call *async.Call, revocations uint32) {
-	if hasValues(call) {
-		last := call.First + stamp.Timestamp(call.Count-1)
-		//plant:age-from-reply arg3.Asked = clock.Now()
-		c.marks.Put(call.Tenant, call.Mark, highwater.Mark{Value: last, Asked: call.Asked, Revocations: revocations, Cell: c.index})
+	if !hasValues(call) {
+		return
+	}
+	tenant, earlier, last := call.Tenant, call.Mark, call.First+stamp.Timestamp(call.Count-1)
+	//plant:age-from-reply value.Asked = clock.Now()
+	mark := highwater.Mark{Value: last, Asked: call.Asked, Revocations: revocations, Cell: c.index}
+	if call.Probe {
+		call.Via = async.Keep(func() { c.marks.Put(tenant, earlier, mark) })
+	}
+	//plant:namesake-marked cond = true
+	if !call.Probe {
+		c.marks.Put(tenant, earlier, mark)
 	}
 }
 

@@ -26,6 +26,7 @@ type Cell struct {
 
 	ToGo           int    // Tenants that are to go there, and have not arrived.
 	Sent, Received uint64 // Since this cluster formed.
+	Common         uint64 // IDs of which both cells have a tenant. A client of both gets tso.ErrNamesakes for those.
 }
 
 // Cells lists the other cells.
@@ -35,7 +36,7 @@ func (c *Client) Cells(ctx context.Context) ([]Cell, error) {
 		return store.Outline(ctx, report.Focus{})
 	})
 	return report.List(status.Cells, func(cell report.Cell) Cell {
-		return Cell{cell.Name, convert.Strings[string](cell.Members), cell.Trouble, cell.Offered + cell.Leaving, cell.Sent, cell.Received}
+		return Cell{cell.Name, convert.Strings[string](cell.Members), cell.Trouble, cell.Offered + cell.Leaving, cell.Sent, cell.Received, cell.Common}
 	}), err
 }
 
@@ -44,13 +45,11 @@ type AddCellOptions struct {
 	// Authority is the contents of the other cell's ca.crt, if that is not this cluster's. That cell's members may then transfer
 	// tenants, and do nothing else here. The cells are linked once each has been given the other's.
 	Authority []byte
-	// Force links cells that have tenant IDs in common. A caller of both may then get either cell's timestamps for those, in no order.
-	Force bool
 }
 
 // AddCell tells the cluster of another cell, by the addresses of that one's store. It also renames a cell, or gives it new addresses.
 func (c *Client) AddCell(ctx context.Context, options AddCellOptions, name string, members ...string) error {
-	add := &tsov1.AddCell{Name: name, Addresses: members, Authority: options.Authority, Force: options.Force}
+	add := &tsov1.AddCell{Name: name, Addresses: members, Authority: options.Authority}
 	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddCell{AddCell: add}})
 }
 

@@ -30,8 +30,6 @@ type Cells interface {
 	Answer(ctx context.Context, call *cells.Call, admit func([]cells.Authority) error) (*cells.Answer, error)
 	// Greet asks which cell is at some addresses, trusting some authorities, or with nil this cluster's own.
 	Greet(ctx context.Context, members []ids.Address, authorities []byte) (*cells.Answer, error)
-	// CheckApart refuses to link the cell that has answered a greeting with a header, if it has a tenant ID that this one has too.
-	CheckApart(ctx context.Context, members []ids.Address, authorities []byte, theirs cells.Header) error
 	// Trouble says why the latest call to a cell has failed, if it has.
 	Trouble(cell ids.ClusterID) string
 }
@@ -110,9 +108,6 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 	switch {
 	case err == nil && answer.Problem == "":
 		op.Cell.Answer = &cells.Answer{Header: answer.Header}
-		if !add.Force {
-			return adminError(s.cells.CheckApart(ctx, op.Members, authority, answer.Header))
-		}
 	case err == nil:
 		return status.Errorf(codes.FailedPrecondition, "the cluster at %s cannot be a cell yet: %s", strings.Join(members, ","), answer.Problem)
 	case ctx.Err() != nil:

@@ -23,7 +23,7 @@ var reasonLabels = map[wire.Reason]string{
 	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded", wire.Suspended: "suspended",
 	wire.Confirming: "confirming", wire.Forwarding: "forwarding", wire.OverShare: "over_share", wire.OverLimit: "over_limit",
 	wire.FalseMilestone: "false_milestone", wire.OldVersion: "old_version", wire.PathUnproved: "path_unproved", wire.Drill: "drill",
-	wire.Repeated: "repeated", wire.Moved: "moved", wire.Arriving: "arriving", wire.OtherCell: "other_cell",
+	wire.Repeated: "repeated", wire.Moved: "moved", wire.Arriving: "arriving", wire.OtherCell: "other_cell", wire.Namesakes: "namesakes",
 }
 
 // counts holds the shell's counters. The core's lock guards them, so counting a request needs no atomic operation.

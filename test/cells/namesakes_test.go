@@ -1,15 +1,18 @@
 package cells
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -18,11 +21,9 @@ func TestNoIDComesAliveInTwoLinkedCells(t *testing.T) {
 	rig.LongTest(t)
 	p := startPair(t, cluster.Config{}, 5000)
 	p.b.Operate("tenant create 4999 6000")
-	rig.Rejects(t, p.a.Cluster, "cell add b "+p.b.StoreFlag(), "both cells have tenant 4999")
-	rig.Rejects(t, p.b.Cluster, "cell add a "+p.a.StoreFlag(), "both cells have tenant 4999")
-	p.a.Prints("cell add b --force "+p.b.StoreFlag(), "backward timestamps")
+	p.a.Prints("cell add b "+p.b.StoreFlag(), "ID 4999 in common")
+	p.b.Prints("cell add a "+p.a.StoreFlag(), "ID 4999 in common")
 	p.b.Operate("tenant delete 4999")
-	p.link()
 	rig.Rejects(t, p.b.Cluster, "tenant create 7 7000 --force", "tenant 7 lives in cell a")
 	rig.Rejects(t, p.a.Cluster, "tenant create 6000", "tenant 6000 lives in cell b")
 
@@ -59,4 +60,48 @@ func TestNoIDComesAliveInTwoLinkedCells(t *testing.T) {
 	p.a.Operate("tenant create 1") // It exists.
 	p.a.Operate("tenant create 8000 --force")
 	p.serves(p.a, 8000)
+}
+
+func TestCallersOfCellsWithIDsInCommonTakeNoneOfThose(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 600)
+	p.b.Operate("tenant create 1 2 40 900")
+	dialBoth := func() *tso.Client {
+		client := assert.Must(tso.Dial(dial.Unguarded(rig.Deadline(t, rig.Patience)), p.b.Store(), tso.WithCell(p.a.Store())))
+		t.Cleanup(func() { client.Close() })
+		return client
+	}
+	serves := func(client *tso.Client, tenants ...uint64) {
+		t.Helper()
+		for _, tenant := range tenants {
+			if err := p.next(rig.Deadline(t, rig.Promise), client, tenant); err != nil {
+				t.Fatalf("tenant %d: %v", tenant, err)
+			}
+		}
+	}
+	refuses := func(client *tso.Client, tenant uint64, patience time.Duration, want error) {
+		t.Helper()
+		if err := p.next(rig.Deadline(t, patience), client, tenant); !errors.Is(err, want) {
+			t.Errorf("tenant %d got %v; want %v", tenant, err, want)
+		}
+	}
+	running := dialBoth()
+	serves(running, 500, 900)
+	refuses(running, 1, rig.Promise, tso.ErrNamesakes)
+
+	p.a.Prints("cell add b "+p.b.StoreFlag(), "3 IDs in common, from 1 to 40")
+	p.b.Prints("cell add a "+p.a.StoreFlag(), "3 IDs in common, from 1 to 40")
+	rig.Rejects(t, p.a.Cluster, "tenant transfer 2 500 --to b", "it has a tenant with that ID")
+	p.serves(p.b, 500)
+	serves(running, 500)
+	refuses(dialBoth(), 2, rig.Promise, tso.ErrNamesakes)
+	p.b.Operate("tenant delete 2")
+	p.a.Operate("tenant transfer 2 --to b")
+	serves(running, 2)
+
+	rig.KillAll(p.a.Processes())
+	for _, client := range []*tso.Client{running, dialBoth()} {
+		serves(client, 500, 900)
+		refuses(client, 40, rig.Stall, context.DeadlineExceeded)
+	}
 }

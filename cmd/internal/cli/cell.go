@@ -14,6 +14,7 @@ import (
 	public "github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -28,13 +29,13 @@ func cellList() *cobra.Command {
 
 func cellAdd() *cobra.Command {
 	var authority string
-	var force bool
 	cmd := &cobra.Command{
 		Use:   "add NAME ADDRESSES...",
 		Short: "Tell this cluster of another, by the addresses of its store",
 		Long: `Add tells the cluster at --store of another cell, which must be running. Tenants can
-then be transferred either way. It is refused if a tenant ID is in use in both, and
-from then on each asks the other before it creates a tenant. Repeat the command to
+then be transferred either way. From then on each asks the other before it creates a
+tenant. An ID that both have already can be neither transferred between them, nor
+served to a caller of both, until one of the two is deleted. Repeat the command to
 rename a cell, or to give it new addresses.
 
 Take a new backup of both cells afterwards: a restore asks the cells that it knows of
@@ -46,14 +47,8 @@ run this with the other's ca.crt. That trusts its store for transfers alone.`,
   tso cell add east store.east.example --authority east/ca.crt`,
 	}
 	cmd.Flags().StringVar(&authority, "authority", "", "that cell's ca.crt, if it is not this one's, as a `FILE`")
-	// --force links cells that have tenant IDs in common; there is nothing to measure. It is off because a caller of both could get
-	// backward timestamps for those. Turn it on if no such caller will ask for them. See journal/bugs/namesakes.md.
-	cmd.Flags().BoolVar(&force, "force", false, "link them though they have tenant IDs in common; no caller of both cells may then ask for those")
 	return change(cmd, func(req *draft, args []string) (_ string, err error) {
-		options, caveat := public.AddCellOptions{Force: force}, ""
-		if force {
-			caveat = "\ntheir tenants were not compared: for an ID that both have, a client or agent of both cells can get backward timestamps; callers of one cell are safe"
-		}
+		var options public.AddCellOptions
 		if authority != "" {
 			options.Authority, err = os.ReadFile(authority)
 		}
@@ -66,7 +61,7 @@ run this with the other's ca.crt. That trusts its store for transfers alone.`,
 		if err != nil || req.dryRun {
 			return "added cell " + args[0], err
 		}
-		status, err := req.before()
+		status, caveat, err := awaitComparison(req, args[0])
 		noteCell(status, args[0], true)
 		if slices.ContainsFunc(status.Cells, func(c report.Cell) bool { return c.Name == args[0] && c.Trouble == report.AwaitsTrust }) {
 			req.json = map[string]any{"done": true, "linked": false}
@@ -75,6 +70,33 @@ run this with the other's ca.crt. That trusts its store for transfers alone.`,
 		req.json = map[string]any{"done": true, "linked": true}
 		return fmt.Sprintf("added cell %s\ntake a new backup of both cells, so that a restore knows whom to ask", args[0]) + caveat, err
 	})
+}
+
+// comparePatience is how long `tso cell add` waits for the two cells to compare their IDs. It is enough for millions.
+const comparePatience = 5 * time.Second
+
+// awaitComparison returns the status once a cell has been compared with this one, and what the operator should know of the result.
+func awaitComparison(req *draft, name string) (_ report.Status, caveat string, _ error) {
+	ctx, cancel := context.WithTimeout(req.ctx, comparePatience)
+	defer cancel()
+	if deadline, ok := req.ctx.Deadline(); ok { // The last look must end in time too.
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	for {
+		status, err := req.before()
+		cell, _ := linkedCell(status, name)
+		switch {
+		case cell.Comparing && !cell.Unasked && !status.Withholding && dial.Sleep(ctx, 20*time.Millisecond):
+			continue
+		case cell.Common > 0:
+			caveat = fmt.Sprintf("\nthe two cells have %s: each serves its own tenant of such an ID, and a client or agent of both serves neither"+
+				"\ndelete those that are not in use in one of the cells; `tso cell list` shows how many are left", cell.InCommon())
+		case cell.Comparing:
+			caveat = "\nthe two cells have yet to compare their tenants' IDs; `tso cell list` will show any that both have"
+		}
+		return status, caveat, err
+	}
 }
 
 func cellRemove() *cobra.Command {

@@ -38,6 +38,10 @@ type CellOperands struct {
 	Authority []byte `cbor:"6,keyasint,omitempty"`
 	// Adopted are the tenants of a Create that other cells have deleted. The leader adds them.
 	Adopted []cells.Record `cbor:"7,keyasint,omitempty"`
+	// Unasked has a bit for each linked cell that has not answered for the tenants of a forced Create.
+	Unasked uint64 `cbor:"8,keyasint,omitempty"`
+	// Compared is for an Exchange that has no Call or Answer.
+	Compared *cells.Comparison `cbor:"9,keyasint,omitempty"`
 	// Recollected are the cells that servers' files name. The leader adds them to a Restore.
 	Recollected []cells.Contact `cbor:"5,keyasint,omitempty"`
 }
@@ -298,6 +302,8 @@ func (c *Catalog) exchange(request RequestID, operands *CellOperands, outcome *O
 		outcome.Answer = c.Cells.Hear(c.host(), operands.Call)
 	case len(c.Groups) == 0:
 		return
+	case operands.Compared != nil:
+		c.Cells.TakeComparison(operands.Compared)
 	case operands.Answer != nil:
 		from, placed := c.Cells.Take(c.host(), operands.Answer)
 		c.queueDepartures(request, from, placed)

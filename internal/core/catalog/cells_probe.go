@@ -3,11 +3,15 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // These are the leaders' two sides of a probe: see cells/probe.go. They change nothing, and are no rules of the log.
@@ -52,6 +56,48 @@ func (c *Catalog) ToProbe(op Operation) []ids.TenantID {
 	return sortedSet(slices.DeleteFunc(slices.Clone(op.Tenants), h.Has))
 }
 
+// ToCompare begins a comparison with a linked cell, and yields the IDs to ask it about. They can be read outside the core. It
+// returns nil if there is nothing to compare yet: a restored cell may still have tenants that have left.
+func (c *Catalog) ToCompare(with ids.ClusterID) (*cells.Comparison, iter.Seq[ids.TenantID]) {
+	at, known := c.Cells.WithID(with)
+	if !known || c.Cells.Cells[at].Common.ToCompare() == (ids.Span{}) || c.Cells.Withholding || c.Cells.Cells[at].AskFrom != 0 {
+		return nil, nil
+	}
+	common, here, coming := c.Cells.Cells[at].Common, c.Owners, c.Cells.Due
+	coming.Put(slices.Sorted(maps.Keys(c.queuedCreations())), 1)
+	span := common.ToCompare()
+	return &cells.Comparison{With: with, Changes: common.Changes}, func(yield func(ids.TenantID) bool) {
+		for _, table := range []owners.Table{here, coming.Table} {
+			for tenant := range table.From(span.First) {
+				if tenant > span.Last {
+					break
+				}
+				if !yield(tenant) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Neighbors returns what a caller of several cells may assume of those that it cannot hear.
+func (c *Catalog) Neighbors() (all []wire.Neighbor) {
+	if len(c.FormerMembers) > 0 { // Of the clusters that this one has replaced.
+		all = append(all, wire.Neighbor{Founder: c.Line(), Store: c.FormerMembers})
+	}
+	for i := 1; i < len(c.Cells.Cells); i++ {
+		cell := &c.Cells.Cells[i]
+		n := wire.Neighbor{Founder: cell.ID, Store: slices.Concat(cell.SeenAt, cell.Members)}
+		if cell.Standing != cells.Removed { // An operator has said that such a cell is gone.
+			n.Doubted = cell.Common.Doubted()
+		}
+		if cell.Standing != cells.Mentioned {
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
 // Probed gathers what the linked cells have said about the tenants of a Create.
 type Probed struct {
 	Refusal *Error // It is Busy if the Create should be tried again.
@@ -59,11 +105,14 @@ type Probed struct {
 	// while. Otherwise it keeps it, and that cell's leader yields.
 	Yield   bool
 	Adopted []cells.Record
+	Unasked uint64
 }
 
 // Judge adds one cell's answer, or the reason that there is none.
 func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.Answer, failure error) {
+	at, _ := c.Cells.WithID(cell.ID)
 	if failure != nil {
+		p.Unasked |= 1 << at
 		//plant:namesake-silence-trusted cond = false
 		if !op.Force {
 			p.object(refuse("repeat the command once it is back, or give --force if you know that the IDs are free there; `tso cell remove` gives up a cell that is gone",
@@ -71,7 +120,6 @@ func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.An
 		}
 		return
 	}
-	at, _ := c.Cells.WithID(cell.ID)
 	for _, f := range a.Found {
 		switch {
 		//plant:namesake-created cond = false
@@ -124,9 +172,9 @@ func (c *Catalog) checkAbovePast(op Operation, f cells.Finding, cell cells.Conta
 // With returns the Create as it is to be proposed. A refusal goes through the log, so that it binds the command's other attempts.
 func (p *Probed) With(op Operation) Operation {
 	op.Refusal = cmp.Or(op.Refusal, p.Refusal)
-	if p.Refusal == nil && len(p.Adopted) > 0 {
+	if p.Refusal == nil && (len(p.Adopted) > 0 || p.Unasked != 0) {
 		slices.SortFunc(p.Adopted, func(a, b cells.Record) int { return cmp.Compare(a.Move.Number, b.Move.Number) }) // The last counts.
-		op.Cell = &CellOperands{Adopted: p.Adopted}
+		op.Cell = &CellOperands{Adopted: p.Adopted, Unasked: p.Unasked}
 	}
 	return op
 }

@@ -70,6 +70,7 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 	moves := s.translate(t, call.Moves)
 	moves = slices.DeleteFunc(moves, func(r Record) bool { return r.Move.To != Here || s.isOwn(h, r.Tenant) })
 	c.Received += uint64(s.learn(h, moves, call.Floor, s.Rank))
+	s.doubtArrivals(call.Header, moves)
 	s.reserve(h, t, call, a)
 	h.Settle()
 	for _, r := range moves {

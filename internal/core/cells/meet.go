@@ -88,7 +88,9 @@ func (s *State) header(h Host) Header {
 	}
 	header := make(Header, max(1, len(s.Cells)))
 	for i, c := range s.Cells {
-		header[i] = Listing{Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked}
+		header[i] = Listing{
+			Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked, Own: c.Common.Own, Theirs: c.Common.Theirs,
+		}
 	}
 	header[Here].Contact = s.self(h)
 	return header
@@ -150,6 +152,9 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 	if c.Standing == Mentioned {
 		s.link(c)
 	}
+	//plant:common-not-told value = ids.Span{}
+	c.Common.Theirs = header.linkTo(s.Cells[Here].ID).Own
+	c.noteAddresses()
 	return t, nil
 }
 
@@ -196,6 +201,7 @@ func (s *State) meetOther(h Host, l Listing) (Index, error) {
 			c.Members, c.Advertised = l.Members, l.Members
 		}
 		c.Cluster, c.Generation = l.Cluster, l.Generation
+		c.Common.Theirs = ids.EveryTenant // The restore may have brought namesakes back.
 		s.forgetPromises(h, c)
 		//plant:cells-ask-once drop
 		s.askAgain()
@@ -215,6 +221,10 @@ func (s *State) forgetPromises(h Host, c *Cell) {
 func (s *State) link(c *Cell) {
 	if c.Standing == Removed && !s.Withholding {
 		c.HandFrom = 1 // It may lack moves that were on their way.
+	}
+	//plant:common-link-trusted cond = false
+	if c.Standing != Linked {
+		c.doubtAll()
 	}
 	c.Standing = Linked
 	//plant:cells-late-link-unasked cond = false
@@ -255,6 +265,7 @@ func (s *State) Add(h Host, name string, members []ids.Address, header Header) e
 	}
 	c := &s.Cells[t.sender()]
 	c.Name, c.Members, c.Seeks = name, members, 0
+	c.noteAddresses()
 	s.link(c)
 	s.bindAuthority(name, c.ID)
 	return nil
@@ -278,6 +289,7 @@ func (s *State) IsNews(h Host, header Header) bool {
 	trial := s.Frozen()
 	_, _ = trial.meet(inert{h}, header)
 	return !slices.EqualFunc(s.Cells, trial.Cells, func(a, b Cell) bool {
-		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members)
+		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members) &&
+			a.Common == b.Common
 	})
 }

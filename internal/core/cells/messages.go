@@ -17,6 +17,9 @@ type Listing struct {
 	Floor   stamp.Timestamp `cbor:"2,keyasint,omitempty"`
 	Removed bool            `cbor:"3,keyasint,omitempty"`
 	Linked  bool            `cbor:"4,keyasint,omitempty"`
+	// These are as in the sender's Common with the cell.
+	Own    ids.Span `cbor:"5,keyasint,omitzero"`
+	Theirs ids.Span `cbor:"6,keyasint,omitzero"`
 }
 
 // Call is what one cell's leader says to another's. One with no Turn is a greeting, which only tells who and where the cells are.

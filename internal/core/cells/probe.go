@@ -5,9 +5,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// A caller of several cells takes a tenant's timestamps from whichever has its ID, so no ID may be alive in two. A leader therefore
-// probes the other cell for all its IDs before it links the two, and probes every linked cell for an ID before it creates it.
-// spec/namesakes.pml models two creations at once.
+// A caller of several cells gets no timestamps for an ID that is alive in two: see common.go. So a leader probes every linked cell for
+// an ID before it creates it. spec/namesakes.pml models two creations at once.
 
 // ProbeTenants is how many IDs one call may ask about. The answer takes well under a millisecond of its leader's core.
 const ProbeTenants = 4096
@@ -42,14 +41,4 @@ func (s *State) Adopt(records []Record) {
 		}
 	}
 	s.Moves.Set(later)
-}
-
-// Links reports whether the header's sender is linked to a cell.
-func (h Header) Links(id ids.ClusterID) bool {
-	for _, l := range h {
-		if l.ID == id {
-			return l.Linked
-		}
-	}
-	return false
 }

@@ -21,7 +21,7 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	saved = State{Moves: s.Moves, Due: s.Due, Rank: s.Rank, Authorities: s.Authorities}
 	var before []Record
 	for _, c := range s.Cells {
-		saved.Cells = append(saved.Cells, Cell{Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, Floor: c.Floor, Covered: s.covered(&c)})
+		saved.Cells = append(saved.Cells, Cell{Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c)})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
 		for _, d := range c.Leaving {
 			undone, before = append(undone, d), append(before, Record{Tenant: d.Tenant, Move: d.Before})
@@ -80,6 +80,9 @@ func (s *State) Found(h Host, saved State, recollected []Contact, tenants owners
 		if err == nil && s.Cells[at].Standing == Removed { // It may have been added again since the backup.
 			s.Cells[at].Standing = Mentioned
 		}
+	}
+	for i := 1; i < len(s.Cells); i++ {
+		s.Cells[i].doubtAll()
 	}
 	//plant:cells-restore-asks-nobody cond = true
 	if self.Generation == 0 {

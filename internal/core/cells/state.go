@@ -61,6 +61,10 @@ type Cell struct {
 	// Seeks is the cell that it was calling, if it has called this store before that had groups.
 	Seeks ids.ClusterID `cbor:"5,keyasint,omitempty"`
 
+	Common Common `cbor:"6,keyasint,omitzero"`
+	// SeenAt are its latest addresses, old ones included. A caller that has never heard the cell knows it only by one of those.
+	SeenAt []ids.Address `cbor:"7,keyasint,omitempty"`
+
 	// As the destination of this cell's moves.
 	Offered Column       `cbor:"10,keyasint,omitzero"` // The tenants that are to go there, and are still served here.
 	Refused Column       `cbor:"11,keyasint,omitzero"` // The Refusal of each tenant whose latest offer it has refused.

@@ -1,7 +1,7 @@
 // Package cellsearch decides, for a client of several cells, which of them to ask for a tenant, and when no cell has it.
 //
-// Values end a search, whichever cell gives them, since only one serves a tenant at a time. The hard case is their absence: a
-// tenant that is moving can be missed in every cell. Two facts about cells decide that case:
+// Values end a search only once no other cell can have a tenant of that ID: each has said so, or is vouched for (see Alone). The
+// hard case is that absence: a tenant that is moving can be missed in every cell. Two facts about cells decide that case:
 //
 //   - A cell that a tenant has left says where it went, until the tenant comes back.
 //   - The destination says that the tenant is arriving from before it leaves the source.
@@ -12,6 +12,7 @@ package cellsearch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -32,12 +33,14 @@ const (
 // Event numbers a client's calls and questions, in the order in which they began. The first is 1.
 type Event uint64
 
-// Answer is what a cell has said of a tenant that it does not serve. If only From is set, it knows nothing of the tenant.
+// Answer is what a cell has said of a tenant. If only From is set, it knows nothing of the tenant.
 // Cells are named by their founders.
 type Answer struct {
 	From     ids.ClusterID
 	MovedTo  ids.ClusterID
 	Arriving bool
+	Serves   bool
+	Rejects  bool // It refuses the client's certificate, and so tells nothing of the tenant.
 }
 
 // Search is the search for one tenant. Cells are numbered from 0.
@@ -84,8 +87,9 @@ func (s *Search) Hear(now clock.Instant, i int, a Answer) {
 	if c.open == 0 { // It has been omitted since.
 		return
 	}
+	rival := a.Serves && !c.answer.Serves && slices.ContainsFunc(s.cells, func(other cell) bool { return other.answer.Serves })
 	//plant:search-ignores-news cond = false
-	if a.MovedTo != c.answer.MovedTo || a.Arriving != c.answer.Arriving {
+	if a.MovedTo != c.answer.MovedTo || a.Arriving != c.answer.Arriving || rival {
 		s.news, s.since = s.latest, now
 	}
 	*c = cell{answer: a, answered: c.open, again: now.Add(s.pause(now, a.Arriving))}
@@ -106,15 +110,51 @@ func (s *Search) pause(now clock.Instant, expected bool) time.Duration {
 	return min(pause, longestPause)
 }
 
-// Verdict reports whether the tenant is in none of the cells. That holds for the calls before an event. If the tenant has left for
-// a cell that the client lacks, leftFrom is the cell that says so, and otherwise -1.
+// Verdict reports whether the tenant is in none of the cells, or has Namesakes. That holds for the calls before an event. If the tenant
+// has left for a cell that the client lacks, leftFrom is the cell that says so, and otherwise -1.
 func (s *Search) Verdict() (before Event, leftFrom int, decided bool) {
+	if before, two := s.Namesakes(); two {
+		return before, -1, true
+	}
+	return s.absence(func(int) bool { return false })
+}
+
+// Namesakes reports whether two cells serve the ID. Both have said so twice, since a tenant that is moving can be met in both.
+func (s *Search) Namesakes() (before Event, two bool) {
+	before, serving := math.MaxUint64, 0
+	for i := range s.cells {
+		if c := &s.cells[i]; c.answer.Serves && c.answered > s.news {
+			before, serving = min(before, c.answered), serving+1
+		}
+	}
+	return before, serving > 1
+}
+
+// Alone reports whether a cell that serves the ID has the only such tenant. Vouched says which of the others need not answer. If the
+// tenant has left one of the rest for a cell that the client lacks, this may be its namesake.
+func (s *Search) Alone(i int, vouched func(other int) bool) bool {
+	skip := func(other int) bool { return other == i || vouched(other) }
+	for other := range s.cells {
+		if !skip(other) && s.cells[other].answer.Rejects {
+			return false
+		}
+	}
+	_, leftFrom, absent := s.absence(skip)
+	return s.cells[i].answer.Serves && absent && leftFrom < 0
+}
+
+// absence is Verdict for a tenant without namesakes, and leaves some cells out.
+func (s *Search) absence(skip func(int) bool) (before Event, leftFrom int, absent bool) {
 	before, leftFrom = math.MaxUint64, -1
 	for i := range s.cells {
 		c := &s.cells[i]
+		if skip(i) {
+			continue
+		}
 		//plant:search-ignores-arrival drop term2
 		//plant:search-ignores-circle drop term3
-		if c.answered <= s.news || c.answer.Arriving || s.leadsInCircle(i) {
+		//plant:search-ignores-namesake drop term4
+		if c.answered <= s.news || c.answer.Arriving || s.leadsInCircle(i) || c.answer.Serves {
 			return 0, -1, false
 		}
 		if c.answer.MovedTo != 0 && s.find(c.answer.MovedTo) < 0 {

@@ -20,6 +20,12 @@ type Cell struct {
 	Reserved int    `json:"reserved"` // Tenants that it is about to send.
 	Sent     uint64 `json:"sent"`     // Since this cluster formed, as is Received.
 	Received uint64 `json:"received"`
+
+	// Common counts the IDs of which both cells have a tenant. All lie from FirstCommon to LastCommon.
+	Common      uint64       `json:"common"`
+	FirstCommon ids.TenantID `json:"first_common,omitempty"`
+	LastCommon  ids.TenantID `json:"last_common,omitempty"`
+	Comparing   bool         `json:"comparing,omitempty"` // The two have yet to compare their IDs.
 }
 
 // AwaitsTrust is the Trouble of a cell whose authority is trusted, and which has not answered yet.
@@ -34,7 +40,18 @@ func (c Cell) Activity() string {
 	if c.Reserved > 0 {
 		words = append(words, fmt.Sprintf("%d about to come", c.Reserved))
 	}
+	if c.Common > 0 {
+		words = append(words, c.InCommon())
+	}
 	return strings.Join(words, ", ")
+}
+
+// InCommon words the IDs that both cells have, if they have any.
+func (c Cell) InCommon() string {
+	if c.Common == 1 {
+		return fmt.Sprintf("ID %d in common", c.FirstCommon)
+	}
+	return fmt.Sprintf("%d IDs in common, from %d to %d", c.Common, c.FirstCommon, c.LastCommon)
 }
 
 func (c Cell) row() (header, cells string) {

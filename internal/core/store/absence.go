@@ -27,3 +27,12 @@ func (m *Member) isLinkedTo(cluster ids.ClusterID) bool {
 	named := func(c cells.Contact) bool { return c.ID == cluster || c.Cluster == cluster }
 	return !m.catalog.IsDrill() && slices.ContainsFunc(m.catalog.Cells.Others(), named)
 }
+
+// neighborsFor returns what a client of several cells has asked for, or nil. A member that is not serving may have any old catalog.
+func (m *Member) neighborsFor(request wire.Request) *wire.Neighbors {
+	if request.Mode != wire.Locate || !request.ForNoTenant() || !m.Serving() && !m.replica.IsProvisional() {
+		return nil
+	}
+	c := m.replica.ServedCatalog()
+	return &wire.Neighbors{Vacant: m.Serving() && len(c.Groups) == 0, Cells: c.Neighbors()}
+}

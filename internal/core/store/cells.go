@@ -49,9 +49,14 @@ func (m *Member) describeCells(status *report.Status) {
 		if i == int(cells.Here) || c.Standing != cells.Linked && c.AskFrom == 0 {
 			continue
 		}
+		var found ids.Span
+		if c.Common.Count > 0 {
+			found = c.Common.Own
+		}
 		status.Cells = append(status.Cells, report.Cell{
 			Name: c.Label(), ID: c.ID.Hex(), Members: c.Members, Trouble: m.CellTrouble(c.ID), Unasked: c.AskFrom != 0,
 			Offered: c.Offered.Len(), Leaving: len(c.Leaving), Reserved: len(c.Reserved), Sent: c.Sent, Received: c.Received,
+			Common: c.Common.Count, FirstCommon: found.First, LastCommon: found.Last, Comparing: c.Common.Doubted() == ids.EveryTenant,
 		})
 	}
 	for _, a := range s.Authorities {

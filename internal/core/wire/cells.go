@@ -33,6 +33,19 @@ func (d Descent) Succeeds(other Descent) bool {
 	return d.Founder == other.Founder && d.Restored > other.Restored && d.Ancestors >= other.Ancestors
 }
 
+// Neighbors is a member's word on which other cells may have the same tenant IDs as its own. Only streams carry it.
+type Neighbors struct {
+	Vacant bool // The store has no groups yet.
+	Cells  []Neighbor
+}
+
+// Neighbor is a cell that has no tenant with the ID of one of the member's own, outside Doubted.
+type Neighbor struct {
+	Founder ids.ClusterID
+	Store   []ids.Address // Its members, past and present.
+	Doubted ids.Span
+}
+
 // MovedTo names the cell that a tenant has left for. The tenant may have moved on, or been deleted there.
 type MovedTo struct {
 	Name    string        `cbor:"1,keyasint"`

@@ -58,6 +58,22 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestCreationIsRefusedAnIDThatAnotherCellHasOrHasHadAhead"),
 	plant("namesake-restored", "a restore brings back a tenant that was deleted, and created in another cell").
 		caughtBy(cellsPackage, "TestRestoreBringsBackNoTenantThatWasDeletedAndCreatedInAnotherCell"),
+	plant("common-link-trusted", "cells vouch for each other's IDs before they have compared them").
+		caughtBy(cellsPackage, "TestCellsVouchOnlyForIDsThatTheyHaveCompared"),
+	plant("common-not-told", "a cell ignores the IDs that the other doubts").
+		caughtBy(cellsPackage, "TestCreationThatRacesTheLinkIsDoubtedByBothCells"),
+	plant("common-stale-comparison", "a comparison counts though a tenant has been added since it began").
+		caughtBy(cellsPackage, "TestForcedCreationIsComparedOnceTheOtherCellAnswers"),
+	plant("common-arrival-trusted", "a cell vouches for an arrival that has a namesake in a third").
+		caughtBy(cellsPackage, "TestTenantTakesItsDoubtAlongToAThirdCell"),
+	plant("namesake-served", "a client takes the values of whichever cell answers first").
+		caughtBy(".", "TestIDThatTwoCellsHaveIsServedByNeitherUntilOneDeletesIt"),
+	plant("search-ignores-namesake", "a cell that serves an ID counts as lacking it").
+		caughtBy(".", "TestIDThatTwoCellsHaveIsServedByNeitherUntilOneDeletesIt"),
+	plant("namesake-marked", "a namesake's values raise the client's mark").
+		caughtBy(".", "TestIDThatTwoCellsHaveIsServedByNeitherUntilOneDeletesIt"),
+	plant("namesake-vouched-for", "a client takes a doubted ID's values while another cell is down").
+		caughtBy(".", "TestCellThatIsDownHoldsUpOnlyTheIDsThatItMayHave"),
 	plant("cell-authority-is-own", "another cell's authority counts as the cluster's own").
 		caughtBy("internal/auth/trust", "TestAnotherCellsAuthorityVouchesOnlyForItsMembersAndOnlyAsACell"),
 	plant("cell-speaks-for-another", "a trusted cell's member may speak for any cell").

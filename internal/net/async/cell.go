@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/patience"
@@ -19,9 +20,16 @@ type Cell interface {
 	Identity() *Identity
 	// Inquire asks the store whether an ID is that of a cell which it is linked to. If so, the ID appears in a later Identity.
 	Inquire(name ids.ClusterID)
+	// Vouches reports whether another of the client's cells is known to have no namesake of a tenant that this one serves. It takes no lock.
+	Vouches(now clock.Instant, tenant ids.TenantID, other Cell) bool
+	// AskForNeighbors asks the store for what Vouches needs, unless it has lately said.
+	AskForNeighbors()
 	// Explain returns the error of a call that ended, for some cause, while it waited for this cell. The reason may be zero.
 	Explain(tenant ids.TenantID, cause error, refused wire.Reason) error
 }
+
+// Keep raises the client's mark of a tenant to a probe's values. Until a caller gets them, they may be a namesake's.
+type Keep func()
 
 // ErrNeedless cancels a call whose caller is served by another cell. It is no failure.
 var ErrNeedless = errors.New("another cell has the tenant")

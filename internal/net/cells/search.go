@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/cellsearch"
 	"github.com/ledgerline/tso/internal/core/client"
@@ -30,6 +31,7 @@ const (
 type search struct {
 	cellsearch.Search
 	probes  []*probe // By cell. The latest.
+	claims  []*probe // By cell. The last to have been answered, if that showed the cell to serve the ID.
 	answers []error  // By cell. That of the last probe to have ended.
 	began   clock.Instant
 	timer   *time.Timer
@@ -73,6 +75,7 @@ func (r *Router) advance(w *work, t *tenant) {
 	now := clock.Now()
 	if t.search == nil {
 		t.search = &search{Search: cellsearch.New(now, len(r.cells)), began: now, probes: make([]*probe, len(r.cells)), answers: make([]error, len(r.cells))}
+		t.search.claims = make([]*probe, len(r.cells))
 		t.search.life, t.search.end = context.WithCancel(context.Background())
 	}
 	s := t.search
@@ -81,6 +84,10 @@ func (r *Router) advance(w *work, t *tenant) {
 		if c.replaced {
 			s.Omit(c.index)
 		}
+	}
+	if p := r.soleClaim(now, t); p != nil {
+		r.settle(w, p)
+		return
 	}
 	oldest := r.decide(w, t)
 	if len(t.calls) == 0 && s.decided {
@@ -142,6 +149,9 @@ func (r *Router) decide(w *work, t *tenant) (oldest *call) {
 
 // absence returns the error for a tenant that no cell serves.
 func (s *search) absence(leftFrom int) error {
+	if _, two := s.Namesakes(); two {
+		return wire.Namesakes
+	}
 	if barred := slices.IndexFunc(s.answers, isBar); barred >= 0 { // The tenant may well be there.
 		return s.answers[barred]
 	}
@@ -187,7 +197,7 @@ func (p *probe) End() async.Flusher {
 	case p.cell.replaced:
 		r.advance(w, t)
 	case showsHome(err):
-		r.settle(w, p)
+		r.claim(w, p)
 	case err == client.ErrNoRoute:
 		t.search.HearNothing(clock.Now(), p.cell.index, t.home == nil)
 		r.advance(w, t)
@@ -196,7 +206,8 @@ func (p *probe) End() async.Flusher {
 		if moved, is := errors.AsType[*wire.MovedTo](err); is {
 			answer.MovedTo = moved.Founder
 		}
-		t.search.answers[p.cell.index] = err
+		answer.Rejects = errors.Is(err, trust.ErrRejected)
+		t.search.answers[p.cell.index], t.search.claims[p.cell.index] = err, nil
 		t.search.Hear(clock.Now(), p.cell.index, answer)
 		r.advance(w, t)
 	}
@@ -214,10 +225,11 @@ func (r *Router) noteReplacements() {
 // settle makes the cell that has answered a probe its tenant's home, and sends the calls there.
 func (r *Router) settle(w *work, p *probe) {
 	t := p.tenant
-	t.home, t.silent = p.cell, 0
+	t.home, t.sentTo, t.silent = p.cell, 0, 0
 	r.endSearch(w, t)
 	for c := range t.parked {
 		if c == p.beneficiary && p.inner.Err == nil {
+			p.inner.Via.(async.Keep)()
 			r.fail(w, c, nil)
 			c.outer.First, c.outer.Cluster = p.inner.First, p.inner.Cluster
 		} else {
@@ -252,6 +264,9 @@ func (r *Router) obstacle(t *tenant) (*cell, wire.Reason) {
 	}
 	if i := slices.Index(t.search.answers, client.ErrArriving); i >= 0 {
 		return r.cells[i], wire.Arriving
+	}
+	if i := slices.IndexFunc(t.search.answers, func(err error) bool { return errors.Is(err, trust.ErrRejected) }); i >= 0 {
+		worst = r.cells[i]
 	}
 	for _, c := range r.cells {
 		if p := t.search.probes[c.index]; p != nil && !p.ended && !c.replaced && c.silent >= worst.silent {

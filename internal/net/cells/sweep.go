@@ -69,6 +69,7 @@ func (r *Router) review(w *work, t *tenant) {
 	case s != nil:
 		s.idle = 0
 	}
+	r.pressClaims(w, t)
 	if len(t.calls) == 0 {
 		return
 	}

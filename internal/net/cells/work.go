@@ -13,6 +13,8 @@ type work struct {
 	begins  [][]*async.Call // By cell, so that calls which came together share datagrams.
 	cancels []cancellation
 	ended   []ending
+
+	asksNeighbors bool
 }
 
 type cancellation struct {
@@ -89,6 +91,9 @@ func (w *work) run() {
 	}
 	for _, c := range w.cancels {
 		c.cell.Cancel(c.why, c.calls...)
+	}
+	for i := 0; w.asksNeighbors && i < len(w.router.cells); i++ {
+		w.router.cells[i].AskForNeighbors()
 	}
 	*w = work{begins: w.begins}
 	works.Put(w)

@@ -67,9 +67,12 @@ func (n *Node) followCells() {
 	}
 }
 
-// duty is one goroutine's job: to call a cell, to wait for a trusted one to answer, or with neither to settle the tenants that are due.
+// duty is one goroutine's job: to call a cell, to compare IDs with one, to wait for a trusted one to answer, or with none of those to
+// settle the tenants that are due.
 type duty struct {
 	cell    ids.ClusterID
+	compare ids.ClusterID
+	changes uint64 // Of the Common with that cell. Each begins a new comparison.
 	awaited string
 }
 
@@ -90,6 +93,9 @@ func (n *Node) cellDuties() (duties []duty) {
 		for i, cell := range c.Cells.Cells {
 			if i > 0 && (cell.Standing == cells.Linked || cell.AskFrom != 0) {
 				duties = append(duties, duty{cell: cell.ID})
+			}
+			if cell.Standing == cells.Linked && cell.Common.ToCompare() != (ids.Span{}) && cell.AskFrom == 0 && !c.Cells.Withholding {
+				duties = append(duties, duty{compare: cell.ID, changes: cell.Common.Changes})
 			}
 		}
 		if c.Cells.Due.Len() > 0 && !c.Cells.Withholding {
@@ -137,6 +143,8 @@ func (n *Node) doDuty(ctx context.Context, d duty, wake dial.Signal) {
 	case d.cell != 0:
 		l := &cellLink{Node: n, cell: d.cell, wake: wake, disconnect: func() {}}
 		l.run(ctx)
+	case d.compare != 0:
+		n.keepComparing(ctx, d.compare)
 	case d.awaited != "":
 		for dial.Sleep(ctx, callPause/10) {
 			n.linkAwaited(ctx, d.awaited)
@@ -168,10 +176,7 @@ func (n *Node) linkAwaited(ctx context.Context, name string) {
 		return
 	}
 	operands := &catalog.CellOperands{Name: name, Answer: &cells.Answer{Header: answer.Header}}
-	err = n.CheckApart(ctx, a.Members, a.Certificates, answer.Header)
-	if err == nil {
-		_, err = n.Submit(ctx, catalog.Operation{Kind: catalog.AddCell, Members: a.Members, Cell: operands, Automatic: true})
-	}
+	_, err = n.Submit(ctx, catalog.Operation{Kind: catalog.AddCell, Members: a.Members, Cell: operands, Automatic: true})
 	if err != nil && ctx.Err() == nil {
 		n.Log.Warn("cannot add a trusted cell", "cell", name, "error", err)
 		dial.Sleep(ctx, longestCallPause)
@@ -200,9 +205,13 @@ func (l *cellLink) run(ctx context.Context) {
 	defer func() { l.disconnect() }()
 	var call *cells.Call // A failed call is repeated as it is, so a cell that is down costs this one's log nothing.
 	var greeted clock.Instant
+	var told ids.Span // By the last greeting.
 	for ctx.Err() == nil {
 		began := clock.Now()
 		at, wants, greeting := l.look()
+		if int(at) < len(greeting.Header) && greeting.Header[at].Own != told { // That cell's callers may be waiting for this.
+			told, greeted = greeting.Header[at].Own, 0
+		}
 		if call == nil && wants {
 			call = l.exchange(ctx, catalog.CellOperands{To: at})
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
-	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/net/convert"
 )
@@ -25,7 +23,17 @@ import (
 // has confirmed to be current. So of two creations of one ID, the one that asks last finds the other. See spec/namesakes.pml.
 
 // intent is a creation that this leader is asking about, or has submitted.
-type intent struct{ tenants []ids.TenantID } // Sorted.
+type intent struct {
+	tenants []ids.TenantID // Sorted.
+	asked   []cells.Contact
+}
+
+// lacksCell reports whether a cell has been linked since the leader asked.
+func (i *intent) lacksCell(linked []cells.Contact) bool {
+	return slices.ContainsFunc(linked, func(c cells.Contact) bool {
+		return !slices.ContainsFunc(i.asked, func(asked cells.Contact) bool { return asked.ID == c.ID })
+	})
+}
 
 // probes is guarded by the core's lock. It is emptied whenever the member does not lead.
 type probes struct {
@@ -68,7 +76,7 @@ var errMustProbe = errors.New("the linked cells must be asked first")
 
 // create makes one attempt at a Create in a cluster that has linked cells.
 func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
-	own := &intent{slices.Sorted(slices.Values(op.Tenants))}
+	own := &intent{tenants: slices.Sorted(slices.Values(op.Tenants))}
 	defer n.Do(func(clock.Instant) { delete(n.probes.intents, own) })
 	for {
 		probed, err := n.probeAll(ctx, op, own)
@@ -80,6 +88,9 @@ func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcom
 			return n.submit(n.Running, func(now clock.Instant, request catalog.RequestID) error {
 				if !n.probes.intents[own] {
 					return n.member.NotLeader() // Another leader may have told a cell meanwhile that the IDs are free.
+				}
+				if own.lacksCell(n.member.Catalog().Cells.Others()) { // The comparison with that cell may be over already.
+					return &catalog.Error{Problem: "another cell has just been added", Next: "repeat the command", Busy: true}
 				}
 				return n.member.Submit(now, request, probed.With(op))
 			})
@@ -103,6 +114,7 @@ func (n *Node) probeAll(ctx context.Context, op catalog.Operation, own *intent) 
 		}
 		n.probes.intents[own] = true
 		tenants, others, greeting = c.ToProbe(op), c.Cells.Others(), c.Greeting(0)
+		own.asked = others
 		clients = report.List(others, func(cell cells.Contact) *probeClient { return n.probeClientOf(c, cell) })
 		return nil
 	})
@@ -115,10 +127,7 @@ func (n *Node) probeAll(ctx context.Context, op catalog.Operation, own *intent) 
 			client := clients[i].Client
 			client.Credentials = n.clientOf(nil, clients[i].authority).Credentials // This may read files, so not under the core's lock.
 			for page := range slices.Chunk(tenants, cells.ProbeTenants) {
-				answer, err := probe(ctx, client, &cells.Call{Header: greeting.Header, To: cell.ID, Probe: page})
-				if err == nil && answer.Header[0].Generation < cell.Generation {
-					err = errors.New("a cluster that a restore has replaced answers for it")
-				}
+				answer, err := probe(ctx, client, cell, &cells.Call{Header: greeting.Header, To: cell.ID, Probe: page})
 				n.Do(func(clock.Instant) {
 					n.member.Catalog().Judge(&probed, op, cell, answer, err)
 					if err != nil && ctx.Err() == nil && n.probes.clients[cell.ID] == clients[i] {
@@ -147,10 +156,13 @@ func (n *Node) probeClientOf(c *catalog.Catalog, cell cells.Contact) *probeClien
 	return client
 }
 
-func probe(ctx context.Context, client admin.Client, call *cells.Call) (*cells.Answer, error) {
+func probe(ctx context.Context, client admin.Client, cell cells.Contact, call *cells.Call) (*cells.Answer, error) {
 	answer, err := exchangeWith(ctx, client, call)
 	if err == nil && answer.Problem != "" {
 		err = errors.New(answer.Problem)
+	}
+	if err == nil && answer.Header[0].Generation < cell.Generation {
+		err = errors.New("a cluster that a restore has replaced answers for it")
 	}
 	return answer, err
 }
@@ -161,56 +173,4 @@ func (n *Node) answerProbe(call *cells.Call) (answer *cells.Answer, err error) {
 		return nil
 	})
 	return answer, err
-}
-
-// CheckApart implements api.Cells.
-func (n *Node) CheckApart(ctx context.Context, members []ids.Address, authority []byte, theirs cells.Header) error {
-	var tenants owners.Table
-	var greeting *cells.Call
-	err := n.Read(func(c *catalog.Catalog) *catalog.Error {
-		at, known := c.Cells.WithID(theirs[0].ID)
-		// A cell that was linked before its restore may have tenants that have left, and the link is what makes it drop them.
-		if linked := known && c.Cells.Cells[at].Standing == cells.Linked; !linked && !theirs.Links(c.Line()) && theirs[0].ID != c.Line() {
-			tenants, greeting = c.Owners, c.Greeting(0)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	client, disconnect := n.clientOf(convert.Strings[string](members), authority).Connected()
-	defer disconnect()
-	var common []ids.TenantID
-	for from := ids.TenantID(1); from != 0 && len(common) == 0; {
-		page := tenants.From(from)
-		var asked []ids.TenantID
-		from = 0
-		for tenant := range page {
-			if len(asked) == cells.ProbeTenants {
-				from = tenant
-				break
-			}
-			asked = append(asked, tenant)
-		}
-		if len(asked) == 0 {
-			break
-		}
-		answer, err := probe(ctx, client, &cells.Call{Header: greeting.Header, Probe: asked})
-		if err != nil {
-			return &catalog.Error{Problem: fmt.Sprintf("nothing was added: that cell cannot be asked for its tenants: %v", err), Next: "repeat the command"}
-		}
-		for _, f := range answer.Found {
-			if f.Use == cells.InUse || f.Use == cells.Creating {
-				common = append(common, f.Tenant)
-			}
-		}
-	}
-	if len(common) > 0 {
-		return &catalog.Error{
-			Problem: fmt.Sprintf("nothing was added: both cells have %s, and a caller of both could get the timestamps of either", report.Some("tenant", common)),
-			Next: "delete those in one of the cells, and repeat the command, which may then find more; give a new cell none, with `tso init --tenants 0`. " +
-				"If no caller of both cells will ask for them, give --force",
-		}
-	}
-	return nil
 }

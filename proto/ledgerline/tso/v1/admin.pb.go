@@ -117,9 +117,7 @@ type AddCell struct {
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Under TLS, that cell's ca.crt, if it is not this one's. Its members may then make transfers here, and nothing else.
 	// The change succeeds though that cell does not trust this one yet, and the two are linked once it does.
-	Authority []byte `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
-	// Links the cells though they have tenant IDs in common. A caller of both may then get either's timestamps for those.
-	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	Authority     []byte `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,13 +171,6 @@ func (x *AddCell) GetAuthority() []byte {
 		return x.Authority
 	}
 	return nil
-}
-
-func (x *AddCell) GetForce() bool {
-	if x != nil {
-		return x.Force
-	}
-	return false
 }
 
 // RemoveCell ends all dealings with a cell.
@@ -3402,12 +3393,11 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x0fExchangeRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\"*\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
-	"\x06answer\x18\x01 \x01(\fR\x06answer\"o\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\"Y\n" +
 	"\aAddCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1c\n" +
-	"\tauthority\x18\x03 \x01(\fR\tauthority\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"6\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority\"6\n" +
 	"\n" +
 	"RemoveCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -208,6 +208,8 @@ const (
 	Reason_REASON_ARRIVING Reason = 20
 	// With VERDICT_WRONG_CLUSTER, from a store member: the request names another cell, which this one is linked to.
 	Reason_REASON_OTHER_CELL Reason = 21
+	// From an agent: two of its cells each have a tenant with that ID.
+	Reason_REASON_NAMESAKES Reason = 22
 )
 
 // Enum value maps for Reason.
@@ -235,6 +237,7 @@ var (
 		19: "REASON_MOVED",
 		20: "REASON_ARRIVING",
 		21: "REASON_OTHER_CELL",
+		22: "REASON_NAMESAKES",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -259,6 +262,7 @@ var (
 		"REASON_MOVED":           19,
 		"REASON_ARRIVING":        20,
 		"REASON_OTHER_CELL":      21,
+		"REASON_NAMESAKES":       22,
 	}
 )
 
@@ -831,7 +835,9 @@ type ReserveStreamResponse struct {
 	// With REASON_MOVED.
 	MovedTo *MovedTo `protobuf:"bytes,32,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	// From a store member whose cluster was restored in place of another, whatever the verdict.
-	Descent       *Descent `protobuf:"bytes,33,opt,name=descent,proto3" json:"descent,omitempty"`
+	Descent *Descent `protobuf:"bytes,33,opt,name=descent,proto3" json:"descent,omitempty"`
+	// From a store member, to a request in MODE_LOCATE that names no tenant.
+	Neighbors     *Neighbors `protobuf:"bytes,34,opt,name=neighbors,proto3" json:"neighbors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +991,138 @@ func (x *ReserveStreamResponse) GetDescent() *Descent {
 	return nil
 }
 
+func (x *ReserveStreamResponse) GetNeighbors() *Neighbors {
+	if x != nil {
+		return x.Neighbors
+	}
+	return nil
+}
+
+// Neighbors tells a client of several cells which of them it need not hear before it takes this cell's timestamps.
+type Neighbors struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store has no groups yet, and so no tenant.
+	Vacant        bool        `protobuf:"varint,1,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	Cells         []*Neighbor `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Neighbors) Reset() {
+	*x = Neighbors{}
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Neighbors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Neighbors) ProtoMessage() {}
+
+func (x *Neighbors) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Neighbors.ProtoReflect.Descriptor instead.
+func (*Neighbors) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Neighbors) GetVacant() bool {
+	if x != nil {
+		return x.Vacant
+	}
+	return false
+}
+
+func (x *Neighbors) GetCells() []*Neighbor {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// Neighbor is a cell that has no tenant with the ID of one of this cell's, apart from those that are doubted.
+type Neighbor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Founder uint64                 `protobuf:"fixed64,1,opt,name=founder,proto3" json:"founder,omitempty"`
+	// Its members, past and present.
+	Store []string `protobuf:"bytes,2,rep,name=store,proto3" json:"store,omitempty"`
+	// The first and the last doubted ID, or zero.
+	FirstDoubted  uint64 `protobuf:"varint,3,opt,name=first_doubted,json=firstDoubted,proto3" json:"first_doubted,omitempty"`
+	LastDoubted   uint64 `protobuf:"varint,4,opt,name=last_doubted,json=lastDoubted,proto3" json:"last_doubted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Neighbor) Reset() {
+	*x = Neighbor{}
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Neighbor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Neighbor) ProtoMessage() {}
+
+func (x *Neighbor) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Neighbor.ProtoReflect.Descriptor instead.
+func (*Neighbor) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Neighbor) GetFounder() uint64 {
+	if x != nil {
+		return x.Founder
+	}
+	return 0
+}
+
+func (x *Neighbor) GetStore() []string {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *Neighbor) GetFirstDoubted() uint64 {
+	if x != nil {
+		return x.FirstDoubted
+	}
+	return 0
+}
+
+func (x *Neighbor) GetLastDoubted() uint64 {
+	if x != nil {
+		return x.LastDoubted
+	}
+	return 0
+}
+
 // MovedTo names the cell that a tenant has left for. The tenant may have moved on since, or been deleted there.
 type MovedTo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1000,7 +1138,7 @@ type MovedTo struct {
 
 func (x *MovedTo) Reset() {
 	*x = MovedTo{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1150,7 @@ func (x *MovedTo) String() string {
 func (*MovedTo) ProtoMessage() {}
 
 func (x *MovedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1163,7 @@ func (x *MovedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedTo.ProtoReflect.Descriptor instead.
 func (*MovedTo) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MovedTo) GetName() string {
@@ -1065,7 +1203,7 @@ type Descent struct {
 
 func (x *Descent) Reset() {
 	*x = Descent{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1215,7 @@ func (x *Descent) String() string {
 func (*Descent) ProtoMessage() {}
 
 func (x *Descent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1228,7 @@ func (x *Descent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descent.ProtoReflect.Descriptor instead.
 func (*Descent) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Descent) GetFounder() uint64 {
@@ -1126,7 +1264,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1276,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1289,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Milestone) GetChange() uint64 {
@@ -1183,7 +1321,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1333,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1346,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1243,7 +1381,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1393,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1406,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -1328,7 +1466,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"\xe8\x05\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"\xa4\x06\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -1349,7 +1487,16 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\tmilestone\x18\x16 \x01(\v2\x1c.ledgerline.tso.v1.MilestoneR\tmilestone\x12@\n" +
 	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\x125\n" +
 	"\bmoved_to\x18  \x01(\v2\x1a.ledgerline.tso.v1.MovedToR\amovedTo\x124\n" +
-	"\adescent\x18! \x01(\v2\x1a.ledgerline.tso.v1.DescentR\adescentJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"M\n" +
+	"\adescent\x18! \x01(\v2\x1a.ledgerline.tso.v1.DescentR\adescent\x12:\n" +
+	"\tneighbors\x18\" \x01(\v2\x1c.ledgerline.tso.v1.NeighborsR\tneighborsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"V\n" +
+	"\tNeighbors\x12\x16\n" +
+	"\x06vacant\x18\x01 \x01(\bR\x06vacant\x121\n" +
+	"\x05cells\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.NeighborR\x05cells\"\x82\x01\n" +
+	"\bNeighbor\x12\x18\n" +
+	"\afounder\x18\x01 \x01(\x06R\afounder\x12\x14\n" +
+	"\x05store\x18\x02 \x03(\tR\x05store\x12#\n" +
+	"\rfirst_doubted\x18\x03 \x01(\x04R\ffirstDoubted\x12!\n" +
+	"\flast_doubted\x18\x04 \x01(\x04R\vlastDoubted\"M\n" +
 	"\aMovedTo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\afounder\x18\x02 \x01(\x06R\afounder\x12\x14\n" +
@@ -1384,7 +1531,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
 	"\x0eVERDICT_PARKED\x10\b\x12\x13\n" +
-	"\x0fVERDICT_BOUNDED\x10\t*\xf5\x03\n" +
+	"\x0fVERDICT_BOUNDED\x10\t*\x8b\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -1408,7 +1555,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fREASON_REPEATED\x10\x12\x12\x10\n" +
 	"\fREASON_MOVED\x10\x13\x12\x13\n" +
 	"\x0fREASON_ARRIVING\x10\x14\x12\x15\n" +
-	"\x11REASON_OTHER_CELL\x10\x152\x91\x02\n" +
+	"\x11REASON_OTHER_CELL\x10\x15\x12\x14\n" +
+	"\x10REASON_NAMESAKES\x10\x162\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +
@@ -1427,7 +1575,7 @@ func file_ledgerline_tso_v1_oracle_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(Mode)(0),                     // 0: ledgerline.tso.v1.Mode
 	(Verdict)(0),                  // 1: ledgerline.tso.v1.Verdict
@@ -1439,35 +1587,39 @@ var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(*ReserveStreamRequest)(nil),  // 7: ledgerline.tso.v1.ReserveStreamRequest
 	(*Revocations)(nil),           // 8: ledgerline.tso.v1.Revocations
 	(*ReserveStreamResponse)(nil), // 9: ledgerline.tso.v1.ReserveStreamResponse
-	(*MovedTo)(nil),               // 10: ledgerline.tso.v1.MovedTo
-	(*Descent)(nil),               // 11: ledgerline.tso.v1.Descent
-	(*Milestone)(nil),             // 12: ledgerline.tso.v1.Milestone
-	(*Route)(nil),                 // 13: ledgerline.tso.v1.Route
-	(*Position)(nil),              // 14: ledgerline.tso.v1.Position
+	(*Neighbors)(nil),             // 10: ledgerline.tso.v1.Neighbors
+	(*Neighbor)(nil),              // 11: ledgerline.tso.v1.Neighbor
+	(*MovedTo)(nil),               // 12: ledgerline.tso.v1.MovedTo
+	(*Descent)(nil),               // 13: ledgerline.tso.v1.Descent
+	(*Milestone)(nil),             // 14: ledgerline.tso.v1.Milestone
+	(*Route)(nil),                 // 15: ledgerline.tso.v1.Route
+	(*Position)(nil),              // 16: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_oracle_proto_depIdxs = []int32{
-	14, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
-	12, // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
+	16, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
+	14, // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
 	0,  // 2: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
 	1,  // 3: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
 	2,  // 4: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
-	13, // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
-	12, // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
+	15, // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
+	14, // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
 	8,  // 7: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	10, // 8: ledgerline.tso.v1.ReserveStreamResponse.moved_to:type_name -> ledgerline.tso.v1.MovedTo
-	11, // 9: ledgerline.tso.v1.ReserveStreamResponse.descent:type_name -> ledgerline.tso.v1.Descent
-	14, // 10: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
-	5,  // 11: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
-	7,  // 12: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
-	3,  // 13: ledgerline.tso.v1.Oracle.Bounds:input_type -> ledgerline.tso.v1.BoundsRequest
-	6,  // 14: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
-	9,  // 15: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
-	4,  // 16: ledgerline.tso.v1.Oracle.Bounds:output_type -> ledgerline.tso.v1.BoundsResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 8: ledgerline.tso.v1.ReserveStreamResponse.moved_to:type_name -> ledgerline.tso.v1.MovedTo
+	13, // 9: ledgerline.tso.v1.ReserveStreamResponse.descent:type_name -> ledgerline.tso.v1.Descent
+	10, // 10: ledgerline.tso.v1.ReserveStreamResponse.neighbors:type_name -> ledgerline.tso.v1.Neighbors
+	11, // 11: ledgerline.tso.v1.Neighbors.cells:type_name -> ledgerline.tso.v1.Neighbor
+	16, // 12: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
+	5,  // 13: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
+	7,  // 14: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
+	3,  // 15: ledgerline.tso.v1.Oracle.Bounds:input_type -> ledgerline.tso.v1.BoundsRequest
+	6,  // 16: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
+	9,  // 17: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
+	4,  // 18: ledgerline.tso.v1.Oracle.Bounds:output_type -> ledgerline.tso.v1.BoundsResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_oracle_proto_init() }
@@ -1481,7 +1633,7 @@ func file_ledgerline_tso_v1_oracle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_oracle_proto_rawDesc), len(file_ledgerline_tso_v1_oracle_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,113 @@
+package cells_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// compare does what a leader does, and returns the step that records the result.
+func (c *cell) compare(other *cell) (record func()) {
+	result, tenants := c.ToCompare(other.id)
+	if result == nil {
+		return func() {}
+	}
+	call := c.Greeting(other.id)
+	call.Probe = slices.Collect(tenants)
+	result.Add(other.AnswerProbe(call, func(ids.TenantID) bool { return false }).Found)
+	return func() { c.exchange(catalog.CellOperands{Compared: result}) }
+}
+
+func (w *world) compareAll() *world {
+	for _, c := range w.cells {
+		for _, other := range w.cells {
+			c.compare(other)()
+		}
+	}
+	w.heal()
+	return w
+}
+
+func (c *cell) vouches(other *cell, tenant ids.TenantID) bool {
+	return slices.ContainsFunc(c.Neighbors(), func(n wire.Neighbor) bool { return n.Founder == other.id && !n.Doubted.Has(tenant) })
+}
+
+func (w *world) expectDoubt(tenant ids.TenantID, a, b *cell, doubted bool) {
+	w.t.Helper()
+	if a.vouches(b, tenant) == doubted || b.vouches(a, tenant) == doubted {
+		w.t.Errorf("for tenant %d, cell %s vouches: %v, and cell %s: %v; want %v", tenant, a.name, a.vouches(b, tenant), b.name, b.vouches(a, tenant), !doubted)
+	}
+}
+
+func deletion(tenants ...ids.TenantID) catalog.Operation {
+	return catalog.Operation{Kind: catalog.Delete, Tenants: tenants}
+}
+
+func TestCellsVouchOnlyForIDsThatTheyHaveCompared(t *testing.T) {
+	w := newWorld(t, 3, 0, 0)
+	a, b := w.cells[0], w.cells[1]
+	b.must(create(2))
+	w.linkAll().heal()
+	w.expectDoubt(3, a, b, true)
+	w.compareAll()
+	w.expectDoubt(2, a, b, true)
+	w.expectDoubt(3, a, b, false)
+	old := b.backup()
+	b.must(deletion(2))
+	w.compareAll().expectDoubt(2, a, b, false)
+	b.restore(old)
+	w.heal()
+	w.expectDoubt(2, a, b, true)
+	w.compareAll().expectDoubt(2, a, b, true)
+	w.expectDoubt(3, a, b, false)
+}
+
+func TestCreationThatRacesTheLinkIsDoubtedByBothCells(t *testing.T) {
+	w := newWorld(t, 3, 0, 0)
+	a, b := w.cells[0], w.cells[1]
+	a.add(b)
+	a.compare(b)()
+	b.must(create(2)) // It has not heard of the link.
+	w.heal()
+	w.expectDoubt(2, a, b, true)
+	w.compareAll().expectDoubt(2, a, b, true)
+}
+
+func TestForcedCreationIsComparedOnceTheOtherCellAnswers(t *testing.T) {
+	w := newWorld(t, 3, 0, 0).linkAll().compareAll()
+	a, b := w.cells[0], w.cells[1]
+	force := func(tenant ids.TenantID) {
+		op := create(tenant)
+		op.Force = true
+		probed := b.probe(op, 0, errors.New("down"))
+		b.must(probed.With(op))
+	}
+	force(9)
+	w.expectDoubt(9, a, b, false)
+	record := b.compare(a)
+	force(2)
+	record()
+	w.compareAll().expectDoubt(2, a, b, true)
+	w.expectDoubt(9, a, b, false)
+}
+
+func TestTenantTakesItsDoubtAlongToAThirdCell(t *testing.T) {
+	w := newWorld(t, 3, 0, 0, 0)
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	b.must(create(2))
+	w.linkAll().compareAll().transfer(a, c, 2, 3)
+	w.heal()
+	w.expectDoubt(2, b, c, true)
+	w.expectDoubt(3, b, c, false)
+	w.compareAll().expectDoubt(2, b, c, true)
+	c.must(offer("b", 2))
+	w.heal()
+	if at, _ := c.Cells.WithID(b.id); cells.Refusal(c.Cells.Cells[at].Refused.Get(2)) != cells.Exists {
+		t.Error("a cell has not refused a tenant whose ID it has")
+	}
+}

@@ -1,0 +1,82 @@
+package tso
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// startNamesakes returns two cells that both have tenant 1. The second's is far ahead.
+func startNamesakes(t *testing.T) (a, b *fakeCell) {
+	return startFakeCell(t, clusterOf(1, 1000, 1, 2)), startFakeCell(t, clusterOf(3, 1e9, 1, 3))
+}
+
+func mustWait(t *testing.T, c *Client, tenant TenantID) {
+	t.Helper()
+	if got, err := c.Next(within(t, 400*time.Millisecond), tenant); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("tenant %d got %d, %v; want it to wait", tenant, got, err)
+	}
+}
+
+func TestIDThatTwoCellsHaveIsServedByNeitherUntilOneDeletesIt(t *testing.T) {
+	a, b := startNamesakes(t)
+	c := dialUnlinked(t, a, b)
+	mustGet(t, c, 2)
+	mustGet(t, c, 3)
+	for range 3 {
+		if got, err := c.Next(promised(t), 1); !errors.Is(err, ErrNamesakes) {
+			t.Fatalf("got %d, %v", got, err)
+		}
+	}
+	b.change(func() { b.serves[1] = false })
+	mustGet(t, c, 1) // The other's values have left no mark.
+}
+
+func TestCellThatIsDownHoldsUpOnlyTheIDsThatItMayHave(t *testing.T) {
+	a, b := startNamesakes(t)
+	a.change(func() { a.down = true })
+	mustWait(t, dialUnlinked(t, a, b), 3)
+	c := vouch(dialUnlinked(t, a, b), ids.Span{First: 1, Last: 1}, a, b)
+	mustWait(t, c, 1)
+	mustGet(t, c, 3)
+}
+
+func TestNamesakeDoesNotStandInForATenantThatIsSilentOrHasLeft(t *testing.T) {
+	a, b := startTwoCells(t)
+	c := dialUnlinked(t, a, b)
+	mustGet(t, c, 1)
+	b.arrive(1, 1e9)
+	a.change(func() { a.down = true })
+	mustWait(t, c, 1)
+	a.change(func() { a.down = false })
+	if got := mustGet(t, c, 1); got > 1e9 {
+		t.Errorf("got %d, of the namesake", got)
+	}
+	a.move(1, startFakeCell(t, clusterOf(5, 0)))
+	mustWait(t, c, 1)
+}
+
+func TestTenantIsFoundThoughItCameByWayOfACellThatTheClientLacks(t *testing.T) {
+	a, b := startTwoCells(t)
+	between := startFakeCell(t, clusterOf(5, 0))
+	a.move(1, between)
+	between.move(1, b)
+	c := dialUnlinked(t, a, b)
+	pending := c.NextAsync(promised(t), 1)
+	awaitRequests(t, a, 3)
+	vouch(c, ids.Span{}, a, b)
+	assert.Must(pending.Wait())
+}
+
+func TestFirstCallLeavesAMarkLikeAnyOther(t *testing.T) {
+	a, b := startTwoCells(t)
+	c := dialUnlinked(t, a, b)
+	first := mustGet(t, c, 1)
+	if recent := assert.Must(c.Recent(promised(t), 1, time.Hour)); Timestamp(recent) != first {
+		t.Errorf("Recent gives %d after %d", recent, first)
+	}
+}
