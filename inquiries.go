@@ -35,7 +35,8 @@ type inquiries struct {
 	nameID wire.RequestID // In place of forName. It differs for each inquiry, since an answer does not repeat the name.
 	asked  clock.Instant
 
-	askedNeighbors clock.Instant
+	askedNeighbors          clock.Instant
+	neighborsTurn, vainAsks int
 }
 
 const (

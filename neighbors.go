@@ -14,10 +14,12 @@ import (
 // when one of them is slow to answer, so that a cell which is down holds up only those IDs. See net/cells/vouch.go.
 
 const (
-	// neighborsLife is how long a store's word counts. It is asked again from half of that on.
+	// neighborsLife is how long a store's word counts.
 	neighborsLife = 10 * time.Second
 	// neighborsGap is the least time between two questions. Each goes to the next member, so it is what a silent one costs.
 	neighborsGap = wire.SlowWait / 2
+	// neighborsPause replaces it while the word counts, and once every member has twice been asked in vain.
+	neighborsPause = time.Second
 )
 
 // neighbors is a member's word. It is never changed.
@@ -57,21 +59,26 @@ func (c asyncClient) AskForNeighbors() {
 	now := c.beginEvent()
 	defer c.endEvent(now)
 	q, gap := &c.inquiries, neighborsGap
-	if n := c.neighbors.Load(); n != nil && n.heard.Within(neighborsLife/2, now) { // What it doubts may clear at any moment.
-		gap = inquiryGap * 4
+	n := c.neighbors.Load()
+	if n != nil && n.heard.Within(neighborsLife, now) || q.vainAsks >= 2*len(c.core.Store()) {
+		gap = neighborsPause
 	}
 	if !c.closed && q.askedNeighbors.TryReset(gap, now) {
-		q.turn++
-		c.inquire(c.core.Store()[q.turn%len(c.core.Store())], forNeighbors, c.core.Cluster())
+		q.neighborsTurn++
+		q.vainAsks++
+		c.inquire(c.core.Store()[(uint(q.id)+uint(q.neighborsTurn))%uint(len(c.core.Store()))], forNeighbors, c.core.Cluster()) // The ID is random.
 	}
 }
 
 func (c *cell) takeNeighbors(reply *wire.Reply) {
-	switch {
-	case wire.Foreign(reply.Cluster, c.core.Cluster()):
-	case reply.Reason == wire.Drill && c.core.Cluster() == 0:
-		c.neighbors.Store(&neighbors{Neighbors: wire.Neighbors{Vacant: true}, heard: clock.Now()})
-	case reply.Neighbors != nil:
-		c.neighbors.Store(&neighbors{*reply.Neighbors, reply.Cluster, clock.Now()})
+	word := reply.Neighbors
+	if reply.Reason == wire.Drill && c.core.Cluster() == 0 {
+		word = &wire.Neighbors{Vacant: true}
 	}
+	if word == nil || wire.Foreign(reply.Cluster, c.core.Cluster()) {
+		return
+	}
+	c.neighbors.Store(&neighbors{*word, reply.Cluster, clock.Now()})
+	c.inquiries.neighborsTurn -= min(c.inquiries.vainAsks, 1) // The same member is asked next, on the same stream.
+	c.inquiries.vainAsks = 0
 }

@@ -87,6 +87,9 @@ func (l *load) furtherSources(ctx context.Context) []source {
 	case localCalls:
 		callers := slices.Repeat([]caller{l.goClient(ctx)}, localTenants)
 		sources = append(sources, source{"go-local", 300, callers, func(i int) uint64 { return localTenant(l.Machine, i) }})
+	case travelers: // One cell's bounds say nothing of the other's tenants.
+		sources = those(sources, func(s source) bool { return !strings.HasPrefix(s.kind, "bounds-") || s.kind == "bounds-go" })
+		sources = append(sources, l.travelSources(ctx)...)
 	case manyBounds:
 		sources[slices.IndexFunc(sources, func(s source) bool { return s.kind == "bounds-http" })].rate = 40
 	case faultyCaller:
@@ -123,6 +126,9 @@ func (l *load) dial(ctx context.Context, options ...tso.Option) *tso.Client {
 	options = append(options, tso.WithZone(l.Zone), tso.WithLogger(errorLog))
 	if l.Certificates != "" {
 		options = append(options, tso.WithCertificates(l.Certificates))
+	}
+	if l.East != nil {
+		options = append(options, tso.WithCell(l.East))
 	}
 	return must(tso.Dial(ctx, l.Store, options...))
 }

@@ -25,6 +25,9 @@ func (c *cluster) startAgents() {
 		m.agents = nil
 		for _, address := range c.agentAddresses() {
 			args := []string{c.tso(m), "agent", "--listen", address, "--store", addresses(c.members), "--zone", m.zone}
+			if c.eastMembers != nil {
+				args = append(args, "--cell", addresses(c.eastMembers))
+			}
 			m.agents = append(m.agents, c.launch(m, m.name+"-agents", nil, args...))
 		}
 	}
@@ -52,6 +55,9 @@ func (c *cluster) startLoad() {
 			Servers: strings.Split(addresses(c.servers), ","), Agents: c.agentAddresses(), Certificates: c.certificates(m),
 			Tenants: c.groups * tenantsPerGroup, GoClients: c.goClients, RecordTo: filepath.Join(c.Dir, fmt.Sprintf("calls-%d.jsonl", c.loads)),
 			OnlyUDP: c.onlyUDP, OlderAgents: m.older, Extra: c.extra,
+		}
+		if c.eastMembers != nil {
+			config.East, config.EastServers = strings.Split(addresses(c.eastMembers), ","), strings.Split(addresses(c.eastServers), ",")
 		}
 		if c.careful {
 			config.Careful, config.Cluster = true, c.status().Store.Cluster

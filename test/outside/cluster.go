@@ -22,6 +22,7 @@ type machine struct {
 	other                   host       // A second one, after a snapshot.
 	agents                  []*process // On a client machine.
 	older                   bool       // It starts the build that -older names.
+	east                    bool       // It belongs to the second cell.
 
 	// Each of these puts the machine out of reach. README.md lists them as the judge's excuses.
 	stopped, off, paused bool
@@ -54,6 +55,7 @@ type cluster struct {
 	all                          []*machine
 	members, spares              []*machine
 	servers, clients             []*machine
+	eastMembers, eastServers     []*machine // Of the second cell, in an episode that has one.
 	changingTo                   []*machine // The members after the change that is under way.
 	events                       io.Writer
 	loads                        int // How many have been started.
@@ -91,6 +93,13 @@ func newCluster(j job, e episode) *cluster {
 	store := add("m", 1, 7001, seats(j.Members)+e.spares)
 	c.members, c.spares = slices.Clone(store[:seats(j.Members)]), store[seats(j.Members):]
 	c.servers, c.clients = add("s", 2, 7101, e.servers), add("c", 3, 0, 3)
+	if e.extra == travelers {
+		c.eastMembers, c.eastServers = add("me", 4, 7001, 4), add("se", 5, 7101, 3)
+		c.cells = map[string][]string{west: names(c.nodes()), east: names(c.eastNodes())}
+	}
+	for _, m := range c.eastNodes() {
+		m.east = true
+	}
 	for _, m := range c.spares {
 		m.retired = true
 	}
@@ -154,7 +163,7 @@ func (c *cluster) nodes() []*machine { return slices.Concat(c.members, c.servers
 func (c *cluster) everMembers() []*machine {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return those(c.all, func(m *machine) bool { return m.isMember() && !m.foreign })
+	return those(c.all, func(m *machine) bool { return m.isMember() && !m.foreign && !m.east })
 }
 
 func (c *cluster) machine(nameOrAddress string) *machine {

@@ -47,6 +47,7 @@ func judgeRecord(r *record, into verdict) *judge {
 	j.judgeSamples()
 	j.judgeTime(answered)
 	j.judgeWaits()
+	j.judgeTravels()
 	j.judgeCrowd()
 	return j
 }
@@ -214,6 +215,8 @@ func (j *judge) judgeSamples() {
 				got = strings.Join(slices.Sorted(slices.Values(s.members)), ",")
 			case f.name == "exists":
 				got = g != nil
+			case f.name == "cell":
+				got = map[bool]string{true: west, false: east}[g != nil]
 			case g == nil:
 				continue
 			case f.name == "group":

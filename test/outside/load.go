@@ -43,6 +43,7 @@ const (
 	faultyCaller extra = "faulty caller" // See neglect.
 	busyAgent    extra = "busy agent"    // See keepBusy.
 	quietCallers extra = "quiet callers" // See callQuietly.
+	travelers    extra = "travelers"     // There is a second cell. See travelSources.
 )
 
 // loadConfig describes a client machine's load.
@@ -57,6 +58,8 @@ type loadConfig struct {
 	Tenants         int
 	GoClients       int
 	RecordTo        string
+
+	East, EastServers []string // The second cell's members and servers, if there is one.
 
 	OnlyUDP     bool // Leave out the callers that cannot use UDP.
 	OlderAgents bool // They speak no frames.

@@ -62,6 +62,9 @@ func missedPlants(original *record) (missed []string) {
 	add("go", 28, issued, real+1052<<18, 1)
 	at += time.Second
 	add("go", 22, unanswered, 0, 50*time.Millisecond+1)
+	if r.cells != nil {
+		add("go", firstTraveler, unanswered, 0, promisedWait+1)
+	}
 	highest := slices.MaxFunc(r.calls, func(a, b call) int { return cmp.Compare(a.First+a.Count, b.First+b.Count) })
 	at += 2 * promisedWait
 	r.calls = append(r.calls, call{Machine: "c1", Began: at, Asked: at, Done: at, Outcome: bounded, Min: highest.last(), Max: highest.last() - 1})
@@ -73,9 +76,13 @@ func missedPlants(original *record) (missed []string) {
 	r.samples = append(r.samples, status)
 	after := judgeRecord(&r, verdict{})
 
-	return those([]string{
+	planted := []string{
 		noDuplicate, inOrder, noGuess, goWait, agentWait, shortWait, longWait, pdWait, staysDone,
 		unknownIsTrue, advanced, deleteBound, anyClocks, notFarAhead, nearRealTime, revocation, staysWithStore,
 		haltsGoneBack, plannedShift, truthful, readersAreFree, noLag, minIsTrue, maxIsTrue,
-	}, func(promise string) bool { return after.breaches(promise) <= before.breaches(promise) })
+	}
+	if r.cells != nil {
+		planted = append(planted, travelWait)
+	}
+	return those(planted, func(promise string) bool { return after.breaches(promise) <= before.breaches(promise) })
 }

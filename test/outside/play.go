@@ -28,6 +28,7 @@ func (c *cluster) play() (failure string) {
 	require(len(unready) == 0, "the cluster did not form: %v are not ready", names(unready))
 	c.initialize()
 	c.vacateSeat()
+	c.foundEast()
 	c.startLoad()
 	go c.takeSamples()
 	if !c.noOperator {
@@ -67,7 +68,7 @@ func (c *cluster) mend() {
 	c.heal()
 	c.mendDisks(c.nodes()...)
 	c.resume(c.all...)
-	running := those(c.nodes(), func(m *machine) bool { return !m.retired })
+	running := those(slices.Concat(c.nodes(), c.eastNodes()), func(m *machine) bool { return !m.retired })
 	c.boot(running...)
 	unready := c.await(30*time.Second, running...)
 	c.expect(noCrash, len(unready) == 0, "%v were not ready 30 s after the last fault: %q", names(unready), each(unready, c.whyUnready))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -50,7 +51,7 @@ func (c *cluster) certificates(m *machine) string {
 
 func (c *cluster) issueCertificates() {
 	run("", c.program("tso"), "cert", "--dir", "/run/certs", "--members", addresses(those(c.all, (*machine).isMember)),
-		"--servers", addresses(c.servers), "--operator", "op", "--client", "c1", "--client", "c2", "--client", "c3")
+		"--servers", addresses(slices.Concat(c.servers, c.eastServers)), "--operator", "op", "--client", "c1", "--client", "c2", "--client", "c3")
 	for _, m := range c.all {
 		holder := map[bool]string{true: m.name, false: strings.Replace(m.address, ":", "-", 1)}[m.isClient()]
 		check(os.CopyFS(c.certificates(m), os.DirFS(must(filepath.Glob("/run/certs/*-" + holder))[0])))
@@ -100,6 +101,7 @@ func (c *cluster) bootWith(store []*machine, machines ...*machine) {
 	}
 	c.applyRules()
 	for _, m := range machines {
+		store := map[bool][]*machine{false: store, true: c.eastMembers}[m.east]
 		args := []string{c.tso(m), "serve", "--listen", m.address, "--store", addresses(store), "--zone", m.zone, "--forward-above", "200"}
 		if m.isMember() {
 			peers := addresses(append(except(store, m), m))

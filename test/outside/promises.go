@@ -85,6 +85,10 @@ const (
 	markIsSaved     = "152"
 
 	sickIsReplaced = "170"
+
+	transfersAreSafe = "180"
+	travelWait       = "181"
+	noNamesake       = "182"
 )
 
 var promises = []struct{ number, text string }{
@@ -162,6 +166,9 @@ var promises = []struct{ number, text string }{
 	{restoreIsHeld, "A restore waits while the old cluster may run"},
 	{markIsSaved, "Most servers have saved a confirmed command's mark"},
 	{sickIsReplaced, "A server that keeps stalling loses its groups, and is named"},
+	{transfersAreSafe, "The promises hold while tenants move between cells"},
+	{travelWait, "Served within 10 s: a tenant that moves between cells"},
+	{noNamesake, "No caller of two cells is served an ID that both have"},
 }
 
 const (

@@ -35,7 +35,7 @@ func (j *judge) judgeWaits() {
 	for i := range j.calls {
 		w := wait{call: &j.calls[i]}
 		promise := waitPromise(w.Kind)
-		if promise == "" || strings.HasSuffix(w.Kind, "pd") && panicked[w.Machine] {
+		if promise == "" || j.travels(w.Tenant) || strings.HasSuffix(w.Kind, "pd") && panicked[w.Machine] {
 			continue
 		}
 		if w.Done-w.Began < 100*time.Millisecond {

@@ -57,22 +57,22 @@ func (c *Catalog) ToProbe(op Operation) []ids.TenantID {
 }
 
 // ToCompare begins a comparison with a linked cell, and yields the IDs to ask it about. They can be read outside the core. It
-// returns nil if there is nothing to compare yet: a restored cell may still have tenants that have left.
+// returns nil if there is nothing to compare yet: a restored cell may still have tenants that have gone there.
 func (c *Catalog) ToCompare(with ids.ClusterID) (*cells.Comparison, iter.Seq[ids.TenantID]) {
 	at, known := c.Cells.WithID(with)
-	if !known || c.Cells.Cells[at].Common.ToCompare() == (ids.Span{}) || c.Cells.Withholding || c.Cells.Cells[at].AskFrom != 0 {
+	if !known || c.Cells.Cells[at].Common.ToCompare() == (ids.Span{}) || c.Cells.Cells[at].AskFrom != 0 {
 		return nil, nil
 	}
-	common, here, coming := c.Cells.Cells[at].Common, c.Owners, c.Cells.Due
+	common, here, withheld, coming := c.Cells.Cells[at].Common, c.Owners, c.Cells.Withheld, c.Cells.Due
 	coming.Put(slices.Sorted(maps.Keys(c.queuedCreations())), 1)
-	span := common.ToCompare()
+	span, moves := common.ToCompare(), c.Cells.Moves
 	return &cells.Comparison{With: with, Changes: common.Changes}, func(yield func(ids.TenantID) bool) {
-		for _, table := range []owners.Table{here, coming.Table} {
+		for _, table := range []owners.Table{here, withheld.Table, coming.Table} {
 			for tenant := range table.From(span.First) {
 				if tenant > span.Last {
 					break
 				}
-				if !yield(tenant) {
+				if moves.Of(tenant).To == cells.Here && !yield(tenant) {
 					return
 				}
 			}

@@ -21,9 +21,9 @@ type Common struct {
 	Count uint64   `cbor:"2,keyasint,omitempty"`
 	// Theirs is that cell's Own, by its latest header.
 	Theirs ids.Span `cbor:"3,keyasint,omitzero"`
-	// Forced holds the tenants that were created without its answer. They are to be compared, and until then the operator's word counts.
-	Forced ids.Span `cbor:"4,keyasint,omitzero"`
-	// Changes counts the additions to Own and Forced. A comparison that began before one is void.
+	// Unchecked holds the tenants that are to be compared, and are not doubted meanwhile, such as those created without its answer.
+	Unchecked ids.Span `cbor:"4,keyasint,omitzero"`
+	// Changes counts the additions to Own and Unchecked. A comparison that began before one is void.
 	Changes uint64 `cbor:"5,keyasint,omitempty"`
 }
 
@@ -31,7 +31,7 @@ type Common struct {
 func (c Common) Doubted() ids.Span { return c.Own.Join(c.Theirs) }
 
 // ToCompare returns the IDs that the leader should ask the other cell about.
-func (c Common) ToCompare() ids.Span { return c.Own.Join(c.Forced) }
+func (c Common) ToCompare() ids.Span { return c.Own.Join(c.Unchecked) }
 
 // Comparison is what a leader has found, by asking a cell about all its tenants in ToCompare.
 type Comparison struct {
@@ -56,7 +56,7 @@ func (c Common) Compared(by *Comparison) Common {
 	if by.Changes != c.Changes {
 		return c
 	}
-	c.Own, c.Count, c.Forced = by.Found, by.Count, ids.Span{}
+	c.Own, c.Count, c.Unchecked = by.Found, by.Count, ids.Span{}
 	return c
 }
 
@@ -71,11 +71,15 @@ func (c *Cell) doubtAll() {
 	c.Common = Common{Own: ids.EveryTenant, Theirs: ids.EveryTenant, Changes: c.Common.Changes + 1}
 }
 
+func (c *Common) recheck(tenants ids.Span) {
+	c.Unchecked, c.Changes = c.Unchecked.Join(tenants), c.Changes+1
+}
+
 // NoteForced records that some tenants are being created without the answers of some cells, which are given as bits.
 func (s *State) NoteForced(tenants []ids.TenantID, unasked uint64) {
 	for i := range s.Cells {
 		if c := &s.Cells[i].Common; unasked>>i&1 == 1 && len(tenants) > 0 {
-			c.Forced, c.Changes = c.Forced.With(slices.Min(tenants)).With(slices.Max(tenants)), c.Changes+1
+			c.recheck(ids.Span{First: slices.Min(tenants), Last: slices.Max(tenants)})
 		}
 	}
 }

@@ -111,3 +111,17 @@ func TestTenantTakesItsDoubtAlongToAThirdCell(t *testing.T) {
 		t.Error("a cell has not refused a tenant whose ID it has")
 	}
 }
+
+func TestRestoredCellThatAwaitsAThirdLeavesTheOthersIDsInNoDoubt(t *testing.T) {
+	w := newWorld(t, 3, 0, 0, 0).linkAll().compareAll()
+	a, b := w.cells[0], w.cells[1]
+	old := a.backup()
+	w.transfer(a, b, 1)
+	a.restore(old)
+	w.heal(a, b)
+	a.compare(b)()
+	w.heal(a, b)
+	if !a.Cells.Withholding || !b.vouches(a, 1) {
+		t.Errorf("the restored cell withholds: %v, and the other vouches: %v; want both", a.Cells.Withholding, b.vouches(a, 1))
+	}
+}

@@ -196,6 +196,7 @@ func (s *State) Release() (tenants owners.Table, released bool) {
 	tenants = s.Withheld.Table
 	s.Withholding, s.Withheld, s.Rank = false, Column{}, max(s.Rank, s.rankOfAll())
 	for i := 1; i < len(s.Cells); i++ {
+		s.Cells[i].Common.recheck(ids.EveryTenant) // Third cells may have told of arrivals since the last comparison.
 		//plant:cells-nothing-handed-on cond = false
 		if s.Cells[i].Asked {
 			s.Cells[i].HandFrom = 1

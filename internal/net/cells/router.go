@@ -53,11 +53,10 @@ type cell struct {
 
 type tenant struct {
 	id     ids.TenantID
-	home   *cell         // Nil if it is not known.
-	sentTo ids.ClusterID // The cell to which its home has said that it went, until it has another.
-	calls  []*call       // In no order.
-	search *search       // Nil unless there is one.
-	silent int           // Sweeps that have found calls waiting, since the home last answered.
+	home   *cell   // Nil if it is not known.
+	calls  []*call // In no order.
+	search *search // Nil unless there is one.
+	silent int     // Sweeps that have found calls waiting, since the home last answered.
 	busy   bool
 	untidy bool // Some of its calls may have legs that should end.
 }
@@ -203,9 +202,7 @@ func (r *Router) retry(w *work, l *leg) {
 	c, t := l.call, l.call.tenant
 	if t.home == l.cell && !l.recalled {
 		t.home = nil
-		if moved, is := errors.AsType[*wire.MovedTo](l.inner.Err); is {
-			t.sentTo = moved.Founder
-		}
+		w.asksNeighbors = true // A batch of tenants may be leaving, and the store that they leave answers only a few at a time.
 	}
 	switch {
 	case r.closed != nil:

@@ -225,7 +225,7 @@ func (r *Router) noteReplacements() {
 // settle makes the cell that has answered a probe its tenant's home, and sends the calls there.
 func (r *Router) settle(w *work, p *probe) {
 	t := p.tenant
-	t.home, t.sentTo, t.silent = p.cell, 0, 0
+	t.home, t.silent = p.cell, 0
 	r.endSearch(w, t)
 	for c := range t.parked {
 		if c == p.beneficiary && p.inner.Err == nil {

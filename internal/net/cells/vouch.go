@@ -9,18 +9,13 @@ import (
 
 // A cell that answers a probe with values has a tenant of that ID, but another cell may have one too. So it becomes the home only once
 // each other cell has said that it has none, or is vouched for: the store that serves the tenant has compared its IDs with that cell's.
-// A cell that is near answers as soon, so the stores are asked only if values have been held until a sweep.
+// A cell that is near answers as soon, so the stores are asked only if a search has lasted for a sweep, or a tenant has left its home.
 
 // claim takes in a probe that shows that its cell serves the ID.
 func (r *Router) claim(w *work, p *probe) {
-	t, s, founder := p.tenant, p.search, p.cell.Identity().Descent.Founder
-	s.claims[p.cell.index] = p
-	if t.sentTo != 0 && t.sentTo == founder {
-		r.settle(w, p)
-		return
-	}
-	s.Hear(clock.Now(), p.cell.index, cellsearch.Answer{From: founder, Serves: true})
-	r.advance(w, t)
+	p.search.claims[p.cell.index] = p
+	p.search.Hear(clock.Now(), p.cell.index, cellsearch.Answer{From: p.cell.Identity().Descent.Founder, Serves: true})
+	r.advance(w, p.tenant)
 }
 
 // soleClaim returns the probe of the cell that has the only tenant of an ID, or nil if none is known to.
@@ -40,8 +35,8 @@ func (r *Router) soleClaim(now clock.Instant, t *tenant) *probe {
 
 // pressClaims asks the stores to vouch, if a search is holding values.
 func (r *Router) pressClaims(w *work, t *tenant) {
-	if t.search != nil && slices.ContainsFunc(t.search.claims, func(p *probe) bool { return p != nil }) {
-		w.asksNeighbors = true
+	if s := t.search; s != nil && slices.ContainsFunc(s.claims, func(p *probe) bool { return p != nil }) {
+		w.asksNeighbors = w.asksNeighbors || !s.began.Within(sweepGap, clock.Now())
 		r.advance(w, t)
 	}
 }

@@ -25,6 +25,9 @@ func filled[T any]() (value T) {
 			v.SetBool(true)
 		case v.Kind() == reflect.String:
 			v.SetString("c:3")
+		case v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Struct:
+			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+			fill(v.Index(0))
 		case v.Kind() == reflect.Slice:
 			v.Set(reflect.ValueOf([]ids.Address{"a:1", "b:2"}))
 		case v.Kind() == reflect.Pointer:

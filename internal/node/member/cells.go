@@ -94,7 +94,7 @@ func (n *Node) cellDuties() (duties []duty) {
 			if i > 0 && (cell.Standing == cells.Linked || cell.AskFrom != 0) {
 				duties = append(duties, duty{cell: cell.ID})
 			}
-			if cell.Standing == cells.Linked && cell.Common.ToCompare() != (ids.Span{}) && cell.AskFrom == 0 && !c.Cells.Withholding {
+			if cell.Standing == cells.Linked && cell.Common.ToCompare() != (ids.Span{}) && cell.AskFrom == 0 {
 				duties = append(duties, duty{compare: cell.ID, changes: cell.Common.Changes})
 			}
 		}
