@@ -193,6 +193,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A thousand real servers, and commands that do not wait for them all](decisions/thousand-servers.md)
 - [Six members and a thousand real servers](decisions/largest-fleet.md)
 - [An independent check of rests, the committee and the restart's rules](decisions/rests-check.md)
+- [Cells may have IDs in common, and no caller of both is served those](decisions/common-ids.md)
 - [An independent check of cells](decisions/cells-check.md)
 - [Tenants are kept in a packed table that never changes](decisions/packed-owners.md)
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)

@@ -1,6 +1,7 @@
 # One tenant ID could be alive in two linked cells
 
-Date: 2027-01-10.
+Date: 2027-01-10. The check at `tso cell add` has since given way to [a comparison that callers rely on](../decisions/common-ids.md), which also covers
+the race with the link.
 
 - **How it showed.** Two cells were each made with `tso init --tenants 10`, and linked. Agents of both then gave tenant 7 values an hour
   apart. Likewise if one new ID was created in both, or was created in one after the other had deleted it while it was ahead.

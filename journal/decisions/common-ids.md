@@ -6,7 +6,8 @@ Date: 2027-01-10. It replaces the check at `tso cell add` in [namesakes](../bugs
   the cells were never linked, were linked by force, or a creation raced the link. And two plain `tso init`s gave cells that could not be linked.
 - **Choice.** The client takes one cell's values only once every other has said that it lacks the ID, or that cell vouches for it. Linked
   cells compare their IDs in the background, and vouch for all outside the span that they have in common.
-- **Deciding figure.** The model has 2,632 states, and needs each of its four rules. FIGURE
+- **Deciding figure.** The model has 2,632 states, and needs each of its four rules.
+  In the outside check, none of 671 calls for an ID in common got a timestamp.
 
 ## Options
 

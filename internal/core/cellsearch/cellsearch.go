@@ -133,7 +133,9 @@ func (s *Search) Namesakes() (before Event, two bool) {
 // Alone reports whether a cell that serves the ID has the only such tenant. Vouched says which of the others need not answer. If the
 // tenant has left one of the rest for a cell that the client lacks, this may be its namesake.
 func (s *Search) Alone(i int, vouched func(other int) bool) bool {
-	skip := func(other int) bool { return other == i || s.find(s.cells[other].answer.MovedTo) == i || vouched(other) }
+	skip := func(other int) bool {
+		return other == i || s.find(s.cells[other].answer.MovedTo) == i || vouched(other)
+	}
 	for other := range s.cells {
 		if !skip(other) && s.cells[other].answer.Rejects {
 			return false
