@@ -59,6 +59,17 @@ func TestWholeViewIsEncodedOnlyToBeSentAndThenShared(t *testing.T) {
 	}
 }
 
+func TestNewServerIsNotSentAnOldViewThatItsDeltasOutweigh(t *testing.T) {
+	s := newSource()
+	s.catchUp(new(Follower))
+	for range 20 {
+		s.change()
+	}
+	if sent := s.CatchUp(s.now, s.catalog, new(Follower), interval); len(sent) != 1 || s.whole.position != s.catalog.Changed {
+		t.Errorf("the server got %d messages; want the present view", len(sent))
+	}
+}
+
 func TestSmallDeltasGoInOneMessageAndAreRepeatedOnlyOnceTheyMustBeLost(t *testing.T) {
 	s := newSource()
 	to := &Follower{View: s.catalog.Changed}
