@@ -148,11 +148,12 @@ func (r *SeededRun) judgeSteps(c *catalog.Catalog) {
 	}
 }
 
-// noteDeleted records the lead that each tenant which c has deleted may bring back.
+// noteDeleted records the lead that each tenant which c has deleted may bring back. As for a move, the same entry may have lifted
+// its group just before.
 func (r *SeededRun) noteDeleted(c *catalog.Catalog) {
 	for tenant := range r.Judge.deleted {
 		if source := r.steps.owners.Of(tenant); source != 0 && c.Owners.Of(tenant) == 0 {
-			r.Judge.deletedAt[tenant] = r.mayReach(c, source)
+			r.Judge.deletedAt[tenant] = r.mayStartAt(c, source, map[ids.GroupID]bool{})
 		}
 	}
 }
