@@ -104,6 +104,9 @@ func (c *costs) live() {
 	c.episode("rest", func() {}, func() bool { return c.Now() >= rested })
 	c.episode("status", func() { c.Members[0].Member().Status(c.Members[0].Perform) }, c.allLive)
 
+	churned := c.Now() + 3*time.Second
+	c.episode("churn", func() { c.churn(churned+time.Second, 0) }, func() bool { return c.Now() >= churned })
+
 	victim, zone := c.Servers[1:2], sim.Where(c.Servers, func(m *sim.Machine) bool { return m.Index%c.Setup.Zones == c.Servers[2].Index%c.Setup.Zones })
 	c.episode("server dies", toAll(victim, (*sim.Machine).Kill), c.dismissed(victim))
 	c.episode("zone dies", toAll(zone, (*sim.Machine).Kill), c.dismissed(zone))
@@ -113,9 +116,6 @@ func (c *costs) live() {
 	c.episode("leader restarts", func() { leader.Kill(); leader.Start() }, func() bool { return leader.Member().Ready() == nil })
 	c.episode("store restarts", toAll(c.Members, func(m *sim.Machine) { m.Kill(); m.Start() }),
 		func() bool { return c.Catalog().Era != era && c.allLive() })
-
-	churned := c.Now() + 3*time.Second
-	c.episode("churn", func() { c.churn(churned+time.Second, 0) }, func() bool { return c.Now() >= churned })
 }
 
 // churn creates a tenant and deletes an old one each millisecond.
