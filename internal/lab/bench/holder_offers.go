@@ -55,7 +55,7 @@ func (h *holder) takeLocation(datagram []byte) {
 }
 
 func (h *holder) gatherer() int {
-	return int(uint64(h.incarnation>>1) % uint64(min(lease.Gatherers(h.count), len(h.members))))
+	return int(uint64(h.incarnation>>1) % uint64(len(h.members)))
 }
 
 func (h *holder) gathers() bool {

@@ -62,3 +62,26 @@ func TestOnlyAsManyLanesAreUsedAsTheLoadNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStandingBacklogAddsLanes(t *testing.T) {
+	s := assert.Must(Open())
+	defer s.Close()
+	lanes := newSteering([]byte("LLLL"), 1).pools[0]
+	lanes.active = 1
+	readFull := func(batches int) {
+		for range batches {
+			lanes.noteRead(s, BatchSize, true)
+		}
+	}
+	for range 10 {
+		readFull(5)
+		lanes.noteRead(s, 1, false)
+	}
+	if lanes.active != 1 {
+		t.Fatalf("%d lanes are used after short stalls", lanes.active)
+	}
+	readFull(20)
+	if lanes.active != 2 {
+		t.Fatalf("%d lanes are used behind a standing backlog; want 2", lanes.active)
+	}
+}
