@@ -48,7 +48,7 @@ and sent renewals, which made the members later still. With six gatherers of one
 | a late gatherer is passed over | 9,600 | 2.04 | 7.4 |
 | it is kept | 630 | 1.71 | 6.1 |
 
-Another run gave 2.19 and 1.83. To keep a gatherer for good would keep a slow one too, so a server now turns to the next. A silent one
+Another run gave 2.19 and 1.83. That variant also kept silent gatherers. To keep a gatherer for good would keep a slow one too, so a server now turns to the next. A silent one
 is still passed over. With late gatherers kept and one lane, one, two and six gatherers gave medians of 2.23, 1.86 and 1.21.
 
 Nothing clear came of bundles 20 or 500 µs apart, exact timers, no rest, rounds 0.1 ms apart, fewer routine rounds, or lanes that spin.
