@@ -182,6 +182,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A request costs little more than its packets](decisions/request-cost.md)
 - [The usual wait is made of wake-ups](decisions/usual-wait.md)
 - [The phases of a call, and locks that slept](decisions/phases.md)
+- [Every near member gathers, and full rounds overlap](decisions/all-gatherers.md)
 - [What an idle fleet costs](decisions/idle.md)
 - [Idle servers rest](decisions/rests.md)
 - [A generator that can load the servers](decisions/raw-generator.md)

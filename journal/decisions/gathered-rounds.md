@@ -1,6 +1,6 @@
 # A member gathers a large fleet's early rounds
 
-Date: 2027-01-08
+Date: 2027-01-08. The number of gatherers and the growth of lanes are superseded by [all-gatherers.md](all-gatherers.md).
 
 - **Problem.** The median wait grew with the fleet: 0.76, 1.35 and 2.7 to 3.9 ms among 3, 60 and 201 servers. A round
   cost twelve datagrams, and all servers shared 40,000 rounds a second.

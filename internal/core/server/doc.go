@@ -32,8 +32,8 @@
 // load needs. A gatherer takes 30,000 offers a second for each lane but the first, which its servers share equally.
 // A member with fewer than three cores does not gather, and each server then adds up to 25 µs to every wait.
 //
-// Behind a queue, rounds overlap only once 24 requests wait. On a slow link they would also take all the room that requests leave. So they
-// pause for as long as the link takes for 16 packets, but for 16 ms at most, and only until 24 requests wait.
+// Behind a queue, rounds overlap only once 24 requests wait. On a slow link smaller ones would also take all the room
+// that requests leave. So they pause for as long as the link takes for 16 packets, but for 16 ms at most.
 //
 // Waking a thread costs more than answering a request. So on Linux a server leaves requests in their socket while no
 // round can begin, and a busy one lets them collect for up to 0.15 ms (net/transport/cycle_linux.go). The same thread
