@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/flow"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -41,6 +42,7 @@ type path struct {
 	awaitedSince   clock.Instant // When the first datagram after that was sent to the peer. Zero if none was.
 	noticeSent     clock.Instant // When the peer was last sent a notice.
 	noticeReceived clock.Instant // When the peer's last notice arrived.
+	rest           time.Duration // That the last renewal between the two announced.
 	flow           flow.Flow
 }
 
@@ -81,12 +83,13 @@ func (ps *Paths) NoteReceivedOnLink(from ids.Address, serial uint64) {
 }
 
 // HandleNotice records a peer's notice, and returns a notice to send back, or nil. Without the reply, a process that
-// only ever answers datagrams would never report that it receives none.
+// only ever answers datagrams would never report that it receives none. A server that rests sends few, and a member that is
+// too slow to answer them must not have it send copies.
 func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
 	p := ps.getOrCreatePath(from)
 	p.noticeReceived = now
 	p.flow.Note(now, now, true)
-	if notice.Either || p.received.Within(noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
+	if notice.Either || p.received.Within(p.rest+noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
 		return nil
 	}
 	p.noticeSent = now
@@ -98,7 +101,9 @@ func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.U
 func (ps *Paths) NoteExchange(now clock.Instant, peer ids.Address, m *msg.Message) {
 	switch {
 	case m.Renew != nil:
-		ps.getOrCreatePath(peer).flow.Note(now, now, m.Renew.Missed)
+		p := ps.getOrCreatePath(peer)
+		p.flow.Note(now, now, m.Renew.Missed)
+		p.rest = min(max(m.Renew.Idleness.Rest, 0), lease.Rest)
 	case len(m.Requests) > 0:
 		ps.getOrCreatePath(peer).flow.Note(now, now, m.Requests[0].Repeat)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -122,5 +123,17 @@ func TestNoticesDoNotAnswerEachOtherForEver(t *testing.T) {
 	answer := b.HandleNotice(slow, other, &msg.Unheard{})
 	if again := a.HandleNotice(2*slow, other, answer.Unheard); again != nil {
 		t.Errorf("the answer to a notice was answered with %+v", again.Unheard)
+	}
+}
+
+func TestRestingServerSendsNoCopiesToAMemberThatHearsItButIsSlowToAnswer(t *testing.T) {
+	p := newPair()
+	for range 10 {
+		p.post(p.server)
+		p.member.NoteExchange(p.now, other, &msg.Message{Renew: &msg.Renew{Idleness: msg.Idleness{Rest: lease.Rest}}})
+		p.now = p.now.Add(lease.Rest + renewalInterval)
+	}
+	if p.server.copies > 0 {
+		t.Errorf("it sent %d copies", p.server.copies)
 	}
 }

@@ -16,8 +16,14 @@ type clientZones struct {
 	byTag   map[uint16]uint16
 	ofPeer  map[msg.Peer]uint16
 	tenants homes.Tracker
+	basis   zonesBasis // Of the two maps.
 
 	local, crossing uint64 // The requests that have been reported, from this server's zone and from others.
+}
+
+type zonesBasis struct {
+	view  ids.Position
+	apart bool
 }
 
 // RequestsByZone returns how many requests the server has served from its own zone and from others, since it started.
@@ -37,17 +43,21 @@ func (s *Server) zoneOf(p *pending) uint16 {
 	return 0
 }
 
-// learnZones makes byTag and ofPeer anew from the view.
+// learnZones makes byTag and ofPeer anew from the view, if that has changed.
 //
 // A round of renewals crosses between zones. If even that can be quicker than wire.LeastDistance, then a client that finds one
 // server the nearest has only measured load, or would gain nothing if this server's tenants went elsewhere.
 func (s *Server) learnZones() {
 	z := &s.census.zones
-	z.byTag, z.ofPeer, z.tenants.Zone = map[uint16]uint16{}, map[msg.Peer]uint16{}, wire.ZoneTag(s.config.Zone)
+	apart := min(s.traffic.queue.quickest, s.traffic.queue.quickestBefore) >= wire.LeastDistance
+	basis := zonesBasis{s.marks.changed, apart}
+	if basis == z.basis {
+		return
+	}
+	z.basis, z.byTag, z.ofPeer, z.tenants.Zone = basis, map[uint16]uint16{}, map[msg.Peer]uint16{}, wire.ZoneTag(s.config.Zone)
 	if s.config.Zone == "" {
 		return
 	}
-	apart := min(s.traffic.queue.quickest, s.traffic.queue.quickestBefore) >= wire.LeastDistance
 	for address, server := range s.view.Servers {
 		tag, zone := wire.ZoneTag(string(address)), wire.ZoneTag(server.Zone)
 		z.ofPeer[msg.Peer(address)] = zone

@@ -24,6 +24,9 @@ const askName = 0
 func (e *Endpoint) dialing(peer, candidate string) *tls.Config {
 	config := e.credentials.Dialing(peer, trust.Process)
 	config.NextProtos = []string{peerProtocol, trust.ProcessHint}
+	if e.keyring.OfMember() {
+		config.NextProtos = append(config.NextProtos, memberHint)
+	}
 	if e.names.Lists(peer, candidate) {
 		return config
 	}

@@ -24,6 +24,9 @@ const (
 	peerProtocol              = "tso-peer"
 	linkAccepted, linkRefused = kindPeer, 0
 
+	// memberHint is like trust.ProcessHint, and a store member offers both.
+	memberHint = "tso-member"
+
 	// maxClientSlots limits the clients' handshakes that compute at once. It is small even on a large machine, whose
 	// CPUs may be busy with other work.
 	maxClientSlots = 4
@@ -53,6 +56,9 @@ type handshakeSlots struct {
 	// process out. The slot is chosen before authentication, and anyone can say in a hello that it is a process. So the slot
 	// is only for IPs at which a process has shown its certificate, and the others who say so share the newcomers' slot.
 	processes, newcomers, others *share.Slots
+	// Those who say that they are members have two such slots of their own. A member that starts is dialed by the whole fleet,
+	// and can serve none of it until it has heard the other members.
+	members, newMembers *share.Slots
 
 	known knownIPs
 }
@@ -62,17 +68,22 @@ func clientSlots() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSl
 func newHandshakeSlots() *handshakeSlots {
 	return &handshakeSlots{
 		processes: share.NewSlots(1), newcomers: share.NewSlots(1), others: share.NewSlots(clientSlots()),
+		members: share.NewSlots(1), newMembers: share.NewSlots(1),
 	}
 }
 
 func (e *Endpoint) chooseSlots(hello *tls.ClientHelloInfo, from netip.Addr) *share.Slots {
-	switch {
-	case !slices.Contains(hello.SupportedProtos, trust.ProcessHint):
+	if !slices.Contains(hello.SupportedProtos, trust.ProcessHint) {
 		return e.handshakes.others
-	case e.handshakes.known.has(from, &e.credentials.Revoked):
-		return e.handshakes.processes
 	}
-	return e.handshakes.newcomers
+	known, unknown := e.handshakes.processes, e.handshakes.newcomers
+	if slices.Contains(hello.SupportedProtos, memberHint) {
+		known, unknown = e.handshakes.members, e.handshakes.newMembers
+	}
+	if e.handshakes.known.has(from, &e.credentials.Revoked) {
+		return known
+	}
+	return unknown
 }
 
 // acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.

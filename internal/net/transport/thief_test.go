@@ -87,6 +87,25 @@ func TestStrangersThatPoseAsProcessesDelayNoHandshakeOfAKnownOne(t *testing.T) {
 	member.expect(t, restarted, "register again")
 }
 
+func TestServersHandshakesDelayNoneOfAMember(t *testing.T) {
+	authority, stuck := assert.Must(trust.OpenAuthority(t.TempDir())), make(chan string, 1)
+	member := slowMember(t, authority, func(hello *tls.ClientHelloInfo) {
+		if !slices.Contains(hello.SupportedProtos, memberHint) {
+			select {
+			case stuck <- "a server's handshake":
+			default:
+			}
+			<-t.Context().Done()
+		}
+	})
+	certified(t, authority, anyPort, trust.Server, "").Send(member.Address(), []byte("register"))
+	next(t, stuck)
+
+	peer := certified(t, authority, anyPort, trust.Store, "")
+	peer.Send(member.Address(), []byte("heartbeat"))
+	member.expect(t, peer, "heartbeat")
+}
+
 // A thief shows a server's certificate from many IPs, to make them all pass for processes'.
 func TestOneKeyMakesFewIPsKnownAndNoneOnceItIsRevoked(t *testing.T) {
 	authority := assert.Must(trust.OpenAuthority(t.TempDir()))

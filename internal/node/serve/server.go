@@ -116,6 +116,7 @@ func (n *Node) tickServer(now clock.Instant) {
 	n.server.Tick(now, stamp.At(time.Now()))
 	n.HearStore(now, n.server.Store)
 	n.FollowStore(now, n.server.Store)
+	n.Endpoint.SetFleet(len(n.server.View().Servers))
 	if n.Keyring != nil && n.server.ViewIsCurrent(now) {
 		n.Keyring.NoteCurrent(n.server.ViewAsOf())
 	}

@@ -26,7 +26,7 @@
 //	is sick       until it neither queues nor is slow,     it is dismissed, and gets no groups
 //	              and has half of the limit on stalls
 //	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
-//	              of over 20 ms
+//	              of over 20 ms; or sick twice in 30 s
 //	is well       it is not sick, and Queue is under       its share rises by 2.5% a second, from 30 s after it
 //	              20 ms                                    last fell. While half have a queue it rises at once, by
 //	                                                       10%; after a dismissal, only as far as a queue's cut
@@ -90,6 +90,7 @@ type Server struct {
 	weak, slow                   bool
 	queueing, weakness, slowness spell
 	reprieved                    clock.Instant // When it fell sick, if load may have been the cause.
+	dismissedSick                clock.Instant // When it last lost its groups while it was sick.
 	overloaded                   clock.Instant // When most servers last had a queue.
 
 	withheld   float64 // The part of an even share that it is not given.
@@ -122,9 +123,13 @@ func (s *Server) String() string {
 }
 
 // NoteDismissed takes in that the server has lost its groups, for whatever reason. It may be in trouble only under load, which
-// it cannot show while it is idle.
+// it cannot show while it is idle. One that is sick for the second time would otherwise be given groups in each quiet spell.
 func (s *Server) NoteDismissed(now clock.Instant) {
-	if s.Busy && (s.Sick || s.Queue > harmlessQueue) {
+	relapsed := s.Sick && s.dismissedSick.Within(rest, now)
+	if s.Sick {
+		s.dismissedSick = now
+	}
+	if relapsed || s.Busy && (s.Sick || s.Queue > harmlessQueue) {
 		s.setShare(now, leastShare)
 		s.unbearable = max(1-cut*s.pace, 0)
 	}

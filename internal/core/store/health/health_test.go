@@ -207,6 +207,20 @@ func TestShareRestsUnlessTheOthersQueue(t *testing.T) {
 	f.expectShare(t, 0.55)
 }
 
+func TestQuietServerLosesItsShareOnlyIfItFallsSickAgain(t *testing.T) {
+	s, now := Server{Sick: true}, clock.Instant(1)
+	for _, dismissal := range []struct {
+		after time.Duration
+		cut   bool
+	}{{0, false}, {2 * rest, false}, {rest / 2, true}} {
+		now = now.Add(dismissal.after)
+		s.NoteDismissed(now)
+		if cut := s.Share() < 1; cut != dismissal.cut {
+			t.Errorf("%v after the last dismissal, its share is %v", dismissal.after, s.Share())
+		}
+	}
+}
+
 func TestWellServerThatDiesKeepsItsShare(t *testing.T) {
 	f := newFleet()
 	f.run(time.Second)
