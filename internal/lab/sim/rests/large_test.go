@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/view"
+	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -130,4 +132,34 @@ func TestFailedServerOfALargeFleetIsReplacedThoughNobodyCalls(t *testing.T) {
 	resting[0].PowerOff()
 	f.Run(3*lease.Rest + lease.AdaptiveCap + 50*sim.Milli)
 	f.Expect(f.Catalog().Leads(resting[0].Address) == 0, "%v still leads", resting[0])
+}
+
+func TestCallersOfALargeFleetsLostZoneAreServedWithinHalfASecond(t *testing.T) {
+	for _, name := range []string{"killed", "powered off"} {
+		t.Run(name, func(t *testing.T) {
+			f := newLargeFleet(t)
+			f.form()
+			f.Run(f.Between(2*time.Second, 3*time.Second))
+			zone := func(m *sim.Machine) bool { return m.Index%3 == (f.Leader().Index+1)%3 }
+			lost := sim.Where(f.Servers, zone)
+			defer f.keeps(lost...)()
+			var tenants []ids.TenantID
+			for _, m := range lost {
+				tenants = append(tenants, f.tenantOf(m))
+			}
+			for _, m := range append(sim.Where(f.Members, zone), lost...) {
+				failures[name](f, m)
+			}
+			var calls []*sim.Call
+			for _, tenant := range tenants[:60] {
+				calls = append(calls, f.Clients[0].Call(tenant, 1, sim.RecoveryLimit))
+				f.Run(f.Between(sim.Milli, 20*sim.Milli))
+			}
+			for _, call := range calls {
+				f.Until("the call has ended", func() bool { return call.Ended })
+				f.Expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+				t.Log(call.Sent, call.Received-call.Sent)
+			}
+		})
+	}
 }
