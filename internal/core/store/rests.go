@@ -56,16 +56,19 @@ func (m *Member) rouse(c *detector.Server) {
 	}
 }
 
-// tickRests reaches the servers whose next renewals would come too late. A Rouse may have been lost, and a jump of the members' clocks
-// must be opposed at once.
+// tickRests reaches the servers whose next renewals would come too late. A Rouse may have been lost, or a zone, and a jump of the members'
+// clocks must be opposed at once.
 func (m *Member) tickRests() {
 	disagree := m.clocks.Disagree(m.now)
 	for _, c := range m.detector.All() {
 		switch {
-		case c.BeingRoused(m.now):
+		case m.servers().BeingRoused(c):
 			m.replica.Send(c.Address, &msg.Message{Rouse: true})
 		case disagree && c.Resting(m.now):
 			m.askClock(m.contacts.byIncarnation[c.Incarnation])
 		}
+	}
+	for _, c := range m.servers().InSilentZones() {
+		m.rouse(c)
 	}
 }

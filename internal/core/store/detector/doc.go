@@ -16,7 +16,7 @@
 //	hung up         its side has closed its connection, and one renewal  suspect, whatever the allowance
 //	                is missing; only under an adaptive lease
 //	awaited         it is idle, and has hung up, or a standby says that  rouse it: end its rest, and judge it
-//	                a client waits for it                                by a busy one's lease: see rest.go
+//	                a client waits for it; or its zone is silent         by a busy one's lease: see rest.go
 //	failing         far more of its renewals are bad than of any other   suspect
 //	                server's, for half the lease's cap. If others are
 //	                in trouble too, or just were: than of the best

@@ -23,9 +23,43 @@ func (c *Server) Resting(now clock.Instant) bool {
 	return c.rest > 0 && c.roused > 0 && c.Awake().Within(lease.Interval(c.Length), now)
 }
 
-// BeingRoused reports whether a server has been roused, and may be resting all the same.
-func (c *Server) BeingRoused(now clock.Instant) bool {
-	return c.wasRoused() && c.Heard.Within(lease.Rest+lease.Interval(lease.AdaptiveCap), now)
+// BeingRoused reports whether a server has been roused, may be resting all the same, and still has time to answer.
+func (j Judge) BeingRoused(c *Server) bool {
+	return c.wasRoused() && c.Heard.Within(lease.Rest+lease.Interval(lease.AdaptiveCap), j.now) && j.silenceOf(c, fleetHealth{}) <= c.Length
+}
+
+// InSilentZones returns the resting servers of each zone in which several are overdue, and none has been heard since those fell
+// due. Such a zone has most likely been lost. Left to their rests, its servers would fail over one by one, in over a second.
+func (j Judge) InSilentZones() (resting []*Server) {
+	var overdue []*Server
+	for _, c := range j.all {
+		if c.roused == 0 || c.Awake().Within(lease.Overdue(c.Length), j.now) || j.retryRests(c) == 0 {
+			continue
+		}
+		if s := j.Record(c); s != nil && s.State == view.Live && j.silenceOf(c, fleetHealth{}) > lease.Overdue(c.Length) {
+			overdue = append(overdue, c)
+		}
+	}
+	if len(overdue) <= allowance {
+		return nil
+	}
+	heard, missing := map[string]clock.Instant{}, map[string]int{}
+	for _, c := range j.all {
+		if s := j.Record(c); s != nil {
+			heard[s.Zone] = max(heard[s.Zone], c.Heard)
+		}
+	}
+	for _, c := range overdue {
+		if zone := j.Record(c).Zone; heard[zone] < c.Awake().Add(lease.Interval(c.Length)) {
+			missing[zone]++
+		}
+	}
+	for _, c := range j.all {
+		if s := j.Record(c); s != nil && c.roused != 0 && missing[s.Zone] > allowance {
+			resting = append(resting, c)
+		}
+	}
+	return resting
 }
 
 func (c *Server) wasRoused() bool { return c.rest > 0 && c.roused == 0 && c.Round != 0 }

@@ -158,8 +158,26 @@ func TestCallersOfALargeFleetsLostZoneAreServedWithinHalfASecond(t *testing.T) {
 			for _, call := range calls {
 				f.Until("the call has ended", func() bool { return call.Ended })
 				f.Expect(call.Outcome == history.Issued, "not served: %v", call.Call)
-				t.Log(call.Sent, call.Received-call.Sent)
+				f.Expect(call.Wait() < 500*sim.Milli, "a caller waited %v", call.Wait())
 			}
 		})
 	}
+}
+
+func TestLargeFleetIsNeitherRousedNorDismissedAfterACutOrAStallOfTheStore(t *testing.T) {
+	f := newLargeFleet(t)
+	f.form()
+	defer f.keeps()()
+	for _, length := range []time.Duration{150, 400, 1500} {
+		f.Run(f.Between(time.Second, 2*time.Second))
+		heal := f.Cut(f.Members, f.Servers)
+		f.Run(length * sim.Milli)
+		heal()
+		f.Run(time.Second)
+		scene.Each(f.Members, (*sim.Machine).Pause)
+		f.Run(length * sim.Milli)
+		scene.Each(f.Members, (*sim.Machine).Resume)
+	}
+	f.Run(2 * time.Second)
+	f.expectRest()
 }
