@@ -27,9 +27,11 @@
 //	              and has half of the limit on stalls
 //	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
 //	              of over 20 ms; or sick twice in 30 s
-//	is well       it is not sick, and Queue is under       its share rises by 2.5% a second, from 30 s after it
-//	              20 ms                                    last fell. While half have a queue it rises at once, by
-//	                                                       10%; after a dismissal, only as far as a queue's cut
+//	is well       it is not sick, and Queue is under       its share rises by 10% a second, once it has rested.
+//	              20 ms                                    While half have a queue it rises at once; after a
+//	                                                       dismissal, only as far as a queue's cut
+//	has rested    its share last fell 30 s ago, or 3 s     see above. The trouble may have moved on, and the
+//	              before another's whole share did         fleet needs the room
 //
 // So a machine that has got worse is dismissed, which its clients hear of from the other servers. One that only has too much
 // load hands groups over. But load can cause stalls too, under a CPU quota, and a dismissal would then pass on the load and
@@ -69,9 +71,9 @@ const (
 	cutGap = 200 * time.Millisecond
 	// leastShare is next to nothing, but lets shares be compared if all have fallen.
 	leastShare = 0.01
-	// A share stays down for rest, and would then rise from nothing to an even one in regrowth. Each overshoot costs a spell of
-	// queueing. But while most servers queue, it costs more to leave room unused, and urgentRegrowth takes the place of both.
-	rest, regrowth, urgentRegrowth = 30 * time.Second, 40 * time.Second, 10 * time.Second
+	// A share stays down for rest, and would then rise from nothing to an even one in regrowth. Only load can show whether a weak
+	// machine has recovered, and each overshoot costs a spell of queueing. A low share costs nothing until the others need room.
+	rest, regrowth = 30 * time.Second, 10 * time.Second
 
 	// ReliefTime is how long the balancer is given to take load from a server that has too much.
 	ReliefTime = 3 * time.Second
@@ -97,7 +99,8 @@ type Server struct {
 	unbearable float64 // The part of that which it has failed under, and does not get back before it has rested.
 	pace       float64 // Its Rate over the median, at the last judgement.
 	lowered    clock.Instant
-	usualRate  float64 // The average of Rate, over about the last second in which it had no queue.
+	struck     clock.Instant // When it last fell from a whole share. Two weak servers must not end each other's rests by overshooting.
+	usualRate  float64       // The average of Rate, over about the last second in which it had no queue.
 
 	judged   clock.Instant
 	returned clock.Instant // When it was last judged after a gap.
@@ -150,8 +153,9 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 	usual := normOf(servers)
 	v.Full = usual.Queue > harmlessQueue
 	well, sick := make([]int, 0, len(servers)), 0
+	struck := slices.MaxFunc(servers, func(a, b *Server) int { return cmp.Compare(a.struck, b.struck) }).struck
 	for i, s := range servers {
-		if s.examine(now, usual) {
+		if s.examine(now, usual, struck) {
 			well = append(well, i)
 		}
 	}
@@ -183,8 +187,9 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 	return v
 }
 
-// examine finds out whether a server is weak or slow, or has recovered, and returns whether it is well.
-func (s *Server) examine(now clock.Instant, usual norm) (well bool) {
+// examine finds out whether a server is weak or slow, or has recovered, and returns whether it is well. Struck is when any
+// server last fell from a whole share.
+func (s *Server) examine(now clock.Instant, usual norm, struck clock.Instant) (well bool) {
 	elapsed := min(now.Sub(cmp.Or(s.judged, now)), cutGap) // Time in which it was away does not count.
 	if elapsed > glance {
 		s.returned = now
@@ -209,7 +214,8 @@ func (s *Server) examine(now clock.Instant, usual norm) (well bool) {
 	if s.Queue > harmlessQueue {
 		return false
 	}
-	s.regrow(now, elapsed, usual.crowded)
+	rested := !s.lowered.Within(rest, now) || struck.Sub(s.lowered) > ReliefTime
+	s.regrow(elapsed, rested, usual.crowded)
 	return true
 }
 
@@ -238,21 +244,20 @@ func (s *spell) follow(now clock.Instant, troubled bool, queue time.Duration) ti
 }
 
 func (s *Server) setShare(now clock.Instant, share float64) {
+	if s.withheld == 0 {
+		s.struck = now
+	}
 	s.withheld, s.lowered = 1-max(share, leastShare), now
 }
 
 // regrow credits a server with some time in which it has been well.
-func (s *Server) regrow(now clock.Instant, elapsed time.Duration, urgent bool) {
-	if !s.lowered.Within(rest, now) {
+func (s *Server) regrow(elapsed time.Duration, rested, urgent bool) {
+	if rested {
 		s.unbearable = 0
 	} else if !urgent {
 		return
 	}
-	period := regrowth
-	if urgent {
-		period = urgentRegrowth
-	}
-	s.withheld = max(s.withheld-float64(elapsed)/float64(period), min(s.unbearable, s.withheld))
+	s.withheld = max(s.withheld-float64(elapsed)/float64(regrowth), min(s.unbearable, s.withheld))
 }
 
 func carriesFarMore(server int, others []int, load func(int) uint64) bool {

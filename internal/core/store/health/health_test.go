@@ -221,6 +221,21 @@ func TestQuietServerLosesItsShareOnlyIfItFallsSickAgain(t *testing.T) {
 	}
 }
 
+func TestRestEndsWhenTroubleStrikesAnotherServerButNotWhenOneOvershoots(t *testing.T) {
+	f := newFleet()
+	f.run(cutGap, smaller)
+	f.run(ReliefTime)
+	f.run(cutGap, calm, smaller)
+	f.run(ReliefTime + time.Second)
+	f.expectShare(t, 0.85)
+
+	f.run(cutGap, smaller)
+	f.run(rest / 2)
+	if first, second := f.servers[0].Share(), f.servers[1].Share(); max(first, second) > 0.46 {
+		t.Errorf("the shares are %.2f and %.2f; want both to rest", first, second)
+	}
+}
+
 func TestWellServerThatDiesKeepsItsShare(t *testing.T) {
 	f := newFleet()
 	f.run(time.Second)

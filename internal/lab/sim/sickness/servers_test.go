@@ -100,3 +100,17 @@ func TestServerThatHasRecoveredIsUsedAgain(t *testing.T) {
 		})
 	}
 }
+
+// A busy neighbour moves on within seconds. If each of its victims stayed idle, the rest would soon be overloaded.
+func TestSicknessThatMovesFromServerToServerLeavesNoneIdle(t *testing.T) {
+	const stay = 8 * time.Second
+	f := newFleet(t, 6, 0.5)
+	servers := sim.Shuffled(f.Rand, f.Servers)
+	for _, m := range servers[:3] {
+		cure := evenly(0.2)(f, m)
+		f.Run(stay)
+		cure()
+		f.expectNormal(f.Now()-time.Second, f.Now())
+	}
+	f.expectInUse(0, servers[0])
+}
