@@ -114,6 +114,22 @@ func TestCopyMovesOnOnlyFromAStandbyThatIsSlowToTellOfAFailover(t *testing.T) {
 	}
 }
 
+func TestSickPrimarysLateWordOfItsFailoverBringsACopyAndNoPatience(t *testing.T) {
+	for name, doubt := range map[string]int{"timeouts are rare": 0, "its stalls have made false alarms common": 2 * rareLoss} {
+		s := begin(t)
+		s.know(2, "primary", "standby", "third")
+		s.core.losses.doubt = doubt
+		s.call(2)
+		request := s.sentTo("primary")
+		s.pass(150 * ms)
+		s.take()
+		s.park(request, wire.NoPrimary)
+		if copied, queue := s.hasSentTo("standby") || s.hasSentTo("third"), s.core.network.Congestion(s.core.now); !copied || queue > firstTimeout {
+			t.Errorf("%s: it has sent %+v, and expects queues of %v", name, s.sent, queue)
+		}
+	}
+}
+
 func TestSuccessorsGetLongerToAnswerForASecond(t *testing.T) {
 	s := begin(t)
 	s.hearOusted("other")
