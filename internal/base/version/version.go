@@ -130,6 +130,9 @@ const (
 
 	// SharedProposals lets servers' raises and confirmations of seals share a log entry.
 	SharedProposals = Fifth
+
+	// Reinstatements lets a server that has lost its groups forward again, once the store has seen that it is well.
+	Reinstatements = Fifth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

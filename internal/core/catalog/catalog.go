@@ -207,6 +207,8 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.updateMembership(*cmd.Membership)
 	case cmd.SharedRaise != nil:
 		c.raiseShared(cmd.SharedRaise)
+	case cmd.Reinstate != nil:
+		c.reinstate(cmd.Reinstate)
 	case cmd.Proposal != nil:
 		c.change.result.Ceilings = c.applyProposal(cmd.Proposal)
 		c.applySharers(cmd)

@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// A server is ousted from the dismissal that gives all its groups to others, until it leads one again. Every answer to a client
-// names those servers. A client talks to many servers, so it soon hears of a failover from one that works. It need not wait
-// for a timeout, or stand in a sick server's queue for a redirect. See journal/decisions/ousted-servers.md.
+// A server is ousted from the dismissal that gives all its groups to others, until it leads one again or the store
+// reinstates it. Every answer to a client names those servers. A client talks to many servers, so it soon hears of a failover from
+// one that works. It need not wait for a timeout, or stand in a sick server's queue for a redirect.
+// See journal/decisions/ousted-servers.md.
 
 // oustedServers follows the deltas, and never searches the view's groups. So it knows only of the dismissals that this server
 // has seen happen, which costs a client nothing but the hint.
@@ -44,6 +46,11 @@ func (o *oustedServers) follow(followed *view.View, d *view.Delta) {
 		}
 		o.addBearer(s.Address)
 		o.relist(tagOf(s.Address))
+	}
+	for i := range d.Servers {
+		if s := &d.Servers[i]; s.State == view.Live && !s.Benched && followed.Version >= version.Reinstatements {
+			delete(o.addresses, s.Address)
+		}
 	}
 	for _, address := range d.RemovedServers {
 		tag := tagOf(address)

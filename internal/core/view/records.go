@@ -36,6 +36,9 @@ type Server struct {
 	// Adaptive lets the server ask for a lease that is shorter than the cap.
 	Adaptive bool          `cbor:"10,keyasint,omitempty"`
 	Build    version.Build `cbor:"40,keyasint"`
+	// Benched says that an earlier incarnation's groups have gone to others, and that the store has yet to vouch for this one's
+	// health. It matters only while the server leads no group, and keeps it from being named as a forwarder.
+	Benched bool `cbor:"195,keyasint,omitempty" since:"5"`
 }
 
 const (
