@@ -179,6 +179,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	c.Time = min(cmd.Time, maxTime)
 	c.change = change{Delta: view.Delta{Offsets: map[ids.TenantID]view.Offset{}, Limits: map[ids.TenantID]view.Rates{}}, degraded: cmd.Degraded, busy: cmd.Busy}
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
+	onlyCeilings := false // By the part that takes effect, if a command has several.
 	switch {
 	case cmd.Restart != nil:
 		c.waive(cmd.Restart.Waiver)
@@ -197,6 +198,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.recordAdopted(vacant)
 	case cmd.Note != nil:
 		c.record(*cmd.Note)
+		onlyCeilings = true
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
 		if cmd.Saved.Withdraw {
@@ -207,11 +209,13 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.updateMembership(*cmd.Membership)
 	case cmd.SharedRaise != nil:
 		c.raiseShared(cmd.SharedRaise)
+		onlyCeilings = true
 	case cmd.Reinstate != nil:
 		c.reinstate(cmd.Reinstate)
 	case cmd.Proposal != nil:
 		c.change.result.Ceilings = c.applyProposal(cmd.Proposal)
 		c.applySharers(cmd)
+		onlyCeilings = cmd.Routine()
 	case cmd.Submit != nil:
 		c.submit(cmd.Submit)
 		for _, more := range cmd.Submit.More {
@@ -219,7 +223,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		}
 	}
 	c.recordSlowdowns(cmd.Slowdowns)
-	c.advanceTransfers(cmd)
+	c.advanceTransfers(onlyCeilings)
 	c.archiveOffsets()
 	return c.finishChange()
 }
