@@ -41,16 +41,14 @@ func (o *oustedServers) follow(followed *view.View, d *view.Delta) {
 	}
 	for i := range d.Servers {
 		s := &d.Servers[i]
-		if s.State == view.Dismissed {
+		switch {
+		case s.State == view.Dismissed:
 			o.addresses[s.Address] = true
+		case s.State == view.Live && !s.Benched && followed.Version >= version.Reinstatements:
+			delete(o.addresses, s.Address)
 		}
 		o.addBearer(s.Address)
 		o.relist(tagOf(s.Address))
-	}
-	for i := range d.Servers {
-		if s := &d.Servers[i]; s.State == view.Live && !s.Benched && followed.Version >= version.Reinstatements {
-			delete(o.addresses, s.Address)
-		}
 	}
 	for _, address := range d.RemovedServers {
 		tag := tagOf(address)
