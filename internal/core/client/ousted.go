@@ -70,7 +70,9 @@ func (c *Core) noteOusted(by *destination, list wire.Ousted) {
 // mayMoveCopy reports whether a tenant may ask another standby before its timeout. Common false alarms mean that all are overloaded.
 func (c *Core) mayMoveCopy(t *tenant) bool { return t.canMoveCopy() && !c.losses.common() }
 
-func (t *tenant) canMoveCopy() bool { return !t.calls.Empty() && len(t.Members) > 1 && t.forwarder == nil }
+func (t *tenant) canMoveCopy() bool {
+	return !t.calls.Empty() && len(t.Members) > 1 && t.forwarder == nil
+}
 
 // askNextStandby sends a copy past a server that has a tenant's request, but will not be quick to name a successor. The client knows
 // that a failover is under way, so it waits for no timeout, and that server's queue calls for no patience with another.
