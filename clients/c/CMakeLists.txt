@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.16)
-project(tso VERSION 0.3.0 DESCRIPTION "Client of the tso timestamp oracle" LANGUAGES C)
+project(tso VERSION 0.4.0 DESCRIPTION "Client of the tso timestamp oracle" LANGUAGES C)
 
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)

@@ -5,7 +5,7 @@
 
   <groupId>com.ledgerline</groupId>
   <artifactId>tso</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <name>tso</name>
   <description>Client of the tso timestamp oracle, through its agent's Unix socket</description>
   <url>https://github.com/ledgerline/tso</url>
