@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,14 +17,21 @@ const firstViewTimeout = time.Second
 // gets as long to begin.
 const congestionTimeout = 4 * time.Second
 
+// largeFleet is about the most servers that one member can bring up to date at once, and still be heard in time by the others.
+const largeFleet = 200
+
 // checkUpstream changes to another upstream if the current one is silent, has no leader, or fails to deliver deltas or
 // proposals.
 func (s *Server) checkUpstream() {
 	l := &s.store
 	if l.upstream == nil {
+		s.chooseRandomUpstream() // No majority has answered yet.
 		return
 	}
 	s.excuseUnanswered()
+	if s.avoidsCrowd() {
+		return
+	}
 	// Changing upstream in the middle of a large delta would make each member in turn send the same delta. The
 	// upstream's own grants may be queued behind the delta, so any member's estimate of the transit time counts.
 	var transit time.Duration
@@ -52,6 +60,25 @@ func (s *Server) checkUpstream() {
 	}
 }
 
+// avoidsCrowd reports whether to stay for now with an upstream that has no leader, because only a few members have one. A new leader
+// knows first that it can commit. If a large fleet all turned to it, it would send every view and delta, and lose touch with the
+// other members. A server that has no view may be in such a fleet.
+func (s *Server) avoidsCrowd() bool {
+	l, able := &s.store, 0
+	for _, m := range l.voters() {
+		if m.canCommit && s.heardRecently(m) {
+			able++
+		}
+	}
+	if able == 0 || l.quorum().ReachedBy(able) {
+		l.fewAbleSince = 0
+		return false
+	}
+	l.fewAbleSince = cmp.Or(l.fewAbleSince, s.now)
+	mayCrowd := s.view.Cluster == 0 || len(s.view.Servers) >= largeFleet
+	return mayCrowd && s.heardRecently(l.upstream) && !l.upstream.canCommit && l.fewAbleSince.Within(firstViewTimeout/2, s.now)
+}
+
 // excuseUnanswered keeps an unanswered proposal from counting against this server while no leader is in reach. A server that hears no
 // majority may only have stalled. So its count is then suspended, and not begun again, or repeated stalls would hide that it cannot raise.
 func (s *Server) excuseUnanswered() {
@@ -77,12 +104,19 @@ func (s *Server) awaitsLargeDelta(transit time.Duration) bool {
 	return l.upstream.heard.Within(firstViewTimeout, s.now) && (paused || connecting && able)
 }
 
+// nextUpstream tries the members in turn. But a large fleet's servers scatter, or those that had overloaded one member would
+// go on to overload the next.
 func (s *Server) nextUpstream() {
-	s.chooseUpstreamAfter(slices.Index(s.store.members, s.store.upstream))
+	l := &s.store
+	at := slices.Index(l.members, l.upstream)
+	if len(s.view.Servers) >= largeFleet {
+		at += s.config.Rand.IntN(max(len(l.members)-1, 1))
+	}
+	s.chooseUpstreamAfter(at)
 }
 
-// chooseRandomUpstream spreads the fleet over the members. A server's first upstream is the member that answered
-// first, which tends to be the same member for every server.
+// chooseRandomUpstream spreads the fleet over the members. A server waits for a majority to answer before it first chooses, since the
+// first to answer tends to be the same member for every server.
 func (s *Server) chooseRandomUpstream() {
 	s.chooseUpstreamAfter(s.config.Rand.IntN(len(s.store.members)))
 }
