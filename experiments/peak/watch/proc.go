@@ -45,6 +45,9 @@ func readMachine(counters readings) {
 		}
 	}
 	for _, r := range rows("/proc/net/snmp") {
+		if r[0] == "Tcp:" {
+			counters["tcp_resent"] += r.sum(12)
+		}
 		if r[0] == "Udp:" {
 			counters["udp_dropped"] += r.sum(5, 6)
 			counters["udp_in"] += r.sum(1)
@@ -53,7 +56,7 @@ func readMachine(counters readings) {
 	for _, r := range rows("/proc/net/dev") {
 		counters["link_dropped"] += r.sum(4, 12)
 		counters["in "+r[0]], counters["out "+r[0]] = r.sum(2), r.sum(10)
-		counters["bytes out "+r[0]] = r.sum(9)
+		counters["bytes in "+r[0]], counters["bytes out "+r[0]] = r.sum(1), r.sum(9)
 	}
 }
 
