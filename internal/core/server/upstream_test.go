@@ -35,7 +35,7 @@ func TestLargeFleetDoesNotAllTurnToANewLeader(t *testing.T) {
 		t.Error("the server still waits for more such members, a second later")
 	}
 	s.elect(0, 0)
-	if !s.elect(s.store.quorum().Majority(), 0) {
+	if !s.elect(len(members)/2+1, 0) {
 		t.Error("the server stayed, though a majority can commit")
 	}
 }
