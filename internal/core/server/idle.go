@@ -44,10 +44,15 @@ func (s *Server) Idle() bool {
 	return !s.lastAsked.Within(s.config.IdleAfter, s.now) && s.pacingLease() >= lease.AdaptiveCap
 }
 
-// rouse has an idle server act as if it had been asked, and makes its next routine round due at once.
+// rouse makes an idle server's next routine round due at once. Unless a request comes, it is idle again in a tenth of the usual time.
 func (s *Server) rouse() {
-	if r := &s.current.rest; r.idle {
-		r.idle, s.lastAsked, s.ticked = false, s.now, 0
+	r := &s.current.rest
+	if !r.idle {
+		return
+	}
+	r.idle, s.ticked = false, 0
+	if !s.lastAsked.Within(s.config.IdleAfter, s.now) {
+		s.lastAsked = s.now.Add(s.config.IdleAfter/10 - s.config.IdleAfter)
 	}
 }
 

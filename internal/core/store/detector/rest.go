@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"maps"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -54,12 +55,28 @@ func (j Judge) InSilentZones() (resting []*Server) {
 			missing[zone]++
 		}
 	}
+	maps.DeleteFunc(missing, func(zone string, n int) bool {
+		return n <= allowance || j.restersHeardAfter(heard[zone]) < zoneWitnesses
+	})
 	for _, c := range j.all {
-		if s := j.Record(c); s != nil && c.roused != 0 && missing[s.Zone] > allowance {
+		if s := j.Record(c); s != nil && c.roused != 0 && missing[s.Zone] > 0 {
 			resting = append(resting, c)
 		}
 	}
 	return resting
+}
+
+// zoneWitnesses is how many resting servers must have been heard on time since any of a silent zone. A fleet may rest in step, and
+// be late together. By chance, so many renewals in a row miss one zone of three once in 17,000 times.
+const zoneWitnesses = 24
+
+func (j Judge) restersHeardAfter(moment clock.Instant) (n int) {
+	for _, c := range j.all {
+		if c.roused != 0 && c.punctual && c.Heard > moment {
+			n++
+		}
+	}
+	return n
 }
 
 func (c *Server) wasRoused() bool { return c.rest > 0 && c.roused == 0 && c.Round != 0 }
@@ -79,6 +96,7 @@ func (c *Server) endRest(arrived clock.Instant, renew *grant.Renewal) {
 	if c.wasRoused() && renew.Idleness.Roused == 0 {
 		c.hungUp = 0 // It has answered since.
 	}
+	c.punctual = c.roused != 0 && c.rest > 0 && c.Awake().Within(lease.Overdue(c.Length), arrived)
 	if rested := min(c.rest, arrived.Sub(c.Heard)); rested > 0 {
 		c.Heard, c.path.began, c.woke = c.Heard.Add(rested), c.path.began.Add(rested), arrived
 		renew.Gap -= rested
@@ -86,10 +104,10 @@ func (c *Server) endRest(arrived clock.Instant, renew *grant.Renewal) {
 	c.rest = 0
 }
 
-// noteIdleness is called last.
+// noteIdleness is called last. A server may learn of its registration, and begin to rest, before this member does.
 func (c *Server) noteIdleness(s *view.Server, renew *grant.Renewal) {
 	c.roused = 0
-	if idle := renew.Idleness; s != nil && s.Adaptive && idle.Roused > 0 {
+	if idle := renew.Idleness; (s == nil || s.Adaptive) && idle.Roused > 0 {
 		c.roused, c.rest = max(idle.Roused, lease.Min), min(max(idle.Rest, 0), lease.Rest)
 	}
 	if renew.Round == 0 { // It has yet to see itself registered, so it has no lease to shorten.
