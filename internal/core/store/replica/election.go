@@ -50,11 +50,14 @@ func (r *Replica) leaderTimeout() time.Duration {
 }
 
 // restartIsGathered reports whether every member has just entered this member's restart, and none has been called to vote. There is
-// then no leader whose silence must be waited out, and no latecomer whose later era would undo the election.
+// then no leader whose silence must be waited out, and no latecomer whose later era would undo the election. The connections
+// must be prompt, or the calls of many short turns would arrive together, and split the vote.
 func (r *Replica) restartIsGathered() bool {
 	term := r.log.Term()
 	isFresh := r.catalog.Cluster != 0 && r.restarting() && term == ids.EraOf(term).FirstTerm() && r.role.quietSince.Within(electionTimeout, r.now)
-	return isFresh && r.peers.Every(func(p *peers.Peer) bool { return r.peers.Reachable(p) && peers.InRaft(p) && p.Heartbeat.Term == term })
+	return isFresh && r.peers.Every(func(p *peers.Peer) bool {
+		return (p == r.peers.Self || r.peers.HeardDirectly(p)) && peers.InRaft(p) && p.Heartbeat.Term == term
+	})
 }
 
 // NoteHangUp takes in that the process at an address has closed its connection to this member.

@@ -17,10 +17,13 @@ func (r *Replica) selfHealthy() bool {
 	return keepsUp && r.peers.LinkedWithMajority(r.patience()) && !r.leadsInVain()
 }
 
-// judgedSyncTime returns the time for a save that counts against this member. Where every majority is slow, an election stops commits
-// for several saves, and each disk is the slowest in turn. So a leader is then judged only by the save that it has under way.
+// judgedSyncTime returns the time for a save that counts against this member. Where every majority has another slow disk, an
+// election stops commits for several saves, and each disk is the slowest in turn. So a leader is then judged only by its present save.
 func (r *Replica) judgedSyncTime() time.Duration {
-	if r.Leading() && r.peers.VotersSyncTime() >= peers.SlowSync {
+	slow := func(p *peers.Peer) bool {
+		return p != r.peers.Self && r.peers.Reachable(p) && p.Heartbeat.SyncTime >= peers.SlowSync
+	}
+	if r.Leading() && len(r.peers.Members)-r.peers.Count(slow) < r.peers.Majority() {
 		return r.log.PresentSaveTime(r.now)
 	}
 	return r.log.SyncTime(r.now)
