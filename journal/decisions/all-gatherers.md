@@ -82,6 +82,24 @@ test now lets a round overlap. A server still has at most four on their way, and
 
 The last row is one run, in which two variants that should have changed nothing gave 2.87 and 2.88. It has not run on many machines.
 
+## Whole runs
+
+These compare 52cc29cb, in which full rounds already overlap, with ce0ac06d. Each is one run, with 60 servers at 100,000 a second.
+The host withheld 14% of the CPU in the first run of the first row, so there only the CPU compares. It withheld under 2% in the rest.
+
+| before; after | median, ms | p99 | longest | store's µs a request |
+|---|---|---|---|---|
+| no fault | 2.13; 1.21 | 9.8; 5.2 | 24; 24 | 97; 62 |
+| the busiest member is stopped for 70 ms in every 100 for 3 s, and later for 1.5 s | 1.44; 1.12 | 4.6; 4.6 | 16; 15 | 74; 67 |
+| a zone is killed, with two members | 1.63; 1.42 | 22; 24 | 180; 176 | 64; 57 |
+
+**So the median fell by 13 and 22% on a quiet host, p99 did not move, and both aims are still missed.** That host was slower than the one
+that gave 1.13 ms for the old design.
+
+Twelve servers do not gather. On ce0ac06d their longest wait was 31 ms with no fault, 37 after a kill, 92 after a lost zone, and 57 with a
+starved server, in one run each. [The earlier figures](third-gains.md), from another host, are 24, 39, 85 and 55. With no fault p99 was 10.6,
+against 6.7. No run had a wrong answer, and the only failover that the benchmark did not cause itself came with the starved server.
+
 ## What stands in the way
 
 **Sixty servers: wake-ups.** With twelve servers at 2% of their peak, when nothing queues, each hop took 0.11 to 0.18 ms, and the generator sent
