@@ -87,6 +87,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Fewer rules in the balancer](decisions/smaller.md) †
 - [Sick servers, and one controller of shares](decisions/sick-servers.md)
 - [Acting on a sick server sooner](decisions/acting-sooner.md)
+- [Using a recovered server again, and the waits that remain](decisions/recovered-servers.md)
 - [No dismissal while the rest have no room](decisions/no-room.md)
 - [What the first changes since 0.3.0 gain, and what is left](decisions/first-gains.md)
 - [What the second set of changes since 0.3.0 gains, and what is left](decisions/second-gains.md)

@@ -51,7 +51,7 @@ has not fallen. But the new ones are on one page, and cover stalls, which nothin
 
 ## Left
 
-[Acting sooner](acting-sooner.md) supersedes some rules above, and takes up these points.
+[Acting sooner](acting-sooner.md) and [recovered servers](recovered-servers.md) supersede some rules above, and take up these points.
 
 - The longest waits in the simulator now come from the failover itself. Successors are chosen by counts, so one gets
   32 groups while another gets 25, and the clients' repeats fill it for half a second. A choice among two standbys
