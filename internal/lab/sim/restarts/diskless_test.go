@@ -150,6 +150,24 @@ func TestMendedMemberRestartsThoughAZoneWasLostBeforeItsRecord(t *testing.T) {
 	}
 }
 
+// The zone is lost in the 50 ms after the record is committed. Nothing more is, so the leader can name no savers.
+func TestMendedMemberRestartsThoughAZoneWasLostJustAfterItsRecord(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	scene.ForEvenStores(t, func(t *testing.T, members int) {
+		s := beforeDiskFails(t, members)
+		s.diskless.HangDisk()
+		s.Until("the record is committed", func() bool { return s.Catalog().Diskless.Member != "" })
+		s.Run(15 * sim.Milli)
+		s.loseFarMembers()
+		s.diskless.Kill()
+		s.diskless.RepairDisk()
+		s.PowerOn(s.diskless)
+		s.expectFailover()
+	})
+}
+
 func TestDiskThatWasSlowBeforeItHungStopsNoFailover(t *testing.T) {
 	t.Parallel()
 	scene.ForEvenStores(t, func(t *testing.T, members int) {
