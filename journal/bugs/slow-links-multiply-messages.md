@@ -43,7 +43,7 @@ Date: 2027-01-10. Found by the episode `members-jitter` of [the outside check](.
 
   In those runs near leaders dropped repeated confirmations too. That sent seed 4 of
   `TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember` another way, to a timestamp that was 1.4 s behind under
-  syncs of 1.4 s. That is an older fault, and was not traced: without the fix, seeds 45 and 47 of 31 to 130 show it too.
+  syncs of 1.4 s. That is [an older fault](leader-judged-by-a-past-save.md): without the fix, seeds 45 and 47 of 31 to 130 show it too.
   Near leaders now do as before, and the new scenario still passes under 48 seeds.
 
 - **Why order is safe.** Each rule only drops or delays a message, as the network may. A read still counts only the answers
@@ -52,7 +52,7 @@ Date: 2027-01-10. Found by the episode `members-jitter` of [the outside check](.
   monotonic clock has frozen asks for no more reads.
 - **On real processes,** with the fix, three runs of `members-jitter` on four shared cores waited 2.5, 2.7 and 2.4 s.
 - **What stays.** In the simulator, at 2,000 messages a second, 1 seed of 12 is
-  still late, against 6 of 6 before. At 1,500 the members fail without any jitter. Detours still double or triple the members'
+  still late (2 of 24 since entries are shared), against 6 of 6 before. At 1,500 the members fail without any jitter. Detours still double or triple the members'
   heartbeats. On real processes, the others also ignored a leader that was committing, as they do once
   [its links have looked poor for 3 s](jitter-bars-the-leader.md). That stopped commits for 3 to 5 s at a time.
 - **Tests.** `TestFailoverIsInTimeThoughBusyMembersPathsHaveJitter`, and for what stays,
