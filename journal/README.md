@@ -193,6 +193,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Ten times the size](decisions/scale.md) †
 - [The store's work follows what changes](decisions/catalog-at-scale.md)
 - [A thousand real servers, and commands that do not wait for them all](decisions/thousand-servers.md)
+- [A member's step follows what it changes, and servers share entries](decisions/members-steps.md)
 - [Six members and a thousand real servers](decisions/largest-fleet.md)
 - [An independent check of rests, the committee and the restart's rules](decisions/rests-check.md)
 - [Cells may have IDs in common, and no caller of both is served those](decisions/common-ids.md)
@@ -402,6 +403,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A disk that was slow before it hung was recorded late](bugs/slow-then-hung-disk.md)
 - [A disk that failed before an upgrade was finalized was never recorded](bugs/failed-before-finalize.md)
 - [A diskless member counted as having saved a change of members](bugs/diskless-member-saved.md)
+- [A zone's loss just after a failed disk's record keeps a restart waiting](bugs/zone-lost-just-after-a-record.md) (**open**)
 - [The store did not restart while TCP was later than UDP](bugs/restart-behind-late-tcp.md)
 - [Two somewhat slow disks stopped every change of members](bugs/slow-disks-stopped-changes.md)
 - [A member whose log could not be read exited at every start](bugs/unreadable-log.md)
@@ -444,6 +446,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server took an old time from grants](bugs/old-time-from-grants.md) (**open**)
 - [One primary's stall cost the next its lease](bugs/second-stall.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
+- [A leader on slow disks was deposed for a save that had ended](bugs/leader-judged-by-a-past-save.md)
 - [Timestamps stay behind for a moment after the store can save again](bugs/lag-outlasts-its-cause.md) (**open**)
 - [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
 - [A member that started under slow clocks kept their time](bugs/started-under-slow-clocks.md)

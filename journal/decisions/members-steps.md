@@ -52,7 +52,7 @@ Registrations do not share entries: one's delta assumes that it is alone in its 
 
 We expected a second of needless waiting. There were 0.5 s of listening and 0.2 s of an election's timeout.
 
-- **The listening stays.** `spec/starts.pml` and `marks.pml` need a restart to wait while it hears a witness. They have no time, and the half
+- **The listening stays.** `spec/starts.pml` finds a wrong answer unless a restart waits while it hears a witness. It has no time, and the half
   second is what makes a running witness a heard one. It could end once every listed server has spoken. But an old disk does not list the servers that came
   later, and those are the best witnesses. Nor would all of 1,000 ever have spoken.
 - **The timeout is gone,** once every member has entered the same era. With fewer, a latecomer would take a later era and undo the election.
