@@ -225,6 +225,7 @@ func TestBoundsEncloseThoseOfEveryCell(t *testing.T) {
 func TestCellThatWasRestoredIntoAnotherIsNeverUsedAgain(t *testing.T) {
 	lost, standby := startFakeCell(t, clusterOf(1, 1000, 1, 2)), startFakeCell(t, fakeCluster{down: true})
 	c := dialUnlinked(t, lost, standby)
+	c.all[0].takeNeighbors(&wire.Reply{Cluster: 1, Neighbors: new(wire.Neighbors)})
 	c.all[1].takeNeighbors(&wire.Reply{Neighbors: &wire.Neighbors{Vacant: true}})
 	mustGet(t, c, 1)
 	mustGet(t, c, 2)

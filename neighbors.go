@@ -16,9 +16,10 @@ import (
 const (
 	// neighborsLife is how long a store's word counts.
 	neighborsLife = 10 * time.Second
-	// neighborsGap is the least time between two questions. Each goes to the next member, so it is what a silent one costs.
+	// neighborsGap is the time after a question until the next member is asked. It doubles while none answers, since each
+	// question may cost a handshake, and the members may only be slow.
 	neighborsGap = wire.SlowWait / 2
-	// neighborsPause replaces it while the word counts, and once every member has twice been asked in vain.
+	// neighborsPause is what it doubles to, and the time between questions while the word counts.
 	neighborsPause = time.Second
 )
 
@@ -39,7 +40,7 @@ func (c *cell) isVacant() bool {
 func (c asyncClient) Vouches(now clock.Instant, tenant ids.TenantID, other async.Cell) bool {
 	own, theirs, n := c.identity.Load(), other.(asyncClient), c.neighbors.Load()
 	founder := theirs.identity.Load().Descent.Founder
-	if founder != 0 && founder == own.Descent.Founder || theirs.isVacant() {
+	if founder != 0 && founder == own.Descent.Founder {
 		return true
 	}
 	if n == nil || n.cluster != own.Cluster || !n.heard.Within(neighborsLife, now) {
@@ -49,18 +50,19 @@ func (c asyncClient) Vouches(now clock.Instant, tenant ids.TenantID, other async
 	isOther := func(cell wire.Neighbor) bool {
 		return cell.Founder == founder || founder == theirs.config.Cluster && slices.ContainsFunc(cell.Store, isConfigured)
 	}
-	// A namesake in a third cell counts too, since it may have gone there from the other.
-	//plant:namesake-vouched-for drop term2
-	return slices.ContainsFunc(n.Cells, isOther) && !slices.ContainsFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Doubted.Has(tenant) })
+	// A doubt toward any cell counts. The namesake may have gone to a third, or the vacant cluster may be awaiting its restore.
+	doubts := slices.ContainsFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Doubted.Has(tenant) })
+	//plant:namesake-vouched-for drop term1
+	return !doubts && (slices.ContainsFunc(n.Cells, isOther) || theirs.isVacant())
 }
 
 // AskForNeighbors implements async.Cell.
 func (c asyncClient) AskForNeighbors() {
 	now := c.beginEvent()
 	defer c.endEvent(now)
-	q, gap := &c.inquiries, neighborsGap
-	n := c.neighbors.Load()
-	if n != nil && n.heard.Within(neighborsLife, now) || q.vainAsks >= 2*len(c.core.Store()) {
+	q, n := &c.inquiries, c.neighbors.Load()
+	gap := min(neighborsGap<<min(q.vainAsks, 16)/2, neighborsPause)
+	if n != nil && n.heard.Within(neighborsLife, now) {
 		gap = neighborsPause
 	}
 	if !c.closed && q.askedNeighbors.TryReset(gap, now) {

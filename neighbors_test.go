@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // startNamesakes returns two cells that both have tenant 1. The second's is far ahead.
@@ -43,6 +44,8 @@ func TestCellThatIsDownHoldsUpOnlyTheIDsThatItMayHave(t *testing.T) {
 	c := vouch(dialUnlinked(t, a, b), ids.Span{First: 1, Last: 1}, a, b)
 	mustWait(t, c, 1)
 	mustGet(t, c, 3)
+	c.all[0].takeNeighbors(&wire.Reply{Neighbors: &wire.Neighbors{Vacant: true}}) // It has been wiped, and will be restored.
+	mustWait(t, c, 1)
 }
 
 func TestNamesakeDoesNotStandInForATenantThatIsSilentOrHasLeft(t *testing.T) {

@@ -38,6 +38,9 @@ Date: 2027-01-10. It replaces the check at `tso cell add` in [namesakes](../bugs
 - A restored cell at first compared nothing until it served. While it waited for a third cell, the others vouched for nothing.
 - A call at first failed as "moved" if one cell named a cell that the client lacked, though another served the ID. That is also how a tenant
   looks that came by way of a retired cell. It now waits for the vouch.
+- A vacant cluster at first needed no vouch. But it may be a lost cell that awaits its restore, so the other's doubts count there too.
+- Every cell was at first asked for its neighbours, at the next member every 50 ms. On starved cores that dials all members, so the gap now
+  doubles, and only a cell that serves the ID or has never answered is asked.
 
 ## What it costs, and what is left
 

@@ -190,9 +190,9 @@ func episodes() []episode {
 		{name: "restore-held", about: "a cluster is restored at other addresses while its members are only paused", script: oldMembersAreOnlyPaused, shows: restoreIsHeld, spares: 4, noOperator: true},
 		{name: "old-store-at-creation", about: "old-store-at-once, but the command creates a tenant, and the servers' disks are slow", script: powerFailsAtACreation, shows: markIsSaved, noOperator: true, dialled: true},
 
-		{name: "cells-leaders", about: "tenants move to and fro, while each cell's leader and a server are killed, paused or cut off", script: traveling(cellsLoseLeaders), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 1},
-		{name: "cells-outage", about: "likewise, while one cell loses power and then the other is paused; new agents start each time", script: traveling(cellsGoDown), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 1},
-		{name: "cells-cut", about: "likewise, while the cells are cut apart, briefly and for long, in one direction or both", script: traveling(cellsAreCutApart), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 1},
+		{name: "cells-leaders", about: "tenants move to and fro, while each cell's leader and a server are killed, paused or cut off", script: traveling(cellsLoseLeaders), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 2},
+		{name: "cells-outage", about: "likewise, while one cell loses power and then the other is paused; new agents start each time", script: traveling(cellsGoDown), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 2},
+		{name: "cells-cut", about: "likewise, while the cells are cut apart, briefly and for long, in one direction or both", script: traveling(cellsAreCutApart), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 2},
 	}))
 }
 

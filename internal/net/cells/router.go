@@ -48,6 +48,7 @@ type cell struct {
 	legs     int  // Under way.
 	atStore  int  // Of those, the probes that may go to the store.
 	silent   int  // Sweeps that have found legs under way, since the cell last answered.
+	answered bool // It has ever said whether it has a tenant.
 	replaced bool // Another of the cells was restored in its place.
 }
 
@@ -202,7 +203,11 @@ func (r *Router) retry(w *work, l *leg) {
 	c, t := l.call, l.call.tenant
 	if t.home == l.cell && !l.recalled {
 		t.home = nil
-		w.asksNeighbors = true // A batch of tenants may be leaving, and the store that they leave answers only a few at a time.
+		for _, other := range r.cells { // A batch of tenants may be leaving, and the store that they leave answers only a few at a time.
+			if other != l.cell {
+				w.askForNeighbors(other)
+			}
+		}
 	}
 	switch {
 	case r.closed != nil:
@@ -235,7 +240,7 @@ func showsHome(err error) bool {
 func (c *cell) noteEnded(err error) {
 	c.legs--
 	if showsHome(err) || isAbsence(err) {
-		c.silent = 0
+		c.silent, c.answered = 0, true
 	}
 }
 

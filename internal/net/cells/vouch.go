@@ -33,10 +33,19 @@ func (r *Router) soleClaim(now clock.Instant, t *tenant) *probe {
 	return nil
 }
 
-// pressClaims asks the stores to vouch, if a search is holding values.
+// pressClaims asks the stores to vouch, if a search has been holding values. A cell that has never answered may be vacant.
 func (r *Router) pressClaims(w *work, t *tenant) {
-	if s := t.search; s != nil && slices.ContainsFunc(s.claims, func(p *probe) bool { return p != nil }) {
-		w.asksNeighbors = w.asksNeighbors || !s.began.Within(sweepGap, clock.Now())
-		r.advance(w, t)
+	s := t.search
+	if s == nil || !slices.ContainsFunc(s.claims, func(p *probe) bool { return p != nil }) {
+		return
+	}
+	r.advance(w, t)
+	if t.search != s || s.began.Within(sweepGap, clock.Now()) {
+		return
+	}
+	for _, c := range r.cells {
+		if s.claims[c.index] != nil || !c.answered {
+			w.askForNeighbors(c)
+		}
 	}
 }

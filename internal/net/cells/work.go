@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -13,8 +14,7 @@ type work struct {
 	begins  [][]*async.Call // By cell, so that calls which came together share datagrams.
 	cancels []cancellation
 	ended   []ending
-
-	asksNeighbors bool
+	asked   []*cell // For their neighbors.
 }
 
 type cancellation struct {
@@ -73,6 +73,12 @@ func (w *work) cancel(in *cell, call *async.Call, why error) {
 	w.cancels = append(w.cancels, cancellation{in, why, []*async.Call{call}})
 }
 
+func (w *work) askForNeighbors(of *cell) {
+	if !slices.Contains(w.asked, of) {
+		w.asked = append(w.asked, of)
+	}
+}
+
 func (w *work) run() {
 	var flushers async.Flushers
 	for _, e := range w.ended {
@@ -92,8 +98,8 @@ func (w *work) run() {
 	for _, c := range w.cancels {
 		c.cell.Cancel(c.why, c.calls...)
 	}
-	for i := 0; w.asksNeighbors && i < len(w.router.cells); i++ {
-		w.router.cells[i].AskForNeighbors()
+	for _, c := range w.asked {
+		c.AskForNeighbors()
 	}
 	*w = work{begins: w.begins}
 	works.Put(w)
