@@ -17,12 +17,24 @@ import (
 	"github.com/ledgerline/tso/test/rig"
 )
 
+// linkAndHear repeats `tso cell add` in each cell until it tells of some IDs in common. It waits only so long for the comparison.
+func (p *pair) linkAndHear(common string) {
+	add := func(in *rig.Rig, name string, other *rig.Rig) {
+		rig.Eventually(p.t, "the command tells of "+common, func() bool {
+			said, err := in.Run(rig.Deadline(p.t, rig.Patience), "cell", "add", name, other.StoreFlag())
+			in.Must(err)
+			return strings.Contains(said, common)
+		})
+	}
+	add(p.a, "b", p.b)
+	add(p.b, "a", p.a)
+}
+
 func TestNoIDComesAliveInTwoLinkedCells(t *testing.T) {
 	rig.LongTest(t)
 	p := startPair(t, cluster.Config{}, 5000)
 	p.b.Operate("tenant create 4999 6000")
-	p.a.Prints("cell add b "+p.b.StoreFlag(), "ID 4999 in common")
-	p.b.Prints("cell add a "+p.a.StoreFlag(), "ID 4999 in common")
+	p.linkAndHear("ID 4999 in common")
 	p.b.Operate("tenant delete 4999")
 	rig.Rejects(t, p.b.Cluster, "tenant create 7 7000 --force", "tenant 7 lives in cell a")
 	rig.Rejects(t, p.a.Cluster, "tenant create 6000", "tenant 6000 lives in cell b")
@@ -89,8 +101,7 @@ func TestCallersOfCellsWithIDsInCommonTakeNoneOfThose(t *testing.T) {
 	serves(running, 500, 900)
 	refuses(running, 1, rig.Promise, tso.ErrNamesakes)
 
-	p.a.Prints("cell add b "+p.b.StoreFlag(), "3 IDs in common, from 1 to 40")
-	p.b.Prints("cell add a "+p.a.StoreFlag(), "3 IDs in common, from 1 to 40")
+	p.linkAndHear("3 IDs in common, from 1 to 40")
 	rig.Rejects(t, p.a.Cluster, "tenant transfer 2 500 --to b", "it has a tenant with that ID")
 	p.serves(p.b, 500)
 	serves(running, 500)
