@@ -133,6 +133,9 @@ const (
 
 	// Reinstatements lets a server that has lost its groups forward again, once the store has seen that it is well.
 	Reinstatements = Fifth
+
+	// PackedViews has links compress a view of up to 16 MiB, and not only one of up to 4 MiB.
+	PackedViews = Fifth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
