@@ -37,6 +37,7 @@ func RaftMessages(kinds ...pb.MessageType) func(*msg.Message) bool {
 func (s Scenario) Recovers(tenants ...ids.TenantID) {
 	s.T.Helper()
 	began := s.Now()
+	s.Until("the tenant has a primary", func() bool { return s.Primary(2) != nil }) // It has none just after a restart of the store.
 	s.Primary(2).Kill()
 	s.Perform(Creation(200))
 	s.Served()
