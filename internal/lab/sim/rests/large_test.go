@@ -110,7 +110,8 @@ func TestFailedServerOfALargeFleetIsReplacedSoonAfterTheFirstCallThatNeedsIt(t *
 	f.Run(2 * time.Second)
 	for _, name := range []string{"killed", "powered off", "paused", "cut off"} {
 		resting, _ := f.resting()
-		victim := resting[f.Rand.IntN(len(resting))]
+		primaries := sim.Where(resting, func(m *sim.Machine) bool { return f.Catalog().Leads(m.Address) > 0 }) // Earlier victims are not.
+		victim := primaries[f.Rand.IntN(len(primaries))]
 		tenant, keeps := f.tenantOf(victim), f.keeps(victim)
 		failures[name](f, victim)
 		wait, _ := f.call(f.Clients[0], tenant)
