@@ -193,6 +193,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Ten times the size](decisions/scale.md) †
 - [The store's work follows what changes](decisions/catalog-at-scale.md)
 - [A thousand real servers, and commands that do not wait for them all](decisions/thousand-servers.md)
+- [A large fleet keeps its pace in trouble](decisions/least-rest.md)
 - [A member's step follows what it changes, and servers share entries](decisions/members-steps.md)
 - [Six members and a thousand real servers](decisions/largest-fleet.md)
 - [An independent check of rests, the committee and the restart's rules](decisions/rests-check.md)

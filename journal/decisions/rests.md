@@ -53,6 +53,7 @@ The sketch in idle.md had a lease of 2 s. But the catalog caps an adaptive lease
 multiples of the lease, so all would have stretched eightfold. A rest changes none of them: it is time that does not count.
 To rouse a server is to pretend that it has just asked for a short lease, after which the usual rules apply.
 
+- **In a large fleet** trouble no longer ends a rest: see [least-rest.md](least-rest.md).
 - **No state says that a server rests.** Its next round is put off for as long as it has nothing to do. A request, a delta,
   a lost grant or an unanswered mark each make that false, so no path can forget to wake it.
 - **A third of a second.** Members listen for servers for 0.5 s before they restart the store, and a new member is ready

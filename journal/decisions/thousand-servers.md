@@ -86,6 +86,8 @@ changed for that. Creating those IDs 100,000 at a time cost the store about 35 e
 
 ## A thousand servers
 
+The stall below has since been mended: see [least-rest.md](least-rest.md).
+
 **600 or 1,000 servers that start at once on 32 cores do not register.** In seven runs, two fleets of 600 did so after
 33 and 66 s, and the others not in 50 s or more. A server that is not registered renews 24 times a second and cannot
 rest, so they fill the machine. On a few cores with the same crowding, the leader had no time: its peers' heartbeats came
