@@ -27,7 +27,10 @@ showed no queue until the balancer's first step, a fifth of a share, had filled 
 
 Primaries know of a dismissal, but only the store knows of a recovery. So a server that registers anew and takes back no group is *benched* in its
 record. The leader clears that with one entry, once the server has been ready for 3 s, is off probation and has a whole share. It does so only
-if the server still leads nothing, so the usual failover costs no further entry. No promise of order rests on this, so it has no model.
+if the server still leads nothing, so the usual failover costs no further entry. And some server must be busy, by the controller's measure, since only
+a very busy tenant needs forwarders. Without that, two scenarios that demand an unchanged catalog failed under every seed. With 100 requests a second as
+the limit, one still failed 2 seeds of 16.
+No promise of order rests on this, so it has no model.
 To trust a server after its probation would need no format, but a sick server that leads nothing is never dismissed again, and would forward for good.
 
 ## A lost zone beside a sick server
