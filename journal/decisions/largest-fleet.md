@@ -14,3 +14,4 @@ CPU, so the run cannot say whether they would cope if they had their own.
 2. **They do not. With the causes in those profiles removed, do they, and what is next?** The same fleet, once for each set of changes.
 3. **How much of what is left is the servers' sharing of machines?** After a zone's loss those were 85% busy, since 20 servers apply each
    delta at the same moment. Take 100 machines with ten each, and ten for the clients.
+4. **What does the release do, and what did 0.3.0?** Three runs, each on other machines, since the hosts decide so much.
