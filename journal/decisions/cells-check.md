@@ -45,7 +45,7 @@ Each but the second and fourth was seen to send a tenant back by an hour. In tho
 6. **The source is emptied and retired, and the destination is restored from before the arrival.** A tenant that is then created
    again lacks the offset that it had brought along. The destination had logged that arrival as an advance.
 
-For 5 and 6, the manual now asks for the advances of all cells, and for backups after a transfer. No code guards against either.
+Cases 5 and 6 have since been [mended](../bugs/forgotten-moves.md), and [case 1](common-ids.md) no longer needs a refusal.
 
 ## Not tested
 

@@ -49,3 +49,21 @@ Date: 2027-01-10. It replaces the check at `tso cell add` in [namesakes](../bugs
 - An ID between the first and the last in common waits for a cell that is down.
 - A cell that is removed, and runs on with namesakes, is still vouched for. So is a false `--force`, until the two cells meet.
 - Cells that are not all linked to each other can miss a namesake that has moved on to a cell which the client lacks.
+
+## Figures
+
+All are of four cores that other work shared. With two cells of six members under TLS, and the first killed, a new agent's first call for a
+tenant of the second took 52 ms. `go test ./test/cells -run Waits -v -waits`, once: each transfer's longest wait was 11 to 69 ms with 20
+tenants, and 49 to 208 ms with 1,000. That is [as before](callers-follow.md#waits-and-costs), but the two builds were not run in turn.
+
+The outside check now has a second cell, with ten tenants that keep moving and one ID in common. No run had a wrong answer.
+
+| episode, seed 1 | shape | runs | answers in the last | longest wait of a Go client |
+|---|---|---|---|---|
+| `cells-cut` | 4 | one, valid | 153,142 | 0.6 s |
+| `cells-leaders` | 4 | two starved; then one valid, after the questions for a vouch were damped | 156,213 | 9.2, 8.4; 1.9 s |
+| `cells-outage` | 4 | **three, all starved** | 237,519 | 27.5, 12.7, 8.8 s |
+| `cells-leaders`, `cells-outage` | 4+tls | **two each, all starved** | 144,691; 195,863 | 19.5 to 34.8 s |
+
+So the 10 s are not yet shown for a whole cell's outage, or under TLS. In the one starved outage that was read, the other cell's tenants waited
+0.1 to 0.6 s once the fault was 2 s old. Clients on streams alone were the slowest at the start. No episode was run against a planted bug of the product.
