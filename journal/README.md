@@ -199,6 +199,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [An independent check of rests, the committee and the restart's rules](decisions/rests-check.md)
 - [Cells may have IDs in common, and no caller of both is served those](decisions/common-ids.md)
 - [An independent check of cells](decisions/cells-check.md)
+- [An independent check of release 0.4.0](decisions/release-check.md)
 - [Tenants are kept in a packed table that never changes](decisions/packed-owners.md)
 - [Creations and deletions share entries, and scan nothing](decisions/churn.md)
 - [A deleted tenant's offset never expires](decisions/expiry.md)
