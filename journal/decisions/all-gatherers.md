@@ -100,6 +100,21 @@ Twelve servers do not gather. On ce0ac06d their longest wait was 31 ms with no f
 starved server, in one run each. [The earlier figures](third-gains.md), from another host, are 24, 39, 85 and 55. With no fault p99 was 10.6,
 against 6.7. No run had a wrong answer, and the only failover that the benchmark did not cause itself came with the starved server.
 
+So twelve servers at 600,000 a second were then run three times in turn, on a host that withheld up to 5%.
+
+| | median, ms | p99 | longest | store's µs a request |
+|---|---|---|---|---|
+| bdc97298 | 1.57, 1.28, 1.55 | 22.4, 14.2, 9.2 | 69, 47, 33 | 5.3, 5.5, 5.2 |
+| 78eb5cc0 | 1.45, 1.71, 1.05 | 18.3, 8.5, 6.8 | **233**, 30, 24 | 7.0, 6.7, 5.5 |
+
+The wait of 233 ms came with no failover, and is untraced. The store's extra CPU is presumably the rounds that now overlap.
+At 900,000 a second, one run of 78eb5cc0 had a median of 2.9 ms, a p99 of 17.9 and a longest wait of 107. At 12,000 its median was 0.63,
+and servers and store took 6.1 cores, which is 44% of what they took at 600,000. A saturated server was not timed again.
+
+**The agent is no slower than in 0.2.0,** by no change of this entry. `tso bench --via local --agents 1 --clients 4 --working-set 4000
+--rate 100000 --duration 3s` ran three times in turn. The medians were 1.88, 1.77 and 1.79 ms for 0.2.0, and 1.74, 1.88 and 1.53 for 78eb5cc0.
+Their p99s were 5.1, 4.4 and 5.0, against 4.6, 4.6 and 3.7.
+
 ## What stands in the way
 
 **Sixty servers: wake-ups.** With twelve servers at 2% of their peak, when nothing queues, each hop took 0.11 to 0.18 ms, and the generator sent
