@@ -43,7 +43,9 @@ func (s *Server) continueCatchUp() {
 // slow, then this server goes by a later time than the store's, and no wait would help.
 func (s *Server) noteRaised(raised *msg.Raised, lags bool) {
 	paused := !s.current.lastRaise.Within(2*raiseInterval, s.now) // The answer may have waited in this server's socket.
-	fresh := raised.Age <= raiseInterval && raised.Round >= s.current.lastRaiseRound && !paused
+	// The age compares two members' wall clocks, which may disagree. But no raise is older than its server's registration.
+	age := min(raised.Age, s.now.Sub(s.current.registered))
+	fresh := age <= raiseInterval && raised.Round >= s.current.lastRaiseRound && !paused
 	s.store.outrun = lags && (fresh || s.store.outrun)
 }
 

@@ -132,6 +132,22 @@ func TestAnswerToARaiseThatWaitedOutAPauseDoesNotEndTheWaitForAFreshOne(t *testi
 	s.expect(0)
 }
 
+// The members disagree about the time. The one that answers goes by a later time than the leader, and so overstates the entry's age.
+func TestNewServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings(t *testing.T) {
+	s := beginAtRest(t)
+	s.askAt(time.Minute)
+	s.expect(0)
+	s.Step(s.at, "a", &msg.Message{Raised: &msg.Raised{
+		Incarnation: s.current.incarnation, Position: s.catalog.Applied, Round: s.renewal.Round, Age: time.Minute,
+		Ceilings: []catalog.Raise{{Group: 1, Epoch: s.current.primaries[1].epoch, Ceiling: later + catalog.Lead}},
+	}})
+	for range 2 {
+		s.pass(time.Millisecond)
+		s.grantAt(time.Minute, members...)
+	}
+	s.expect(wire.Issued)
+}
+
 func TestGrantsThatWaitedInTheSocketSetNoTimestampBehind(t *testing.T) {
 	const stall = 80 * time.Millisecond
 	s := beginLater(t)
