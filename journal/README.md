@@ -452,6 +452,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Timestamps stay behind for a moment after the store can save again](bugs/lag-outlasts-its-cause.md) (**open**)
 - [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
 - [A member that started under slow clocks kept their time](bugs/started-under-slow-clocks.md)
+- [A raise seemed a minute old, so a new server made its callers wait 3 s](bugs/raise-aged-by-two-clocks.md)
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)
 - [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
 - [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
