@@ -3,7 +3,7 @@
 Date: 2027-01-10
 
 - **Problem.** Some changes had had no independent check, and more landed on the day of the release.
-- **Choice.** A checker that wrote none of them read the product's diffs from bdc97298 to c0ec252f, and recorded real processes
+- **Choice.** A checker that wrote none of them read the product's diffs from bdc97298 to ea11bd05, and recorded real processes
   under faults at eight commits on the way. It had four cores of a busy host.
 - **Deciding figure.** No run gave a duplicate or a step back, or lost a command. The only valid run that waited over 10 s was
   `clock-one-wrong` (C77). Two starved runs under TLS did too.
@@ -59,7 +59,7 @@ Three recorders ran besides. They are scratch programs, and are not kept.
 ## What was found
 
 **A silent cell can hold up another cell's tenants.** That is the price of [IDs in common](common-ids.md), and breaks promise 4, but the
-known issues lacked it. This is from the code: first calls wait for a cell that was never linked, for an ID within the span in common, and for
+known issues lacked it. It is now CE1, and known from the code: first calls wait for a cell that was never linked, for an ID within the span in common, and for
 every ID if a cell fails between a link or its restore and the comparison. With three linked cells, a new client was served in 53 ms at most while one or two were down,
 empty, or restored and waiting.
 
