@@ -15,3 +15,5 @@ CPU, so the run cannot say whether they would cope if they had their own.
 3. **How much of what is left is the servers' sharing of machines?** After a zone's loss those were 85% busy, since 20 servers apply each
    delta at the same moment. Take 100 machines with ten each, and ten for the clients.
 4. **What does the release do, and what did 0.3.0?** Three runs, each on other machines, since the hosts decide so much.
+5. **Members' machines pass barely enough packets for 1,000 busy servers. Is half of that fleet carried with room to spare?** Run 500
+   servers with half of the load, on the same machines as the second and third of those runs.
