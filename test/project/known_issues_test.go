@@ -97,7 +97,7 @@ func TestTheKnownIssuesNameJustTheTestsThatAreExpectedToFail(t *testing.T) {
 }
 
 // withoutATest lists the known issues that no test shows. Each entry says so, and how the bug is known.
-var withoutATest = []string{"CE1", "P272", "P285"}
+var withoutATest = []string{"CE1", "P272", "P285", "P350"}
 
 func TestEveryKnownIssueNamesATest(t *testing.T) {
 	var lacking []string
