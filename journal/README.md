@@ -216,7 +216,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Less code between the operator and the store](decisions/operator-code.md)
 - [Looking at millions of tenants](decisions/looking.md)
 - [What the rules of cluster version 3 cost](decisions/cost-of-version-3.md)
-- [Figures of the builds before the first release](earlier-figures.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [What the fixes after 0.2.0 cost](decisions/cost-of-fixes.md)
 
 ### Checking
