@@ -92,6 +92,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What the first changes since 0.3.0 gain, and what is left](decisions/first-gains.md)
 - [What the second set of changes since 0.3.0 gains, and what is left](decisions/second-gains.md)
 - [What the third set gains, and what is left](decisions/third-gains.md)
+- [What the fourth set gains, and what release 0.4.0 leaves](decisions/fourth-gains.md)
 - [Release 0.4.0 beside 0.3.0](decisions/release-figures.md)
 - [How a tenant moves between cells](decisions/cells.md)
 - [Callers follow tenants and restores](decisions/callers-follow.md)

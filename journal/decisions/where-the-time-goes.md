@@ -235,3 +235,6 @@ is that a server which really is sick, within 10 s of three others, loses its gr
 - **Relief has nowhere to go** in a fleet whose every link is nearly full. At half of the rate the typical wait is a quarter.
 - **What is ours to gain:** a request waits at its server for two probes' time and not one, since rounds do not overlap behind a
   queue; a crash's callers are served 0.15 s after its successors lead; and a restart of the store begins with 1 s of waiting.
+
+Since this run, full rounds [overlap behind a queue](all-gatherers.md), and a restart [elects 165 ms sooner](members-steps.md). The peak has
+not been run with either. [The largest fleet](largest-fleet.md) has the same table for 1,000 servers.
