@@ -41,3 +41,24 @@ That is of 35f8619a, on other VMs of the same kind. It differs from 970caf6b onl
 **The aim for p99 with no fault did not hold there.** Its three runs gave 15.6, 7.1 and 14.8 ms, and longest waits of 47, 35 and 62. The host
 withheld 12%, 0.7% and 0.6% over the sets of cases that they were part of. So over all six runs the median p99 is 9.0, which misses 8, and the
 median longest wait 33, which meets 40. At 900,000 a second only one run of three kept up. The runs with three zones lost 2.7%, 2.8% and 0.1%.
+
+Two of those runs met our own limits of time. One had given its figures and its verdict by then. The other lost its light load, which was run later, on the
+slower VM of the languages and the large cluster, and is the last of its list. That VM lost at most 1.9% in a run.
+
+**Failovers with no fault.** One of the three runs with 50,000 Go clients had one. One of the three fleets of 500 servers had 17 while
+`tso init` gave it ten million tenants, and none afterwards. Neither is traced.
+
+Not measured again: 40,000 and ten million consecutive tenants, the crowd of readers and the long listings, outages under crowds of clients, a
+paused server among twelve, and the generator alone. Nor was the baseline run again.
+
+## One Go client has lost a tenth
+
+The page's rates for one client were below the earlier page's, so both releases ran `tso-lab bench limit` in turn, each with its own client and
+cluster. These are thousands of calls a second. The first three runs were on the slower VM. In the next three the host withheld up to 3%, and in the last three nothing.
+
+| | 0.3.0 | 35f8619a |
+|---|---|---|
+| 1,000 callers of one tenant | 593, 334, 612; 468, 477, 348; 541, 510, 544 | 344, 375, 365; 342, 329, 482; 482, 460, 481 |
+| 4,000 callers of 100 tenants | 521, 443, 685; 498, 541, 573; 579, 624, 638 | 610, 418, 466; 399, 386, 541; 573, 602, 546 |
+
+So in the quiet runs **the first is 11% slower than in 0.3.0,** and the second 8%, and the medians of all nine are 26% and 6% lower. The cause is not traced.
