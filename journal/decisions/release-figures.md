@@ -62,3 +62,22 @@ cluster. These are thousands of calls a second. The first three runs were on the
 | 4,000 callers of 100 tenants | 521, 443, 685; 498, 541, 573; 579, 624, 638 | 610, 418, 466; 399, 386, 541; 573, 602, 546 |
 
 So in the quiet runs **the first is 11% slower than in 0.3.0,** and the second 8%, and the medians of all nine are 26% and 6% lower. The cause is not traced.
+
+## Beside the build before
+
+The release then ran five times in turn with bdc97298, under one generator. The host withheld a fifth of the CPU in the older build's
+first run, which is left out here: its longest waits were 1,054 and 3,440 ms, with one needless failover.
+
+| requests a second | figure | bdc97298 | the release |
+|---|---|---|---|
+| 600,000 | median, ms | 1.04, 1.11, 1.02, 1.02 | 1.30, 1.23, 1.07, 1.12, 1.09 |
+| | p99 | 6.5, 10.7, 6.7, 7.1 | 15.0, 8.9, 6.1, 6.6, 6.4 |
+| | longest | 25, 33, 25, 31 | 48, 30, 20, 22, 28 |
+| | the store's µs a request | 5.5 in each | 7.0 to 7.2 |
+| 900,000 | p99, ms | 22, 18, 9.1, 12 | 17, 461, 30, 22, 8.5 |
+| | longest | 59, 47, 29, 40 | 50, 958, 251, 56, 27 |
+| | needless failovers | none | one in each of the first two runs |
+
+So p99 at 600,000 is unchanged, and over all eleven runs of the release its median is 7.9. **But the store spends 28% more, and at 900,000,
+where the machine is full, the release is worse.** The likely cause is that full rounds overlap behind a queue (13aaf2b0), which has
+gained only in the simulator. This was found too late to check a release without it. Time that first, and take it out if it is the cause.
