@@ -54,8 +54,14 @@ Running all scenarios twice before the freeze found six that had broken within t
 The whole run of 970caf6b, on 30 cores, passed 6,821 jobs and failed one, which was seed 491. It took 30 minutes, against an aim of 15.
 Tests of real processes hold 38,600 of its 52,600 core-seconds, so 15 minutes on 32 cores would need half of those to go.
 
+[The outside check](outside-check.md#the-check-of-release-040-with-seed-73) then had the machine for 40 minutes. So the code with that seed's
+fix had no second whole run, but only one without the models and most tests of real processes.
+
 ## Leads
 
+- **The release is worse than the build before at 900,000 requests a second,** and its store spends 28% more at 600,000. One Go client with
+  1,000 callers is 11% slower than in 0.3.0. See [the figures](release-figures.md); neither is traced.
+- `crowd-readers` and `ahead-slow-link` of the outside check each broke a goal once, and are not traced.
 - **A blackout of 1,000 servers** takes over 10 s (P350). Gather the routine renewals, send registrations as briefs, and dismiss no
   server for stalls just after a restart.
 - All marks of P286 stay. A server that dies just after thousands of creations costs 0.14 to 0.27 s, by `allowForChanges`.

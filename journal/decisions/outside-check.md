@@ -1124,3 +1124,28 @@ So it is probably not new. In seed 72 no failover began for 21 s after a server'
 sockets overflowed, and their links timed out 10 s after the jitter had ended. Our guess is that
 [hedges](../bugs/elections-on-poor-links.md), each of which holds every unacknowledged entry, grow with the backlog that they
 should clear. That guess was wrong: see [the measurements](../bugs/slow-links-multiply-messages.md).
+
+## The check of release 0.4.0, with seed 73
+
+Date: 2027-01-10
+
+Commit c2e5d81f, which has the release's code, made all 523 runs in 40 minutes, with 0.3.0 as `-older`. Twelve ran at a time on 32 cores
+that did nothing else, and the host took up to an eighth of the CPU. They had 46.3 million answers. **Only R5 gave a duplicate or a step back.**
+422 runs held, 12 broke a promise, and 89 more were invalid. Of those, 86 were starved, so that only their answers are judged, though none
+had a Go client wait 10 s. Their repeats were not made, for lack of time. In the other three (disk-full), full disks failed no save,
+so the episode did not show what it is for. All seven runs of cells held, and so did `members-jitter`, with 3.6 s at most.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership-unseen` | 4, 6+tls | 1, 2 and what follows | R5. |
+| `strict-restart` | 4, 6+tls | 4: to 17 s | M66. |
+| `clock-wrong-source` | 4+tls, 6+tls | 3 | K69. |
+| `clock-one-wrong` | 6, 6+tls | 4d: to 12.7 s, and 16 | C77, as [traced](release-check.md) with seed 71. |
+| `slow-servers-cut` | 6+tls | 4a: 10.2 s | CA5. |
+| `ahead-slow-link` | 4 | 126, and so 122 | A slow primary still led at one look of eight. Not traced again, though O271 was thought mended. |
+| `crowd-readers` | 4 | 67: 206 ms, against 39 | **Not traced.** A healthy server was dismissed 4 s later. It held in 6+tls. |
+| `commands-interrupted` | 4+tls, starved | 9: a drained server had groups | See below. |
+
+**The drain was not lost.** It stayed in force until it was undone. Within 0.1 s of it, another server stalled for lack of CPU and was dismissed,
+and the drained one then took seven groups. A drained server does take groups whose other members have just failed, as the command's help says.
+The episode expects no such failover. Its judge was left as it is.
