@@ -32,11 +32,13 @@ const (
 	Fourth Cluster = 4
 	// Fifth is the version of release 0.4.0. Each of its rules has a name below.
 	Fifth Cluster = 5
+	// Sixth is the version of release 0.5.0. Each of its rules has a name.
+	Sixth Cluster = 6
 
 	// Floor is the lowest version at which this build serves. Earlier ones could give wrong answers.
 	Floor = Fourth
 	// Newest is the highest version that this build can run.
-	Newest = Fifth
+	Newest = Sixth
 )
 
 // The rules that begin at the third version. Only those that bear on stored data have names.
