@@ -15,9 +15,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/statedir"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
-	"github.com/ledgerline/tso/internal/node/serve"
 )
 
 // A cell that is restored from before a tenant's arrival learns the tenant's offset from the source. Once the source is retired,
@@ -35,7 +35,7 @@ type leadsNote struct {
 const leadsInfix = "-leads-"
 
 func leadsPath(of, about string) string {
-	return filepath.Join(serve.StateDirs()[0], "cell-"+of+leadsInfix+about)
+	return filepath.Join(statedir.Defaults()[0], "cell-"+of+leadsInfix+about)
 }
 
 func readLeads(path string) (restore.Noted, error) {
@@ -50,7 +50,7 @@ func readLeads(path string) (restore.Noted, error) {
 
 // noteLeads adds to what one cell should know in place of another. A note that cannot be written is only one witness fewer.
 func noteLeads(of, about, name string, leads catalog.Leads) {
-	if leads.Least == 0 && len(leads.Tenants) == 0 || serve.MakeOwnDir(serve.StateDirs()[0]) != nil {
+	if leads.Least == 0 && len(leads.Tenants) == 0 || statedir.Make(statedir.Defaults()[0]) != nil {
 		return
 	}
 	earlier, _ := readLeads(leadsPath(of, about))

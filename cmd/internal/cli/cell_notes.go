@@ -16,10 +16,10 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/statedir"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/net/convert"
-	"github.com/ledgerline/tso/internal/node/serve"
 )
 
 // A backup from before two cells were linked knows nothing of the other. If it is restored on new machines, at new addresses, then
@@ -34,7 +34,7 @@ type cellNote struct {
 }
 
 func notePath(of, about string) string {
-	return filepath.Join(serve.StateDirs()[0], "cell-"+of+"-knows-"+about+".json")
+	return filepath.Join(statedir.Defaults()[0], "cell-"+of+"-knows-"+about+".json")
 }
 
 // noteCell leaves the notes of a cell that has been linked, or with no link removes them.
@@ -48,7 +48,7 @@ func noteCell(status report.Status, name string, linked bool) {
 		return
 	}
 	write := func(of string, note cellNote) {
-		if serve.MakeOwnDir(serve.StateDirs()[0]) == nil {
+		if statedir.Make(statedir.Defaults()[0]) == nil {
 			_ = durable.WriteFile(notePath(of, note.ID), assert.Must(json.Marshal(note)), 0o600)
 		}
 	}
@@ -60,13 +60,13 @@ func noteCell(status report.Status, name string, linked bool) {
 // addNotedCells tells a new store of the cells that notes name, and its backup lacks or has as removed. It gives the restore the
 // notes of those that are gone.
 func addNotedCells(ctx context.Context, store admin.Client, r *restore.Request, file string) error {
-	notes, _ := filepath.Glob(filepath.Join(serve.StateDirs()[0], "cell-*"))
+	notes, _ := filepath.Glob(filepath.Join(statedir.Defaults()[0], "cell-*"))
 	if info, err := os.Stat(file); len(notes) == 0 || err != nil || !info.Mode().IsRegular() || r.Drill || !r.Stopped {
 		return nil // The restore itself says what is wrong with a file, and a pipe can be read only once.
 	}
 	data, _ := os.ReadFile(file)
 	b, err := backup.Decode(data)
-	if err != nil || serve.MakeOwnDir(serve.StateDirs()[0]) != nil {
+	if err != nil || statedir.Make(statedir.Defaults()[0]) != nil {
 		return nil
 	}
 	notes, _ = filepath.Glob(notePath(b.Line().Hex(), "*"))

@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/base/statedir"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/node"
 	"github.com/ledgerline/tso/internal/node/serve"
@@ -26,7 +27,7 @@ back to old disks. It serves all the same if that file is lost, or cannot be rea
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dirs := []string{dir}
 			if dir == "" {
-				dirs = serve.StateDirs()
+				dirs = statedir.Defaults()
 			}
 			return serve.Run(cmd.Context(), network, config, dirs)
 		},

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/statedir"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/trail"
 )
@@ -50,7 +51,7 @@ func (f memoryFiles) prefix() string {
 func (f memoryFiles) list() (paths []string) {
 	written := map[string]time.Time{}
 	for _, dir := range f.dirs {
-		if checkOwner(dir) != nil {
+		if statedir.CheckOwner(dir) != nil {
 			continue
 		}
 		entries, _ := os.ReadDir(dir) // The first write reports what is wrong with it.
@@ -106,7 +107,7 @@ func (f memoryFiles) readAll(loaded chan<- server.Memory) {
 }
 
 func readMemory(path string) (server.Memory, error) {
-	if err := checkOwner(path); err != nil {
+	if err := statedir.CheckOwner(path); err != nil {
 		return server.Memory{}, err
 	}
 	file, err := os.Open(path)
@@ -134,7 +135,7 @@ func (f memoryFiles) save(memory server.Memory) (path string, err error) {
 	var failures []error
 	for _, dir := range f.dirs {
 		path := filepath.Join(dir, fmt.Sprintf("%s%016x%s", f.prefix(), uint64(memory.Cluster), memorySuffix))
-		err := MakeOwnDir(dir)
+		err := statedir.Make(dir)
 		if err == nil {
 			err = durable.WriteFile(path, data, 0o600)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/statedir"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/trail"
 	"github.com/ledgerline/tso/internal/lab/lacking"
@@ -67,7 +68,7 @@ func TestMemoriesTakeBoundedRoom(t *testing.T) {
 func TestServerWithoutAHomeRemembersElsewhere(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", "")
 	t.Setenv("HOME", os.DevNull)
-	dirs := StateDirs()
+	dirs := statedir.Defaults()
 	if len(dirs) != 2 || dirs[0] != "/dev/null/.local/state/tso" || filepath.Dir(dirs[1]) != "/var/tmp" {
 		t.Fatalf("the directories are %v", dirs)
 	}

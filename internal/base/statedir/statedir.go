@@ -1,4 +1,5 @@
-package serve
+// Package statedir says where a process keeps what it must remember, if it is given no directory.
+package statedir
 
 import (
 	"fmt"
@@ -10,9 +11,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/durable"
 )
 
-// StateDirs returns where a server remembers its cluster if it is given no directory, the best place first. The last is for a
-// user who has no home, as a service's often has not. Unlike /tmp, it outlasts a reboot.
-func StateDirs() []string {
+// Defaults returns the directories, the best first. The last is for a user who has no home, as a service's often has not. Unlike
+// /tmp, it outlasts a reboot.
+func Defaults() []string {
 	fallback := fmt.Sprint("/var/tmp/tso-", os.Geteuid())
 	if state := os.Getenv("XDG_STATE_HOME"); state != "" {
 		return []string{filepath.Join(state, "tso"), fallback}
@@ -28,8 +29,8 @@ func StateDirs() []string {
 	return []string{filepath.Join(home, ".local", "state", "tso"), fallback}
 }
 
-// checkOwner refuses a directory or file that another user has put where anyone may write. It could revoke any key.
-func checkOwner(path string) error {
+// CheckOwner refuses a directory or file that another user has put where anyone may write. It could revoke any key.
+func CheckOwner(path string) error {
 	path = filepath.Clean(path)
 	parent, err := os.Stat(filepath.Dir(path))
 	if err != nil || parent.Mode().Perm()&0o002 == 0 {
@@ -45,12 +46,12 @@ func checkOwner(path string) error {
 	return nil
 }
 
-// MakeOwnDir makes a directory if there is none, and checks it.
-func MakeOwnDir(dir string) error {
+// Make makes a directory if there is none, and checks it.
+func Make(dir string) error {
 	if _, err := os.Stat(dir); err != nil {
 		if err := durable.MkdirAll(dir); err != nil {
 			return err
 		}
 	}
-	return checkOwner(dir)
+	return CheckOwner(dir)
 }
