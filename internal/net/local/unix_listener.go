@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -111,23 +112,48 @@ func bindUnix(path string) (*unixSocket, error) {
 		if err == nil {
 			conn.Close()
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			os.Remove(path) // If this fails, so does ListenUnix.
+			os.Remove(path) // If this fails, so does the bind.
 		}
 	}
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: path})
+	socket, err := listenPrivately(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("listen unix %s: %w", path, err)
 	}
-	listener.SetUnlinkOnClose(false)
-	file, err := os.Lstat(path)
+	return socket, nil
+}
+
+// listenPrivately sets a socket's mode between binding and listening. Until then the umask decides the mode, and a connection
+// that got in would stay.
+func listenPrivately(path string) (*unixSocket, error) {
+	syscall.ForkLock.RLock()
+	fd, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	if err == nil {
-		err = os.Chmod(path, 0o660)
+		syscall.CloseOnExec(fd)
 	}
+	syscall.ForkLock.RUnlock()
 	if err != nil {
-		listener.Close()
 		return nil, err
 	}
-	return &unixSocket{listener, file}, nil
+	socket := os.NewFile(uintptr(fd), path)
+	defer socket.Close() // The listener has a copy.
+	if err := syscall.Bind(fd, &syscall.SockaddrUnix{Name: path}); err != nil {
+		return nil, os.NewSyscallError("bind", err)
+	}
+	if err := os.Chmod(path, 0o660); err != nil {
+		return nil, err
+	}
+	file, err := os.Lstat(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Listen(fd, math.MaxUint16); err != nil { // The kernel cuts the backlog down to its own limit.
+		return nil, err
+	}
+	listener, err := net.FileListener(socket)
+	if err != nil {
+		return nil, err
+	}
+	return &unixSocket{listener.(*net.UnixListener), file}, nil
 }
 
 // lockPath keeps other processes from binding a path. Two that both found a dead socket there would each remove what

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,4 +98,35 @@ func TestDeletedSocketIsMadeAgain(t *testing.T) {
 	if left := assert.Must(os.ReadDir(filepath.Dir(path))); len(left) > 0 {
 		t.Errorf("the listener has left %v", left)
 	}
+}
+
+// A connection that gets in keeps its access, whatever the mode becomes.
+func TestSocketTakesNoConnectionWhileTheUmaskDecidesItsMode(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0))
+	path := socketPath(t)
+	var watching sync.WaitGroup
+	var done atomic.Bool
+	var starts atomic.Int64
+	watching.Go(func() {
+		for !done.Load() {
+			start := starts.Load()
+			conn, err := net.Dial("unix", path)
+			if err != nil {
+				continue
+			}
+			file, err := os.Lstat(path)
+			conn.Close()
+			if err == nil && file.Mode().Perm() != 0o660 && starts.Load() == start {
+				t.Errorf("a connection got in while the mode was %v", file.Mode())
+				return
+			}
+		}
+	})
+	for range 5000 {
+		listener := assert.Must(Listen("unix:" + path))
+		listener.Close()
+		starts.Add(1)
+	}
+	done.Store(true)
+	watching.Wait()
 }
