@@ -11,6 +11,7 @@
 package cellsearch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -120,14 +121,17 @@ func (s *Search) Verdict() (before Event, leftFrom int, decided bool) {
 }
 
 // Namesakes reports whether two cells serve the ID. Both have said so twice, since a tenant that is moving can be met in both.
+// A client may have one cell twice: it was given it twice, or two of its clusters have followed one restore.
 func (s *Search) Namesakes() (before Event, two bool) {
-	before, serving := math.MaxUint64, 0
+	before = math.MaxUint64
+	var first *cell
 	for i := range s.cells {
 		if c := &s.cells[i]; c.answer.Serves && c.answered > s.news {
-			before, serving = min(before, c.answered), serving+1
+			first = cmp.Or(first, c)
+			before, two = min(before, c.answered), two || c.answer.From != first.answer.From
 		}
 	}
-	return before, serving > 1
+	return before, two
 }
 
 // Alone reports whether a cell that serves the ID has the only such tenant. Vouched says which of the others need not answer. If the
