@@ -19,7 +19,8 @@ const sessionLife = 5 * time.Second
 type session struct {
 	store      hedged.Client
 	disconnect func()
-	users      int // Its calls, and one more while it is current.
+	key        ids.KeyID // Of the certificate in the files when it began. Its connections keep that.
+	users      int       // Its calls, and one more while it is current.
 }
 
 // sessions keeps a current session while there are calls, and carries what one has learned over to the next.
@@ -34,8 +35,12 @@ type sessions struct {
 }
 
 func (s *sessions) acquire() (_ hedged.Client, release func(), _ error) {
+	key := s.presentKey()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.current != nil && s.current.key != key { // The old key may be revoked at any moment.
+		s.retire()
+	}
 	switch {
 	case s.closed:
 		return hedged.Client{}, nil, ErrClosed
@@ -43,6 +48,7 @@ func (s *sessions) acquire() (_ hedged.Client, release func(), _ error) {
 		return s.given, func() {}, nil
 	case s.current == nil:
 		s.begin()
+		s.current.key = key
 	}
 	own := s.current
 	own.users++
@@ -51,6 +57,16 @@ func (s *sessions) acquire() (_ hedged.Client, release func(), _ error) {
 		defer s.mu.Unlock()
 		own.release()
 	}, nil
+}
+
+// presentKey returns the key that a new connection would show, if that comes from files.
+func (s *sessions) presentKey() ids.KeyID {
+	credentials := s.given.Credentials // It never changes.
+	if s.borrowed || credentials == nil || credentials.Dir() == "" {
+		return 0
+	}
+	self, _ := credentials.Self() // The store will say what is wrong with a certificate.
+	return self.Key
 }
 
 func (s *sessions) begin() {
