@@ -1,6 +1,8 @@
 package tso
 
 import (
+	"slices"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -58,6 +60,12 @@ func (c asyncClient) NoteCallerLeft(call *async.Call) {
 }
 
 func (c asyncClient) Identity() *async.Identity { return c.identity.Load() }
+
+func (c asyncClient) Store() (ids.ClusterID, []ids.Address) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.Cluster(), slices.Sorted(slices.Values(c.core.Store()))
+}
 
 func (c asyncClient) Explain(tenant ids.TenantID, cause error, refused wire.Reason) error {
 	return c.explain(cause).of(tenant, refused)

@@ -83,3 +83,22 @@ func TestFirstCallLeavesAMarkLikeAnyOther(t *testing.T) {
 		t.Errorf("Recent gives %d after %d", recent, first)
 	}
 }
+
+func TestCellThatTheClientHasTwiceIsNotItsOwnNamesake(t *testing.T) {
+	a, b := startTwoCells(t)
+	b.change(func() { b.down = true })
+	c := dialUnlinked(t, a, a, b)
+	mustWait(t, c, 1)
+	b.change(func() { b.down = false })
+	mustGet(t, c, 1)
+}
+
+func TestTenantsCellIsFoundHoweverSlowAnotherIs(t *testing.T) {
+	a, b := startTwoCells(t)
+	c := dialUnlinked(t, a, b)
+	b.mu.Lock()
+	time.AfterFunc(time.Second, b.mu.Unlock)
+	if _, err := c.router.Find(promised(t), 99); err != ErrUnknownTenant {
+		t.Errorf("Find gave %v", err)
+	}
+}

@@ -13,6 +13,10 @@ func (route Route) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if refusedAsAbandoned(w, r) {
 		return
 	}
+	if err := checkHeaders(r.Header); err != nil {
+		writeFailure(w, err)
+		return
+	}
 	ctx, cancel := outlastHalfClose(r.Context())
 	defer cancel()
 	code, body := route(r.WithContext(ctx))

@@ -30,6 +30,7 @@ func TestMain(m *testing.M) { rig.Main(m) }
 // controlPlane calls one agent.
 type controlPlane struct {
 	t      *testing.T
+	agent  *cluster.Process
 	client *http.Client
 	url    string
 	spec   *openapi3.T
@@ -59,7 +60,7 @@ func callerOf(t *testing.T, agent *cluster.Process) *controlPlane {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &controlPlane{t: t, client: new(http.Client), url: "http://" + agent.Address, spec: spec, router: router}
+	c := &controlPlane{t: t, agent: agent, client: new(http.Client), url: "http://" + agent.Address, spec: spec, router: router}
 	if path, isUnix := strings.CutPrefix(agent.Address, "unix:"); isUnix {
 		c.url = "http://localhost"
 		c.client.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", path) }}
@@ -105,6 +106,14 @@ func (c *controlPlane) send(call string, headers ...string) answer {
 		c.t.Errorf("%s got %d %s, which openapi.yaml does not allow: %v", call, response.StatusCode, body, err)
 	}
 	return answer{response.StatusCode, string(body)}
+}
+
+// write sends a request's bytes on a connection of its own.
+func (c *controlPlane) write(format string, args ...any) net.Conn {
+	conn := assert.Must(cluster.DialAgent(c.t.Context(), c.agent.Address))
+	c.t.Cleanup(func() { conn.Close() })
+	assert.Must(fmt.Fprintf(conn, format, args...))
+	return conn
 }
 
 func (c *controlPlane) holdToSpec(request *http.Request, response *http.Response, body []byte) error {

@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -124,6 +125,14 @@ func TestBadInputIsRefusedWithItsCauseAndChangesNothing(t *testing.T) {
 	}
 	c.expect("PUT 50", 400, "must_be_new", "If-None-Match", "*")
 	c.expect("DELETE 1", 400, "--cluster", "Tso-Cluster", "0123456789abcdef")
+	for _, misspelt := range []string{"tso_cluster", "X-Tso-Cluster", "tso-cluster-id"} {
+		c.expect("DELETE 1", 400, "names the cluster", misspelt, "0123456789abcdef")
+	}
+	body := fmt.Sprintf(`{"above": "%d"}`, soon)
+	conn := c.write("PUT /v1/tenants/50 HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body)
+	if got := assert.Must(http.ReadResponse(bufio.NewReader(conn), nil)); got.StatusCode != http.StatusBadRequest {
+		t.Errorf("chunks in HTTP/1.0 got %s", got.Status)
+	}
 	c.expect("GET 50", 404, "")
 	if shown := c.expect("GET 1", 200, ""); shown.field("limit") != "map[requests:5 values:0]" || number(shown.field("ceiling")) > soon {
 		t.Errorf("refused calls have changed a tenant: %s", shown.text)

@@ -18,6 +18,8 @@ type Cell interface {
 	Relay
 	// Identity takes no lock, so a Receiver may call it.
 	Identity() *Identity
+	// Store returns the cell's cluster, or zero until that is known, and the addresses of its members in order.
+	Store() (ids.ClusterID, []ids.Address)
 	// Inquire asks the store whether an ID is that of a cell which it is linked to. If so, the ID appears in a later Identity.
 	Inquire(name ids.ClusterID)
 	// Vouches reports whether another of the client's cells is known to have no namesake of a tenant that this one serves. It takes no lock.
@@ -49,8 +51,10 @@ var CellsOf func(tsoClient any) []Cell
 type Identity struct {
 	Cluster ids.ClusterID // Zero until the store has answered.
 	Descent wire.Descent
-	Former  []ids.ClusterID // The clusters that the client has followed this one from.
-	Linked  []ids.ClusterID // See Cell.Inquire.
+	Former  []ids.ClusterID  // The clusters that the client has followed this one from.
+	Since   clock.Instant    // When the client followed a restore to this cluster, or zero.
+	MadeUp  [2]clock.Instant // From when until when the client followed a successor that a thief had made up.
+	Linked  []ids.ClusterID  // See Cell.Inquire.
 }
 
 // Has reports whether an ID is that of the cluster, of one whose place it is known to have taken, or of a linked cell.

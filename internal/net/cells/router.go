@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/cellsearch"
 	"github.com/ledgerline/tso/internal/core/client"
@@ -107,7 +108,8 @@ func (r *Router) Begin(calls ...*async.Call) {
 			continue
 		}
 		t := r.findOrAdd(outer.Tenant)
-		c := &call{outer: outer, tenant: t, index: len(t.calls), began: r.nextEvent(), excess: outer.Impatient && len(t.calls) >= outer.Spare}
+		c := &call{outer: outer, tenant: t, index: len(t.calls), began: r.nextEvent()}
+		c.excess = outer.Impatient && !outer.Probe && len(t.calls) >= outer.Spare
 		t.calls, outer.Via = append(t.calls, c), c
 		r.markBusy(t)
 		switch {
@@ -320,17 +322,30 @@ func (r *Router) Serverless() bool {
 	return true
 }
 
-// Find returns the number of a tenant's cell. It takes a timestamp to be sure, unless the tenant is throttled.
+// Find returns the number of a tenant's cell. It takes a timestamp to be sure, unless the tenant is throttled. It waits for a
+// cell that is far or down until ctx ends.
 func (r *Router) Find(ctx context.Context, id ids.TenantID) (int, error) {
 	for {
-		err := async.Wait(patience.Impatient(ctx), r, id, 1).Err
-		if !showsHome(err) {
+		err := async.Wait(patience.Impatient(ctx), finder{r}, id, 1).Err
+		_, putOff := err.(wire.Reason)
+		switch home := r.homeOf(id); {
+		case showsHome(err) && home != nil:
+			return home.index, nil
+		case showsHome(err):
+		case !putOff || err == wire.Namesakes || !dial.Sleep(ctx, probePatience):
 			return 0, err
 		}
-		if home := r.homeOf(id); home != nil {
-			return home.index, nil
-		}
 	}
+}
+
+// finder begins the calls of Find. They are Impatient with a throttled tenant, but not with a slow cell.
+type finder struct{ *Router }
+
+func (f finder) Begin(calls ...*async.Call) {
+	for _, call := range calls {
+		call.Probe = true
+	}
+	f.Router.Begin(calls...)
 }
 
 func (r *Router) homeOf(id ids.TenantID) *cell {

@@ -55,6 +55,8 @@ func (n *names) answerOf(named ids.ClusterID, first stamp.Timestamp, answered id
 	//plant:foreign-values cond = false
 	case wire.Foreign(named, cluster):
 		answer.Status, answer.Reason = frame.WrongCluster, 0
+	case answer.Status == frame.WrongCluster && !n.pinned: // The store at the agent's addresses may be awaiting its restore.
+		answer.Status, answer.Reason = frame.TimedOut, wire.NoStore
 	case err == nil:
 		answer.First = first
 	case answer.Status == frame.Moved:

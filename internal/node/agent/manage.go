@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/admin"
@@ -19,37 +16,45 @@ import (
 )
 
 // This file has the calls of `tso agent --manage`, which docs/openapi.yaml describes. The package admin finds the leader, and makes
-// each change take effect once. manage_callers.go decides who may call, and manage_input.go reads the requests.
+// each change take effect once. manage_callers.go decides who may call, manage_input.go reads the requests, and
+// manage_cells.go and manage_store.go find the store.
 //
 // The flag spares a control plane that is not in Go from writing those retries. It is off because the agent then holds an operator's
 // key, and can delete tenants. Turn it on only for the control plane's own agent. See journal/decisions/manage-by-http.md.
 
-const (
-	// manageFor is how long a call keeps trying. It outlasts a restart of the store, and ends before package api cuts off the response.
-	manageFor = 25 * time.Second
-	// maxManageCalls is how many calls go to the store at once. The others wait for their turn.
-	maxManageCalls = 64
-)
+// manageFor is how long a call keeps trying. It outlasts a restart of the store, and ends before package api cuts off the response.
+const manageFor = 25 * time.Second
 
 // manager answers the calls that manage tenants.
 type manager struct {
 	client          *tso.Client
+	configured      []Cell
 	cells           []*managedCell // Nil without --manage.
 	trustLocalUsers bool
-	turns           *semaphore.Weighted
+	order           changeOrder
+	probe           func() // It has the Go client look for its cluster, which an idle one may be slow to do.
 }
 
 // newManager returns a manager that refuses every call, unless c.Manage is set.
-func newManager(c Config, client *tso.Client) (*manager, error) {
-	m := &manager{client: client, trustLocalUsers: c.TrustLocalUsers, turns: semaphore.NewWeighted(maxManageCalls)}
+func newManager(c Config, client *tso.Client, probe func()) (*manager, error) {
+	m := &manager{client: client, configured: c.allCells(), trustLocalUsers: c.TrustLocalUsers, probe: probe}
 	if !c.Manage {
 		return m, nil
 	}
-	for i, cell := range c.allCells() {
-		m.cells = append(m.cells, &managedCell{Cell: cell, followed: async.CellsOf(client)[i]})
+	m.order.queues = map[tso.TenantID]*changeQueue{}
+	for i, cell := range m.configured {
+		m.cells = append(m.cells, newManagedCell(cell, async.CellsOf(client)[i]))
 	}
-	m.cells[0].cluster = c.Cluster
 	return m, m.checkOwnRole()
+}
+
+// prepare connects ahead of the first call.
+func (m *manager) prepare(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, manageFor)
+	defer cancel()
+	for _, cell := range m.cells {
+		_, _ = cell.current(ctx) // A call tries again, and reports the failure.
+	}
 }
 
 func (m *manager) close() {
@@ -81,14 +86,23 @@ func route[Input any](m *manager, call func(context.Context, *admin.Client, tso.
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), manageFor)
 		defer cancel()
-		if err := m.turns.Acquire(ctx, 1); err != nil {
-			return 0, nil, fmt.Errorf("%d other calls are waiting for the store: %w", maxManageCalls, err)
+		run := func() error {
+			return m.inCellsOf(ctx, tenant, r.Method == http.MethodDelete, func(store *admin.Client) error {
+				ownCode, ownBody, err := call(ctx, store, tenant, input)
+				if err == nil {
+					code, body = ownCode, withHigherBound(ownBody, body)
+				}
+				return err
+			})
 		}
-		defer m.turns.Release(1)
-		err = m.inCellOf(ctx, tenant, func(store *admin.Client) (err error) {
-			code, body, err = call(ctx, store, tenant, input)
-			return err
-		})
+		if r.Method == http.MethodGet {
+			err = run()
+		} else {
+			err = m.order.inTurn(ctx, tenant, run)
+		}
+		if err != nil && statusOfFailure(err) == http.StatusServiceUnavailable {
+			m.probe()
+		}
 		return code, body, err
 	}
 	return func(r *http.Request) (int, any) {
@@ -111,6 +125,8 @@ type failure struct {
 	code int
 	error
 }
+
+func (f failure) Unwrap() error { return f.error }
 
 func statusOfFailure(err error) int {
 	var known failure
@@ -180,12 +196,22 @@ func showTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID, _
 	}{decimal(tenant), decimal(seen.Group), seen.Primary, decimal(seen.Ceiling), limit(seen.Limit)}, err
 }
 
+type deletion struct {
+	ID    decimal `json:"id"`
+	Bound decimal `json:"bound"`
+}
+
 func deleteTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID, _ struct{}) (int, any, error) {
 	done, err := store.DeleteTenants(ctx, admin.DeleteOptions{}, tenant)
-	return http.StatusOK, struct {
-		ID    decimal `json:"id"`
-		Bound decimal `json:"bound"`
-	}{decimal(tenant), decimal(done.Bound)}, err
+	return http.StatusOK, deletion{decimal(tenant), decimal(done.Bound)}, err
+}
+
+// withHigherBound returns a cell's answer, unless another cell has given a higher bound for the same deletion.
+func withHigherBound(answer, earlier any) any {
+	if before, isDeletion := earlier.(deletion); isDeletion && before.Bound > answer.(deletion).Bound {
+		return earlier
+	}
+	return answer
 }
 
 type limitInput struct {

@@ -41,7 +41,7 @@ func (m *manager) authorize(r *http.Request) error {
 // checkOwnRole refuses a certificate that is not an operator's. The store will say what else is wrong with one.
 func (m *manager) checkOwnRole() error {
 	flag := "--tls"
-	for _, cell := range m.cells {
+	for _, cell := range m.configured {
 		if cell.Credentials != nil {
 			if self, err := cell.Credentials.Self(); err == nil && self.Role != trust.Operator {
 				return fmt.Errorf("--manage needs an operator's certificate, but %s has that of %v; make one with `tso cert --operator NAME`", flag, self)

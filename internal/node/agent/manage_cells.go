@@ -1,140 +1,121 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
+	"slices"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/admin"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/net/async"
 	"github.com/ledgerline/tso/internal/net/cells"
 )
 
-// This file finds the store to which a call of manage.go must go. The agent's Go client knows: it finds tenants among cells,
-// and follows restored clusters.
+// This file finds the cells to which a call of manage.go must go. The agent's Go client knows: it finds tenants among cells, and
+// it alone may say that one is unknown or has moved.
 
-// managedCell is the operator's client of one cell.
-type managedCell struct {
-	Cell
-	followed async.Cell
-
-	mu      sync.Mutex
-	cluster ids.ClusterID // That store was made for, or zero.
-	store   *admin.Client
-}
-
-func (c *managedCell) connect() (*admin.Client, error) {
-	options := []admin.Option{admin.WithCluster(uint64(c.cluster))}
-	if c.Credentials != nil {
-		options = append(options, admin.WithCertificates(c.Credentials.Dir()))
-	}
-	return admin.New(c.Store, options...)
-}
-
-// current returns the client of the cluster that the Go client has followed.
-func (c *managedCell) current() (*admin.Client, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	identity := c.followed.Identity()
-	if c.store != nil && (len(identity.Former) == 0 || identity.Cluster == c.cluster) {
-		return c.store, nil
-	}
-	if c.store != nil {
-		c.store.Close()
-		c.cluster = identity.Cluster
-	}
-	var err error
-	c.store, err = c.connect()
-	return c.store, err
-}
-
-func (c *managedCell) close() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.store != nil {
-		c.store.Close()
-	}
-}
-
-// inCellOf runs a call at its tenant's store. If that refuses because the tenant has left meanwhile, it runs the call again.
-func (m *manager) inCellOf(ctx context.Context, tenant tso.TenantID, call func(*admin.Client) error) error {
+// inCellsOf runs a call where its tenant is. If it is refused because the tenant has left meanwhile, it runs the call again.
+//
+// A tenant that no cell has may have been deleted in several. The call then goes to each until one accepts it, or else to all.
+func (m *manager) inCellsOf(ctx context.Context, tenant tso.TenantID, toAll bool, call func(*admin.Client) error) error {
 	router, several := async.Of(m.client).(*cells.Router)
 	if !several {
-		return m.explainMove(ctx, tenant, m.cells[0].run(call))
+		return m.inOnlyCell(ctx, tenant, call)
 	}
-	var refusedBy *managedCell
+	var refusedBy []*managedCell
 	var refusal error
 	for {
-		cell, err := m.find(ctx, router, tenant)
+		found, err := m.find(ctx, router, tenant)
 		switch {
 		case err != nil:
 			return err
-		case cell == refusedBy && !errors.Is(refusal, admin.ErrMoved):
+		case slices.Equal(found, refusedBy) && !errors.Is(refusal, admin.ErrMoved):
 			return refusal
 		}
-		refusedBy, refusal = cell, cell.run(call)
+		refusedBy, refusal = found, runInEach(ctx, found, toAll, call)
 		if code := statusOfFailure(refusal); code != http.StatusNotFound && code != http.StatusConflict {
 			return refusal
 		}
 	}
 }
 
-// explainMove replaces the store's word that a tenant has left by the Go client's, which says where to in a form for programs.
-func (m *manager) explainMove(ctx context.Context, tenant tso.TenantID, err error) error {
-	if !errors.Is(err, admin.ErrMoved) {
-		return err
+// runInEach returns the first failure if the call is for all the cells. Otherwise it returns the first refusal, if all refuse.
+func runInEach(ctx context.Context, each []*managedCell, toAll bool, call func(*admin.Client) error) (refusal error) {
+	for _, cell := range each {
+		err := cell.run(ctx, call)
+		if toAll && err != nil || !toAll && !errors.Is(err, admin.ErrRefused) {
+			return err
+		}
+		refusal = cmp.Or(refusal, err)
 	}
-	if _, moved := m.client.Next(ctx, tenant); errors.Is(moved, tso.ErrMoved) {
-		return moved
-	}
-	return fmt.Errorf("%v; repeat the call", err) // It is no 404, since the tenant exists.
+	return refusal
 }
 
-func (c *managedCell) run(call func(*admin.Client) error) error {
-	store, err := c.current()
-	if err != nil {
-		return err
+func (m *manager) inOnlyCell(ctx context.Context, tenant tso.TenantID, call func(*admin.Client) error) error {
+	for {
+		err := m.cells[0].run(ctx, call)
+		moved := errors.Is(err, admin.ErrMoved)
+		if !moved && statusOfFailure(err) != http.StatusNotFound {
+			return err
+		}
+		_, absence := m.client.Next(ctx, tenant)
+		switch unknown := errors.Is(absence, tso.ErrUnknownTenant); {
+		case unknown && !moved:
+			return err
+		case absence != nil && !unknown: // If the tenant has moved, this says where to in a form for programs.
+			return absence
+		}
 	}
-	return call(store)
 }
 
-// find returns the cell that has a tenant. For one that none has, it is the cell that deleted it, which alone can give its bound,
-// or create it above its past. Failing that, it is the first that the tenant has not left.
-func (m *manager) find(ctx context.Context, router *cells.Router, tenant tso.TenantID) (*managedCell, error) {
+// find returns the cell that has a tenant. For one that none has, it returns those that have deleted it, the latest first. They
+// alone can give its bound, or create it above its past. Failing those, it returns the first that the tenant has not left.
+func (m *manager) find(ctx context.Context, router *cells.Router, tenant tso.TenantID) ([]*managedCell, error) {
 	home, err := router.Find(ctx, ids.TenantID(tenant))
 	if err == nil {
-		return m.cells[home], nil
+		return m.cells[home : home+1], nil
 	}
 	if !errors.Is(err, tso.ErrUnknownTenant) {
 		return nil, err
 	}
-	var ignorant []*managedCell
+	var knowing, ignorant []*managedCell
+	deleted := map[*managedCell]tso.Timestamp{}
 	for _, i := range router.Live() {
-		err = m.cells[i].run(func(store *admin.Client) error { return checkRecord(ctx, store, tenant) })
+		cell := m.cells[i]
+		err = cell.run(ctx, func(store *admin.Client) (err error) {
+			deleted[cell], err = deletedAt(ctx, store, tenant)
+			return err
+		})
 		switch {
 		case err == nil:
-			return m.cells[i], nil
+			knowing = append(knowing, cell)
 		case errors.Is(err, admin.ErrNotFound):
-			ignorant = append(ignorant, m.cells[i])
+			ignorant = append(ignorant, cell)
 		case !errors.Is(err, admin.ErrRefused):
 			return nil, err
 		}
 	}
-	if len(ignorant) == 0 { // The tenant has been created and transferred just now.
-		return nil, fmt.Errorf("%v; repeat the call", err)
+	slices.SortStableFunc(knowing, func(a, b *managedCell) int { return cmp.Compare(deleted[b], deleted[a]) })
+	switch {
+	case len(knowing) > 0:
+		return knowing, nil
+	case len(ignorant) > 0:
+		return ignorant[:1], nil
 	}
-	return ignorant[0], nil
+	return nil, fmt.Errorf("%v; repeat the call", err) // The tenant has been created and transferred just now.
 }
 
-// checkRecord fails with admin.ErrNotFound if a store has no record of a tenant.
-func checkRecord(ctx context.Context, store *admin.Client, tenant tso.TenantID) error {
+// deletedAt returns when a store deleted a tenant, or stamp.Max if it has the tenant. It fails with admin.ErrNotFound if there is no record.
+func deletedAt(ctx context.Context, store *admin.Client, tenant tso.TenantID) (at tso.Timestamp, _ error) {
 	_, err := store.DryRun(func(dry *admin.Client) error {
-		_, err := dry.DeleteTenants(ctx, admin.DeleteOptions{}, tenant)
+		done, err := dry.DeleteTenants(ctx, admin.DeleteOptions{}, tenant)
+		at = cmp.Or(done.FirstDeleted, tso.Timestamp(stamp.Max))
 		return err
 	})
-	return err
+	return at, err
 }

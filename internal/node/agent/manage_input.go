@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -37,6 +38,10 @@ func readRequest[Input any](r *http.Request) (_ tso.TenantID, input Input, _ err
 		if r.Header.Get(header) != "" {
 			return 0, input, fmt.Errorf("the call does not heed the header %s; %s", header, instead)
 		}
+	}
+	// net/http drops the chunks of an HTTP/1.0 request, and the header that announces them.
+	if !r.ProtoAtLeast(1, 1) && r.Method == http.MethodPut && r.Header.Get("Content-Length") == "" {
+		return 0, input, errors.New("in HTTP/1.0, which has no chunks, a PUT needs the header Content-Length; give 0 if there is no body")
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxInputBytes))
 	if err != nil {

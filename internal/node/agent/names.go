@@ -13,6 +13,8 @@ import (
 // the agent's tenants move between cells, and its clusters are restored. So it answers to the ID of any of them, under that ID.
 type names struct {
 	cells []async.Cell
+	// pinned says that the agent was given its cluster's ID, and so follows no restore.
+	pinned bool
 	// first is the cluster of the agent's first answer. Libraries and TiKV's client keep to the first that they are told, even
 	// on a connection that names none, so the agent tells them this one for life.
 	first atomic.Uint64
