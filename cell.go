@@ -66,6 +66,7 @@ type cell struct {
 	misled    bool
 	inquiries inquiries
 
+	warnings       []warning // Of the present event.
 	stepBackLogged clock.Instant
 	slow           slowCalls
 

@@ -194,12 +194,16 @@ func TestGuardAndSnapshotsHoldAcrossCells(t *testing.T) {
 	a.send(1, b)
 	b.arrive(1, 0)
 	awaitStepBack(t, c)
-	if recent := assert.Must(c.Recent(promised(t), 1, time.Hour)); Timestamp(recent) != before {
-		t.Errorf("Recent gives %d after %d", recent, before)
+	if recent, err := c.Recent(within(t, time.Second), 1, time.Hour); err == nil {
+		t.Errorf("Recent gives %d, though the tenant has gone back from %d", recent, before)
 	}
 	b.arrive(1, 2e6)
-	if above := assert.Must(c.NextAbove(promised(t), 1, 2e6+2)); above <= 2e6+2 {
+	above := assert.Must(c.NextAbove(promised(t), 1, 2e6+2))
+	if above <= 2e6+2 {
 		t.Errorf("NextAbove gives %d", above)
+	}
+	if recent := assert.Must(c.Recent(promised(t), 1, time.Hour)); Timestamp(recent) != above {
+		t.Errorf("Recent gives %d after %d", recent, above)
 	}
 	if !assert.Must(c.Validate(promised(t), 1, before)) || assert.Must(c.Validate(promised(t), 1, 3e6)) {
 		t.Error("Validate is wrong")

@@ -76,7 +76,7 @@ func (h handler) receive(now clock.Instant, from ids.Address, reply *wire.Reply,
 		h.conn.LookUp(reply.Route.Members)
 	}
 	if byStore && reply.Reason == wire.FalseMilestone && h.conn.BelievesMember(h.source, from) && h.core.DropMilestone(now, reply) {
-		h.log.Warn("a stolen key may have made up a change of the timestamp oracle's members, so the client has forgotten it")
+		h.warnLater("a stolen key may have made up a change of the timestamp oracle's members, so the client has forgotten it")
 	}
 	if byStore && h.follows(reply, from) {
 		return

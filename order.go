@@ -22,6 +22,8 @@ const (
 	stepBackPause = 250 * time.Millisecond
 	// stepBackLogGap is the least time between two lines in the log about steps back.
 	stepBackLogGap = time.Second
+	// longestSlip is the longest jump that `tso tenant advance` makes without --force.
+	longestSlip = 24 * time.Hour
 )
 
 // revocations counts the times that the client has learnt that a process which it may have believed is revoked. Read it
@@ -53,13 +55,33 @@ func (c *cell) noteReturned(call *async.Call, revocations uint32) {
 	}
 }
 
-// reportStepBack counts and logs a call's step back, and reports whether the value must be withheld. It is not if a key has
-// been revoked since the mark was set. A thief could otherwise stop the tenant for good with one huge value.
-func (c *cell) reportStepBack(call *async.Call, revocations uint32) (withheld bool) {
-	if call.Mark.Cell != c.index {
-		revocations = c.all[call.Mark.Cell].revocations()
+// givesUpMark reports whether a mark that a call's value is not above must be taken for a thief's, who could otherwise stop the
+// tenant for good with one huge value. A datagram does not show whose key made it, so a revocation proves nothing by itself. The
+// mark stays if the runbook's remedy, an ordinary advance, can pass it, or if a restore accounts for the step back.
+func (c *cell) givesUpMark(call *async.Call, revocations uint32) bool {
+	mark, giver := call.Mark, c.all[call.Mark.Cell]
+	if giver != c {
+		revocations = giver.revocations()
 	}
-	withheld = call.Mark.Revocations == revocations
+	if madeUp := giver.identity.Load().MadeUp; madeUp[0] <= mark.Asked && mark.Asked < madeUp[1] {
+		return true
+	}
+	//plant:revocation-lifts-any-mark value = true
+	unexplained := mark.Value-call.First > stamp.Span(longestSlip) && !c.restoredSince(mark) && !giver.restoredSince(mark)
+	return mark.Revocations != revocations && unexplained
+}
+
+// restoredSince reports whether the client has followed this cell through a restore since a mark was asked for.
+func (c *cell) restoredSince(mark highwater.Mark) bool { return mark.Asked < c.identity.Load().Since }
+
+// reportStepBack counts and logs a call's step back, and reports whether the value must be withheld.
+func (c *cell) reportStepBack(call *async.Call, revocations uint32) (withheld bool) {
+	withheld = !c.givesUpMark(call, revocations)
+	if withheld {
+		ahead := call.Mark
+		ahead.Ahead = true
+		c.marks.Put(call.Tenant, call.Mark, ahead)
+	}
 	c.mu.Lock()
 	c.stats.StepsBack++
 	due := c.stepBackLogged.TryReset(stepBackLogGap, clock.Now())

@@ -124,3 +124,34 @@ func TestCheckersClientReturnsAStepBack(t *testing.T) {
 		t.Errorf("after %d, the call got %d; want the cluster's wrong answer", highest, got)
 	}
 }
+
+func TestRevocationLiftsNoMarkThatAnAdvanceOrARestoreAccountsFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost             time.Duration
+		restore, earlier bool
+	}{
+		"old disks":                       {lost: time.Hour},
+		"old disks, after the revocation": {lost: time.Hour, earlier: true},
+		"a restore":                       {lost: 1e5 * time.Hour, restore: true},
+		"a restore, after the revocation": {lost: 1e5 * time.Hour, restore: true, earlier: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cell := startFakeCell(t, clusterOf(1, stamp.Span(c.lost), 1))
+			client := dialFakeCells(t, cell)
+			revoke := func() { client.startOvers.Add(1) }
+			mustGet(t, client, 1)
+			if c.earlier {
+				revoke()
+			}
+			if c.restore {
+				cell.become(restored(3, 1, 50, 1))
+			} else {
+				cell.become(clusterOf(1, 1000, 1))
+			}
+			awaitStepBack(t, client)
+			revoke()
+			awaitStepBack(t, client)
+		})
+	}
+}

@@ -14,7 +14,8 @@ import (
 )
 
 // The calls in this file are made of calls of Next, and of the high-water marks that those leave. Servers know nothing of them.
-// None reads the wall clock, since a tenant's timestamps may be any distance from it. docs/transactions.md shows their use.
+// A tenant's timestamps may be any distance from the wall clock, so that can only make a call ask again.
+// docs/transactions.md shows their use.
 
 const (
 	// defaultReach is how far NextAbove's value may be ahead if its context has no deadline. Nobody means to wait for years.
@@ -50,28 +51,40 @@ func (c *Client) NextAbove(ctx context.Context, tenant TenantID, value Timestamp
 		deadline = time.Now().Add(defaultReach)
 	}
 	for least := time.Millisecond; ; least = min(2*least, stillPause) {
+		asked := time.Now()
 		got, err := c.Next(ctx, tenant)
 		//plant:above-takes-equal cond.term2 = got >= value
 		if err != nil || got > value {
 			return got, err
 		}
-		gap := value.Time().Sub(got.Time()) // Sub saturates.
-		if gap >= time.Until(deadline) {
+		// The answer may have been long on its way, so all that is sure is that the tenant had not passed it before it was asked for.
+		earliest := asked.Add(value.Time().Sub(got.Time())) // Sub saturates.
+		if !earliest.Before(deadline) && !mayCatchUp(got, value, deadline) {
 			return 0, errAhead(tenant, got, value)
 		}
 		if spare, impatient := patience.IsImpatient(ctx); impatient && spare <= 0 { // The agent keeps its last places for others.
 			return 0, wire.Overloaded
 		}
 		select {
-		case <-time.After(min(max(gap+time.Millisecond, least), longestPause)):
+		case <-time.After(min(max(time.Until(earliest.Add(time.Millisecond)), least), longestPause)):
 		case <-c.closing:
 			return 0, ErrClosed
 		case <-patience.CallerLeft(ctx):
-			return 0, errAhead(tenant, got, value)
+			return 0, errStillBelow(tenant, got, value, context.Canceled)
 		case <-ctx.Done():
-			return 0, fmt.Errorf("%w: %w", errAhead(tenant, got, value), ctx.Err())
+			return 0, errStillBelow(tenant, got, value, ctx.Err())
 		}
 	}
+}
+
+// mayCatchUp reports whether a tenant can pass a value by a deadline merely by catching up with real time. Its time stands still
+// while the store cannot save, and then jumps. A greater lag than any such outage means that the client's own clock is wrong.
+func mayCatchUp(got, value Timestamp, deadline time.Time) bool {
+	return value.Time().Before(deadline) && time.Since(got.Time()) < longestSlip
+}
+
+func errStillBelow(tenant TenantID, got, value Timestamp, ended error) error {
+	return fmt.Errorf("tso: no timestamp above %d for tenant %d, which was last at %d: %w", value, tenant, got, ended)
 }
 
 func errAhead(tenant TenantID, got, value Timestamp) error {
@@ -85,7 +98,8 @@ func errAhead(tenant TenantID, got, value Timestamp) error {
 //
 // If the client has returned such a timestamp from any call, Recent returns the highest, with no round trip. It then cannot tell
 // that the tenant has since been deleted. Otherwise it calls Next. The age counts from before the request was sent, by a clock
-// that is never set and that runs while the machine sleeps.
+// that is never set and that runs while the machine sleeps. That clock may stand still while a virtual machine is paused, so no
+// timestamp counts from before a forward step of the wall clock, with which such a machine catches up.
 func (c *Client) Recent(ctx context.Context, tenant TenantID, maxAge time.Duration) (StaleTimestamp, error) {
 	if known, found := c.returnedWithin(ctx, tenant, maxAge); found {
 		return StaleTimestamp(known), nil
@@ -100,7 +114,7 @@ func (c *Client) Recent(ctx context.Context, tenant TenantID, maxAge time.Durati
 // It does not wait, as NextAbove does, and makes no round trip if the client has lately returned a timestamp at or above value.
 // It cannot know whether the database still has the versions of that time.
 func (c *Client) Validate(ctx context.Context, tenant TenantID, value Timestamp) (safe bool, err error) {
-	// An idle client hears of no revocation, so it believes a mark only as long as it would the mark's sender.
+	// An old mark may be of a tenant that has since been deleted.
 	if known, found := c.returnedWithin(ctx, tenant, ticket.CheckLife); found && value <= known {
 		return true, nil
 	}
@@ -124,7 +138,13 @@ func (c *Client) returnedWithin(ctx context.Context, tenant TenantID, age time.D
 	mark := c.marks.Get(ids.TenantID(tenant))
 	//plant:recent-of-any-age value = mark.Asked != 0
 	young := mark.Asked.Within(age-age/slowClockPart, clock.Now())
+	giver := c.all[mark.Cell]
 	//plant:recent-from-thief value = true
-	believed := mark.Revocations == c.all[mark.Cell].revocations()
-	return Timestamp(mark.Value), young && believed && ctx.Err() == nil
+	believed := mark.Revocations == giver.revocations()
+	if !young || !believed || mark.Ahead || ctx.Err() != nil {
+		return 0, false
+	}
+	// An idle client hears of no revocation, so it believes a mark only as long as it would the mark's sender.
+	doubted := giver.conn.LacksCheck(clock.Now()) || giver.restoredSince(mark) || mark.Asked <= c.steps.noticeLatest()
+	return Timestamp(mark.Value), !doubted
 }

@@ -157,3 +157,52 @@ func TestRememberedTimestampHidesNoMistakeOfTheCallers(t *testing.T) {
 	c.Close()
 	wantError(t.Context(), 1, ErrClosed)
 }
+
+// The first answer takes over half of the call's time, and the tenant has passed the value by then.
+func TestLateAnswerPutsNoValueOutOfReach(t *testing.T) {
+	t.Parallel()
+	const gap = 5 * time.Second
+	late := time.After(gap + time.Second)
+	arrived := make(chan struct{})
+	c, last := dialAnswering(t.Context(), t, func(stamp.Timestamp) { <-arrived })
+	go func() {
+		<-late
+		last.Add(uint64(stamp.Span(2 * gap)))
+		close(arrived)
+	}()
+	if _, err := c.NextAbove(promised(t), 1, Timestamp(stamp.Span(gap))); err != nil {
+		t.Error(err)
+	}
+}
+
+// A tenant's time stands still while the store cannot save.
+func TestPastValueIsNeverAheadOfATenantThatLags(t *testing.T) {
+	c, last := dialCounter(t.Context(), t)
+	last.Store(uint64(stamp.At(time.Now().Add(-time.Minute))))
+	value := Timestamp(stamp.At(time.Now()))
+	if _, err := c.NextAbove(within(t, 300*time.Millisecond), 1, value); errors.Is(err, ErrAhead) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("NextAbove gave %v", err)
+	}
+	c.observe = func(context.Context, Call) { last.Add(uint64(stamp.Span(time.Minute))) }
+	if _, err := c.NextAbove(promised(t), 1, value); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestValueIsNotAheadBecauseItsCallerSeemsToHaveLeft(t *testing.T) {
+	c, _ := dialCounter(t.Context(), t)
+	caller, leave := context.WithCancel(t.Context())
+	leave()
+	if _, err := c.NextAbove(patience.OnBehalfOf(caller), 1, Timestamp(stamp.Span(2*time.Second))); errors.Is(err, ErrAhead) || err == nil {
+		t.Errorf("NextAbove gave %v", err)
+	}
+}
+
+func TestRecentAsksAgainAfterAForwardStepOfTheWallClock(t *testing.T) {
+	c, _ := dialCounter(t.Context(), t)
+	first := assert.Must(c.Recent(t.Context(), 1, time.Hour))
+	c.steps.last.Load().lead -= time.Minute
+	if got := assert.Must(c.Recent(t.Context(), 1, time.Hour)); got == first {
+		t.Errorf("Recent repeated %d", got)
+	}
+}

@@ -58,12 +58,17 @@ func (c *cell) follows(reply *wire.Reply, from ids.Address) bool {
 		return false
 	}
 	next.Former = append(slices.DeleteFunc(slices.Clone(own.Former), func(id ids.ClusterID) bool { return id == next.Cluster }), own.Cluster)
+	if isFormer {
+		next.MadeUp = [2]clock.Instant{own.Since, clock.Now()}
+	} else {
+		next.Since = clock.Now()
+	}
 	c.identity.Store(next)
 	c.served.Store(uint64(next.Cluster))
 	c.misled, c.inquiries.stranger = false, ""
 	c.replaceCore(next.Cluster, c.withConfigured(c.core.Store()))
 	c.core.LocateAt(clock.Now(), from, c.tenant) // Most of the other addresses may be dead.
-	c.log.Warn("the timestamp oracle's cluster was restored, and the client follows it", "from", own.Cluster.Hex(), "to", next.Cluster.Hex())
+	c.warnLater("the timestamp oracle's cluster was restored, and the client follows it", "from", own.Cluster.Hex(), "to", next.Cluster.Hex())
 	return true
 }
 

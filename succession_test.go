@@ -1,7 +1,12 @@
 package tso
 
 import (
+	"context"
 	"errors"
+	"io"
+	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,4 +128,49 @@ func TestRevocationAloneSendsNoClientBackToTheOldCluster(t *testing.T) {
 	mustGet(t, client, 1)
 	cell.become(original)
 	awaitWrongCluster(t, client)
+}
+
+// callingHandler is a program's handler that adds the client's counts to each line.
+type callingHandler struct {
+	slog.Handler
+	client atomic.Pointer[Client]
+	lines  chan string
+}
+
+func (h *callingHandler) Handle(_ context.Context, line slog.Record) error {
+	h.client.Load().Stats()
+	h.lines <- line.Message
+	return nil
+}
+
+func TestLogHandlerMayCallTheClientAsItFollowsARestore(t *testing.T) {
+	cell := startFakeCell(t, clusterOf(1, 1000, 1))
+	log := &callingHandler{Handler: slog.NewTextHandler(io.Discard, nil), lines: make(chan string, 1000)}
+	client := assert.Must(Dial(t.Context(), []string{cell.address}, WithLogger(slog.New(log))))
+	log.client.Store(client)
+	mustGet(t, client, 1)
+	cell.become(restored(3, 1, 50, 1))
+	go client.Next(promised(t), 1)
+	for line, late := "", promised(t).Done(); !strings.Contains(line, "restored"); {
+		select {
+		case line = <-log.lines:
+		case <-late:
+			t.Fatal("the handler's call has not returned")
+		}
+	}
+	mustGet(t, client, 1)
+	client.Close()
+}
+
+func TestTimestampFromBeforeARestoreIsNeitherRecentNorSafe(t *testing.T) {
+	cell := startFakeCell(t, clusterOf(1, 1e6, 1))
+	client := dialFakeCells(t, cell)
+	before := mustGet(t, client, 1)
+	successor := restored(3, 1, 50, 1)
+	successor.serves[2] = true
+	cell.become(successor)
+	mustGet(t, client, 2)
+	if safe, _ := client.Validate(within(t, time.Second), 1, before); safe {
+		t.Errorf("%d is safe, though the restore has sent the tenant back", before)
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/test/rig"
 )
 
-func TestAgeOfARecentTimestampCountsSleepAndIgnoresTheWallClock(t *testing.T) {
+func TestAgeOfARecentTimestampCountsSleepAndAPauseThatOnlyTheWallClockShows(t *testing.T) {
 	rig.LongTest(t)
 	binary := assert.Must(rig.FaultyBinary())
 	r := rig.Start(t, rig.Shape{Idle: true})
@@ -25,9 +25,20 @@ func TestAgeOfARecentTimestampCountsSleepAndIgnoresTheWallClock(t *testing.T) {
 	}
 
 	first := recent(time.Hour)
-	machine.StepWallClock(2 * time.Hour)
+	machine.StepWallClock(-2 * time.Hour)
 	if got := recent(time.Hour); got != first {
-		t.Errorf("after a step of the wall clock, got %d; want %d again", got, first)
+		t.Errorf("after a step back of the wall clock, got %d; want %d again", got, first)
+	}
+
+	// A virtual machine's clocks stand still while it is paused, and then its wall clock is set right.
+	missed := r.Get(2)
+	machine.StepWallClock(2 * time.Hour)
+	second := recent(time.Hour)
+	if second < missed {
+		t.Errorf("after a pause of two hours, got %d, which is below %d", second, missed)
+	}
+	if got := recent(time.Hour); got != second {
+		t.Errorf("one step of the wall clock has cost a second round trip: got %d after %d", got, second)
 	}
 
 	const age = time.Second

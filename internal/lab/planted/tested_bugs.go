@@ -242,6 +242,8 @@ var testedBugs = []bug{
 		caughtBy(".", "TestAgeCountsFromTheRequest"),
 	plant("recent-from-thief", "Recent and Validate go by a timestamp that may be a thief's").
 		caughtBy(".", "TestValueThatMayBeAThiefsIsNeitherRecentNorSafe"),
+	plant("revocation-lifts-any-mark", "after any revocation, a client returns a backward timestamp").
+		caughtBy(".", "TestRevocationLiftsNoMarkThatAnAdvanceOrARestoreAccountsFor"),
 	plant("validate-with-slack", "Validate accepts a value that the tenant has nearly reached").
 		caughtBy(".", "TestValidateAcceptsJustWhatTheTenantHasReached"),
 

@@ -18,6 +18,8 @@ type Mark struct {
 	Asked clock.Instant
 	// Revocations is how many the client had heard of by then, in the Cell that gave Value. After a further one, Value may be a thief's.
 	Revocations, Cell uint32
+	// Ahead says that the tenant has since been seen to go back, so that Value is not safe to read at.
+	Ahead bool
 }
 
 // Marks holds the marks of the tenants that were served last. It is safe for concurrent use, and the zero value is empty.
