@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/sequential"
@@ -113,10 +112,7 @@ func (o modelOperator) readBackup(t *testing.T) (seen sequential.Seen) {
 
 func (o modelOperator) give(ctx context.Context, c sequential.Command) sequential.Result {
 	tenants, group, target := convert.IDs[tso.TenantID](c.Tenants), admin.GroupID(c.Group), admin.GroupID(c.Target)
-	var to tso.Timestamp
-	if c.Hours != 0 {
-		to = tso.Timestamp(stamp.At(o.origin.Add(time.Duration(c.Hours) * time.Hour)))
-	}
+	to := tso.Timestamp(c.Value(o.origin))
 	var (
 		created admin.Creation
 		deleted admin.Deletion
@@ -125,13 +121,13 @@ func (o modelOperator) give(ctx context.Context, c sequential.Command) sequentia
 	)
 	switch c.Kind {
 	case catalog.Create:
-		created, err = o.CreateTenants(ctx, admin.CreateOptions{Group: target, Above: to, MustBeNew: c.MustChange, Force: true}, tenants...)
+		created, err = o.CreateTenants(ctx, admin.CreateOptions{Group: target, Above: to, MustBeNew: c.MustChange, Force: c.Force}, tenants...)
 	case catalog.Delete:
 		deleted, err = o.DeleteTenants(ctx, admin.DeleteOptions{MustExist: c.MustChange}, tenants...)
 	case catalog.Move:
 		err = o.MoveTenants(ctx, target, tenants...)
 	case catalog.Advance:
-		err = o.AdvanceTenant(ctx, admin.AdvanceOptions{Force: true}, tenants[0], to)
+		err = o.AdvanceTenant(ctx, admin.AdvanceOptions{Force: c.Force}, tenants[0], to)
 	case catalog.Limit:
 		err = o.LimitTenants(ctx, admin.Limit{Requests: c.Limit}, tenants...)
 	case catalog.Split:

@@ -9,9 +9,12 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 )
 
-// The leader checks an attempt at a command before it proposes it, and again before it answers. Those checks are no rules of
-// the log, so they hold at every cluster version. What the first finds is still true when the entry is applied: a command
-// that named the same things in between would supersede this one.
+// The leader checks an attempt at a command before it proposes it, and again before it answers. It does so at every cluster version.
+//
+// Other entries come between the first check and the command's own. From version.GuardsInLog the catalog therefore repeats that check
+// as it applies the entry. Below that version, two rules keep its finding true. A command that is accepted after the attempt's Basis,
+// and names the same things, supersedes it. And the leader waits for the transfers of any that was accepted before.
+// spec/guards.pml models this.
 
 // Review returns the operation that a leader should propose for an attempt at a command, or else the attempt's outcome.
 // Now is the store's time, or zero if that is not known.
@@ -24,16 +27,50 @@ func (c *Catalog) Review(op Operation, now stamp.Timestamp) (Operation, *Outcome
 	case c.Carries(op):
 	case op.Kind == Create && op.To != 0:
 		return c.reviewCreateAbove(op.normalized(), now)
+	case op.Kind == Create && op.MustChange, op.Kind == Split:
+		err = c.reviewGuards(op.normalized(), now)
 	case op.Churn():
-		err = cmp.Or(c.checkNoneAwaited(op), c.checkBoundIsTrue(op), c.checkNeverDeleted(op))
+		err = cmp.Or(c.checkNoneAwaited(op), c.checkBoundIsTrue(op))
 	case op.Kind == Advance:
-		err = c.checkNotAncient(op)
-	case op.Kind == Split && len(op.Tenants) > 0 && len(op.Groups) == 1:
-		err = c.checkSplitIsNoPart(op.normalized())
+		err = c.checkGuards(op, now)
 	case op.is(AddMember, RemoveMember):
 		err = c.reviewMemberChange(op)
 	}
 	return op, failure(err)
+}
+
+// reviewGuards is checkGuards for a leader, whose finding must last until the entry is applied.
+func (c *Catalog) reviewGuards(op Operation, now stamp.Timestamp) *Error {
+	if op.Basis != nil && c.Applied.Before(*op.Basis) { // The commands up to the Basis would supersede nothing.
+		return c.checkBasis(op)
+	}
+	//plant:review-overtakes-transfer drop arg2
+	return cmp.Or(c.checkNoneAwaited(op), c.checkConflicts(op), c.checkGuards(op, now))
+}
+
+// checkGuards refuses a normalized operation that the catalog could carry out, but that its operator is unlikely to have meant.
+func (c *Catalog) checkGuards(op Operation, now stamp.Timestamp) *Error {
+	switch {
+	case op.Kind == Create && op.To != 0:
+		return cmp.Or(c.checkAbove(op, now), c.checkNoJump(op, now), c.checkNotAncient(op))
+	case op.Kind == Create:
+		return c.checkNeverDeleted(op)
+	case op.Kind == Advance:
+		return c.checkNotAncient(op)
+	case op.Kind == Split && len(op.Tenants) > 0 && len(op.Groups) == 1:
+		return c.checkSplitIsNoPart(op)
+	}
+	return nil
+}
+
+// checkGuardsInLog is checkGuards as a rule of the log. It judges a command once, since its first steps change what the guards see.
+// An attempt with no Basis has asked not to be compared with what came before it.
+func (c *Catalog) checkGuardsInLog(op Operation) *Error {
+	//plant:guards-only-in-review cond = true
+	if c.Version < version.GuardsInLog || op.Basis == nil || c.acceptedAs(op.ID) != nil {
+		return nil
+	}
+	return c.checkGuards(op, c.Time)
 }
 
 func failure(err *Error) *Outcome {
@@ -50,12 +87,12 @@ func (c *Catalog) reviewCreateAbove(op Operation, now stamp.Timestamp) (Operatio
 	if op.Basis != nil && c.Applied.Before(*op.Basis) {
 		return op, failure(c.checkBasis(op))
 	}
-	if err := c.checkNoneAwaited(op); err != nil {
-		return op, failure(err)
-	}
 	later, begun := c.sinceFirstStep(op)
 	if !begun {
-		return op, failure(cmp.Or(c.checkAbove(op, now), c.checkNoJump(op, now), c.checkNotAncient(op)))
+		return op, failure(c.reviewGuards(op, now))
+	}
+	if err := c.checkNoneAwaited(op); err != nil {
+		return op, failure(err)
 	}
 	if !c.isDisturbed(op, later) {
 		return op, failure(c.checkAbove(op, now))

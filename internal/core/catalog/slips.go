@@ -8,8 +8,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// These checks refuse a command that is legal, but more likely a slip than meant. Force overrides each. They are the leader's
-// (see review.go), but for the jump of a tenant that exists, which the log refuses in checkOffsets.
+// These checks refuse a command that is legal, but more likely a slip than meant. Force overrides each. checkGuards
+// calls them, but for the jump of a tenant that exists, which the log has always refused in checkOffsets.
 
 // maxUnforcedJump guards against a mistyped advance, which nothing can undo.
 const maxUnforcedJump = 24 * 3600 * stamp.Second

@@ -35,16 +35,14 @@ func (m *Member) hasLessRoom(p *peers.Peer, bytes int) bool {
 
 // refuseForRoom turns a command away if no majority could go on saving after it, since ceilings and failovers matter more. The few
 // small commands that mend a cluster pass, and so do the balancer's. A store without groups has no service to lose.
-func (m *Member) refuseForRoom(op catalog.Operation) *catalog.Error {
+// Ahead is how much the commands before this one may yet add to the catalog.
+func (m *Member) refuseForRoom(op catalog.Operation, ahead int) *catalog.Error {
 	mends := []catalog.Kind{catalog.AddMember, catalog.RemoveMember, catalog.RevokeKeys, catalog.Drain, catalog.RemoveServer}
 	goesOn := op.Kind == catalog.Exchange && (op.Cell.Call == nil || len(op.Cell.Call.Offers) == 0) // Tenants that have left must arrive.
 	if op.Automatic || goesOn || slices.Contains(mends, op.Kind) || len(m.catalog.Groups) == 0 || m.catalog.Carries(op) {
 		return nil
 	}
-	size := m.CatalogBytes() + op.GrowthBound()
-	for _, earlier := range m.duties.submissions.proposed {
-		size += earlier.GrowthBound()
-	}
+	size := m.CatalogBytes() + ahead + op.GrowthBound()
 	short := func(p *peers.Peer) bool { return m.hasLessRoom(p, storage.RoomNeeded(size)) }
 	fits := func(p *peers.Peer) bool { return m.peers.Voter(p) && !short(p) }
 	if m.peers.Count(short) == 0 || m.peers.Count(fits) >= m.peers.Majority() {

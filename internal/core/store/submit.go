@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -105,6 +106,12 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if op.Replacement != "" && !m.caughtUp() {
 		return m.NotLeader() // It is judged by the steps that earlier leaders took.
 	}
+	if err := m.refuseIfOvertaken(op); err != nil {
+		return err
+	}
+	if op.Kind == catalog.RevokeKeys {
+		op.Basis = nil // It can undo nothing, and must not fail because a flood of commands has made the catalog forget its Basis.
+	}
 	op, outcome := m.catalog.Review(op, m.clocks.Time(m.now))
 	switch {
 	case outcome == nil:
@@ -133,6 +140,25 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 		op.Reason = m.changeMembers(op)
 	}
 	m.submit(request, op)
+	return nil
+}
+
+// refuseIfOvertaken makes a command begin again if something that supersedes nothing in the catalog could falsify its checks.
+func (m *Member) refuseIfOvertaken(op catalog.Operation) *catalog.Error {
+	s := &m.duties.submissions
+	switch {
+	case op.Basis == nil || m.catalog.Carries(op):
+	case op.Kind == catalog.Split && m.catalog.Version < version.GuardsInLog:
+		if m.duties.rebalance || s.any(func(other *catalog.Operation) bool { return other.Automatic }) {
+			return &catalog.Error{Problem: "a round of the balancer is under way", Next: "repeat the command in a moment", Busy: true}
+		}
+	case op.Kind == catalog.RevokeKeys: // Its sender has found, at its Basis, that a majority of the members can do without the key.
+		rival := func(other *catalog.Operation) bool { return other.Kind == catalog.RevokeKeys && other.ID != op.ID }
+		//plant:revocations-add-up cond = false
+		if !m.caughtUp() || s.any(rival) || m.catalog.RevokedKeys.Revision > op.Basis.Revision {
+			return &catalog.Error{Problem: "another revocation may have come between", Next: "repeat the command", Superseded: true}
+		}
+	}
 	return nil
 }
 
@@ -287,31 +313,22 @@ func (m *Member) proposeWaiting() {
 		s.waiting = nil
 	}
 	for len(s.proposed) < maxProposed && len(s.waiting) > 0 {
-		next := s.waiting[0]
-		// The check comes now, since the members may have changed while the command waited.
-		refusal := cmp.Or(m.refuseForMembers(next.Operations[0]), m.refuseForClocks(next.Operations[0]), m.refuseIfLate(next.Operations[0]), m.refuseForRoom(next.Operations[0]))
-		if m.logsRefusal(next.Operations[0], refusal) {
-			next.Operations[0].Refusal = refusal
-		} else if refusal != nil {
-			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: next.Request, Err: refusal})
-			s.waiting = slices.Delete(s.waiting, 0, 1)
-			continue
-		}
-		next.Operations[0] = m.withRecollectedCells(m.withMemberBuilds(m.catalog.Trim(next.Operations[0])))
-		if next.Operations[0].Kind == catalog.Restore && (len(s.proposed) > 0 || !m.caughtUp()) {
-			return // The log may hold a copy of this restore already, and has room for only one whole backup.
-		}
-		if len(next.Operations[0].Tenants) > largeTenants && m.largeEntryMustWait() {
-			return
-		}
 		count, hasRoom := s.sharers()
-		count = max(count, 1)
 		if hasRoom && len(s.proposed) >= maxPartFull {
 			return
 		}
 		// A crowd's commands could not be confirmed before the next round of saves in any case.
 		if due := m.duties.confirmations.committee.nextDue; hasRoom && m.now < due {
 			m.tickAt = min(m.tickAt, due)
+			return
+		}
+		count = m.admitWaiting(max(count, 1))
+		if count == 0 {
+			continue
+		}
+		next := s.waiting[0]
+		next.Operations[0] = m.withRecollectedCells(m.withMemberBuilds(m.catalog.Trim(next.Operations[0])))
+		if m.mustWaitForLog(next.Operations[0]) {
 			return
 		}
 		entry := *next
@@ -323,6 +340,39 @@ func (m *Member) proposeWaiting() {
 		}
 		s.waiting, s.proposed = slices.Delete(s.waiting, 0, count), append(s.proposed, &entry)
 	}
+}
+
+// admitWaiting checks each of the first waiting submissions, which are about to share an entry, and returns how many are left. The
+// checks come only now, since the members and their room may have changed while the commands waited.
+func (m *Member) admitWaiting(count int) (left int) {
+	s, ahead := &m.duties.submissions, 0
+	for _, earlier := range s.proposed {
+		ahead += earlier.GrowthBound()
+	}
+	for range count {
+		next := s.waiting[left]
+		op := &next.Operations[0]
+		refusal := cmp.Or(m.refuseForMembers(*op), m.refuseForClocks(*op), m.refuseIfLate(*op), m.refuseForRoom(*op, ahead))
+		//plant:sharers-unchecked before if left > 0 { refusal = nil }
+		if m.logsRefusal(*op, refusal) {
+			op.Refusal = refusal
+		} else if refusal != nil {
+			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: next.Request, Err: refusal})
+			s.waiting = slices.Delete(s.waiting, left, left+1)
+			continue
+		}
+		left++
+		ahead += next.GrowthBound()
+	}
+	return left
+}
+
+// mustWaitForLog reports whether an operation is too large to enter the log behind what is under way there.
+func (m *Member) mustWaitForLog(op catalog.Operation) bool {
+	if op.Kind == catalog.Restore { // The log may hold a copy of it already, and has room for only one whole backup.
+		return len(m.duties.submissions.proposed) > 0 || !m.caughtUp()
+	}
+	return len(op.Tenants) > largeTenants && m.largeEntryMustWait()
 }
 
 // largeEntryMustWait reports whether a large entry would hold up a failover, whose entries cannot overtake it. So large entries

@@ -12,6 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -72,7 +73,35 @@ func (h *History) Draw(random *rand.Rand) Command {
 		{Kind: []catalog.Kind{catalog.Drain, catalog.Undrain}[random.IntN(2)]},
 		{Kind: catalog.Handover, Group: anyGroup()},
 	}
-	return choices[random.IntN(len(choices))]
+	return withFlags(choices[random.IntN(len(choices))], random)
+}
+
+// withFlags sometimes makes a slip of a command, and sometimes forces it. A jump of over a day is never forced, so that every later
+// one is as long.
+func withFlags(c Command, random *rand.Rand) Command {
+	if c.Kind != catalog.Create && c.Kind != catalog.Advance {
+		return c
+	}
+	switch slip := random.IntN(12); {
+	case slip == 0 && c.Hours > 0:
+		c.Hours += farHours
+	case slip == 1 && c.Hours > 0:
+		c.Hours, c.Ancient, c.Force = 0, true, random.IntN(2) == 0
+	default:
+		c.Force = random.IntN(2) == 0 || c.Hours >= hoursInADay
+	}
+	return c
+}
+
+// Value returns the timestamp that a Create or an Advance names, or zero, in a history that began at some time.
+func (c Command) Value(origin time.Time) stamp.Timestamp {
+	switch {
+	case c.Ancient:
+		return 1
+	case c.Hours == 0:
+		return 0
+	}
+	return stamp.At(origin.Add(time.Duration(c.Hours) * time.Hour))
 }
 
 // RefusalOf returns the result that a refusal's words stand for. The model has no servers, so it cannot judge one that is for want

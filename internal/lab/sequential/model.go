@@ -28,7 +28,15 @@ type Command struct {
 	Limit   uint32
 
 	MustChange bool
+	Force      bool
+	Ancient    bool // The value of a Create or an Advance is over ten years old, in place of Hours.
 }
+
+// A value is drawn either well within a day of the clock or well beyond it, since the model has no clock.
+const (
+	hoursInADay = 24
+	farHours    = 100
+)
 
 // Result is what a command's operator was told.
 type Result struct {
@@ -61,6 +69,7 @@ type Seen struct {
 type state struct {
 	Seen
 	hours     [Tenants]uint8 // An advance outlives its tenant.
+	deleted   [Tenants]bool  // The tenant has been deleted at some time.
 	splitFrom [maxGroups]uint8
 	lastGroup ids.GroupID
 }
@@ -97,6 +106,8 @@ func (s *state) apply(c Command) (_ Result, mayRefuse bool) {
 		return refused, false
 	case c.Group != 0 && !s.Groups[c.Group].Exists:
 		return Result{Refused: c.Kind != catalog.Merge}, true
+	case s.isSlip(c) && !c.Force:
+		return refused, false
 	case c.Kind == catalog.Create:
 		return s.create(c), false
 	case c.Kind == catalog.Delete:
@@ -127,6 +138,15 @@ func (s *state) apply(c Command) (_ Result, mayRefuse bool) {
 	return Result{}, false
 }
 
+// isSlip reports whether a command needs Force.
+func (s *state) isSlip(c Command) bool {
+	above := c.Ancient || c.Hours > 0
+	return c.Ancient || slices.ContainsFunc(c.Tenants, func(id ids.TenantID) bool {
+		revives := c.Kind == catalog.Create && c.MustChange && !above && s.deleted[id-FirstTenant]
+		return revives || int(c.Hours)-int(s.hours[id-FirstTenant]) > hoursInADay
+	})
+}
+
 func (s *state) create(c Command) (r Result) {
 	for _, id := range c.Tenants {
 		switch t := s.tenant(id); {
@@ -147,7 +167,7 @@ func (s *state) delete(c Command) (_ Result, mayRefuse bool) {
 	if t.Group == 0 {
 		return Result{Refused: c.MustChange, Unchanged: c.Tenants}, true
 	}
-	*t = Tenant{}
+	*t, s.deleted[c.Tenants[0]-FirstTenant] = Tenant{}, true
 	return Result{}, false
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/sequential"
@@ -103,20 +103,25 @@ func seenIn(c *catalog.Catalog, server ids.Address) (seen sequential.Seen) {
 }
 
 func operationOf(c sequential.Command, server ids.Address) catalog.Operation {
-	op := catalog.Operation{Kind: c.Kind, Tenants: c.Tenants, Target: c.Target, Rates: view.Rates{Requests: c.Limit}, MustChange: c.MustChange, Force: true}
+	op := catalog.Operation{Kind: c.Kind, Tenants: c.Tenants, Target: c.Target, Rates: view.Rates{Requests: c.Limit}, MustChange: c.MustChange, Force: c.Force}
 	if c.Group != 0 {
 		op.Groups = []ids.GroupID{c.Group}
 	}
-	if c.Hours != 0 {
-		op.To = stamp.At(sim.Origin.Add(time.Duration(c.Hours) * time.Hour))
-	}
+	op.To = c.Value(sim.Origin)
 	if c.Kind == catalog.Drain || c.Kind == catalog.Undrain || c.Kind == catalog.Handover {
 		op.Server = server
 	}
 	return op
 }
 
-func TestConcurrentCommandsFollowASequentialModel(t *testing.T) {
+func TestConcurrentCommandsFollowASequentialModel(t *testing.T) { checkAgainstModel(t, 0) }
+
+// Before the upgrade is finalized, only the leader checks for slips.
+func TestConcurrentCommandsFollowASequentialModelAtVersionFive(t *testing.T) {
+	checkAgainstModel(t, version.Fifth)
+}
+
+func checkAgainstModel(t *testing.T, v version.Cluster) {
 	const operators, commands = 4, 150
 	forModelSeeds(t, func(s scene.Scenario) {
 		server, given, working := s.Servers[0].Address, 0, operators
@@ -155,5 +160,5 @@ func TestConcurrentCommandsFollowASequentialModel(t *testing.T) {
 		succeeded, err := history.Check()
 		s.Expect(err == nil, "%v", err)
 		s.Expect(succeeded > commands/5, "only %d commands succeeded", succeeded)
-	})
+	}, func(s *sim.Setup) { s.Version = v })
 }
