@@ -178,19 +178,20 @@ func (c *Client) Events(ctx context.Context) ([]Event, error) {
 }
 
 func (c *Client) outline(ctx context.Context, focus report.Focus) (report.Status, error) {
-	return ofLeader(ctx, c, func(store hedged.Client) (report.Status, bool, error) {
-		seen, err := store.PatientOutline(ctx, focus)
-		return seen, !seen.Unconfirmed, err
+	return callLeader(ctx, c, func(store hedged.Client) (report.Status, error) {
+		store.LeaderOnly = true
+		seen, err := store.Outline(ctx, focus)
+		if err == nil && seen.Withholding { // A leader of release 0.4.0 answers all the same.
+			err = fmt.Errorf("%w: %s", ErrNotServing, seen.WhyNotServing())
+		}
+		return seen, err
 	})
 }
 
 func (c *Client) list(ctx context.Context, withTenants bool) (*listing.Listing, error) {
-	return ofLeader(ctx, c, func(store hedged.Client) (*listing.Listing, bool, error) {
-		l, err := store.List(ctx, report.Subject{}, withTenants)
-		if err == nil && l.Unconfirmed {
-			return nil, false, l.Close()
-		}
-		return l, true, err
+	return callLeader(ctx, c, func(store hedged.Client) (*listing.Listing, error) {
+		store.LeaderOnly = true
+		return store.ListKnown(ctx, report.Subject{}, withTenants)
 	})
 }
 

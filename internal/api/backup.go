@@ -27,6 +27,9 @@ import (
 func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
 	var b *catalog.Backup
 	err := s.store.Read(func(c *catalog.Catalog) (refusal *catalog.Error) {
+		if len(c.Groups) == 0 { // The backup of a store that withholds its tenants has them all.
+			return c.CheckServes()
+		}
 		b, refusal = c.Backup()
 		return refusal
 	})

@@ -2,9 +2,14 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/wire"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -17,10 +22,22 @@ func (s *oracleService) Bounds(ctx context.Context, p *tsov1.BoundsRequest) (*ts
 		return nil, err
 	}
 	reply, err := s.plain.ask(ctx, wire.BoundsRequest(cluster))
+	if reply.Reason == wire.NoStore && s.store != nil {
+		return nil, explainNoBounds(s.store, err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &tsov1.BoundsResponse{Min: uint64(reply.First), Max: uint64(reply.Max), Cluster: uint64(reply.Cluster)}, nil
+}
+
+// explainNoBounds words a member's refusal so that an operator's client can tell a store that does not serve from one out of reach.
+func explainNoBounds(store Store, refusal error) error {
+	err := store.Read(func(c *catalog.Catalog) *catalog.Error { return c.CheckKnows(0) })
+	if _, unknown := errors.AsType[*catalog.Error](err); unknown {
+		return adminError(err)
+	}
+	return errorWithDetail(codes.Unavailable, status.Convert(refusal).Message(), &tsov1.NotLeader{})
 }
 
 func serveBounds(w http.ResponseWriter, r *http.Request, plain *plainCalls) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -167,7 +168,7 @@ func (s *adminService) AwaitTransfer(ctx context.Context, p *tsov1.AwaitTransfer
 		err := s.store.Read(func(c *catalog.Catalog) (err *catalog.Error) {
 			state, here = c.Cells.Frozen(), c.Owners
 			to, err = c.CellNamed(p.To)
-			return err
+			return cmp.Or(c.CheckServes(), err)
 		})
 		if err != nil {
 			return nil, adminError(err)

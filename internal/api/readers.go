@@ -76,14 +76,24 @@ func (s *adminService) confirm(ctx context.Context, leaderOnly bool) error {
 
 // Status answers a call for a part of the status. See wholeStatus for the rest.
 func (s *adminService) Status(ctx context.Context, p *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
+	var unknown string
 	text, err := s.readBriefly(ctx, p.LeaderOnly, func() func() any {
 		if o := p.GetOutline(); o != nil {
 			focus := report.Focus{Tenant: ids.TenantID(o.Tenant), Group: ids.GroupID(o.Group), LimitsOf: convert.IDs[ids.TenantID](o.LimitsOf)}
-			return func() any { return s.store.Outline(focus) }
+			return func() any {
+				outline := s.store.Outline(focus)
+				if p.LeaderOnly && (focus.Tenant != 0 || focus.Group != 0) { // The caller would believe that there is none.
+					unknown = outline.NotServing
+				}
+				return outline
+			}
 		}
 		whole := s.store.Status()
 		return func() any { return whole.Summary(ids.Address(p.GetSummary().GetServer())) }
 	})
+	if unknown != "" {
+		return nil, errNotServing(unknown)
+	}
 	return &tsov1.StatusResponse{Json: text}, err
 }
 
@@ -147,6 +157,9 @@ func (s *adminService) List(p *tsov1.ListRequest, stream tsov1.Admin_ListServer)
 		return adminError(err)
 	}
 	seen := s.store.Status().Narrow(report.Subject{Group: ids.GroupID(p.Group), Server: ids.Address(p.Server)}.Itself())
+	if p.LeaderOnly && seen.NotServing != "" {
+		return errNotServing(seen.NotServing)
+	}
 	// Only the handler's return ends a Send that waits for the reader, so another goroutine sends.
 	stalled, sent := time.NewTimer(maxPageWait), make(chan error, 1)
 	go func() {

@@ -190,14 +190,11 @@ func chooseTenants(req *draft, args []string, all bool) (tenants []tso.TenantID,
 }
 
 func listTenantIDs(ctx context.Context, store admin.Client) (tenants []tso.TenantID, _ error) {
-	l, err := store.List(ctx, report.Subject{}, true)
+	l, err := store.ListKnown(ctx, report.Subject{}, true)
 	if err != nil {
 		return nil, err
 	}
 	defer l.Close()
-	if l.Withholding {
-		return nil, errors.New(l.WithholdingProblem())
-	}
 	for tenant, err := range l.Tenants() {
 		if err != nil {
 			return nil, err

@@ -79,7 +79,7 @@ func shortList[R report.Row](plural string, rows []R) result {
 
 // listGroups returns all the groups of a subject, and its description. It fails if there is no such subject.
 func listGroups(ctx context.Context, store admin.Client, of report.Subject, withTenants bool) (*listing.Listing, report.Detail, error) {
-	l, err := store.List(ctx, of, withTenants)
+	l, err := store.ListKnown(ctx, of, withTenants)
 	if err != nil {
 		return nil, report.Detail{}, err
 	}

@@ -52,7 +52,10 @@ func show(cmd *cobra.Command) *cobra.Command {
 		var leads *listing.Listing
 		var detail report.Detail
 		if subject.Server != "" && (*all || wantsJSON(cmd)) {
-			leads, detail, err = listGroups(ctx, store, subject, wantsJSON(cmd))
+			leads, err = store.List(ctx, subject, wantsJSON(cmd))
+			if err == nil {
+				detail, err = leads.Detail(subject)
+			}
 		} else {
 			detail, err = findDetail(ctx, store, subject)
 		}

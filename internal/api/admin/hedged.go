@@ -85,36 +85,47 @@ func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context
 		include(member)
 		go findMembersBehind(ctx, member, found)
 	}
-	began := time.Now()
-	reached := false // Whether any address has answered as a store member.
+	heard := time.Now() // When an address last answered as a store member, or else when the call began.
+	reached := false    // Whether any has.
+	var unserved time.Time
 	for {
 		select {
 		case <-ctx.Done():
-			return answer[T]{err: failures.explain(ctx.Err()), reached: reached}
+			return answer[T]{err: failures.explain(failures.orNotServing(ctx.Err())), reached: reached}
 		case member := <-found:
 			include(member)
 		case a := <-answers:
-			switch s := status.Convert(a.err); {
+			s := status.Convert(a.err)
+			switch {
 			case a.err == nil:
 				return a
 			case isPermanent(s):
 				return answer[T]{err: cmp.Or(trust.Rejection(a.err), error(refusal(s.Message())))}
-			case s.Code() == codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
-			default:
+			case s.Code() != codes.DeadlineExceeded: // Such a deadline is ctx's own, and the member noticed it first.
 				failures[a.from] = s
-				reached = reached || s.Code() == codes.Aborted // Another operator's command came between.
-				reached = reached || a.err == errUnbacked
-				if hint := notLeader(s); hint != nil {
-					reached = true
-					include(hint.Leader)
+				include(notLeader(s).GetLeader())
+			}
+			if isMembers(s) {
+				heard, reached = time.Now(), true
+			}
+			if err := notServing(s); err != nil {
+				unserved = cmp.Or(unserved, heard)
+				if time.Since(unserved) > notServingAfter {
+					return answer[T]{err: err, reached: true}
 				}
 			}
-			rejection := trust.Rejection(a.err)
-			if !reached && failures.allFailed() && (rejection != nil || time.Since(began) > unreachableAfter) {
+			rejection, silent := trust.Rejection(a.err), time.Since(heard) > unreachableAfter
+			givesUp := !reached && rejection != nil || silent && (!reached || c.GivesUpInBlackouts)
+			if givesUp && failures.noneIsMember() {
 				return answer[T]{err: failures.explain(cmp.Or(rejection, ErrUnreachable))}
 			}
 		}
 	}
+}
+
+// isMembers reports whether only a store member can have given a failure. Aborted says that another operator's command came between.
+func isMembers(s *status.Status) bool {
+	return s.Code() == codes.Aborted || notLeader(s) != nil || errors.Is(s.Err(), errUnbacked)
 }
 
 // askEach makes a call at each of some members, and returns the results in their order. It gives up on a member that
@@ -137,7 +148,7 @@ func askEach[T any](ctx context.Context, c Client, members []string, call func(c
 func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func(context.Context, services) (T, error), answers chan<- answer[T]) {
 	for began := time.Now(); ; {
 		value, err := call(ctx, services{tsov1.NewAdminClient(conn), tsov1.NewOracleClient(conn)})
-		if s := status.Convert(err); err == nil || isPermanent(s) {
+		if s := status.Convert(err); err == nil || isPermanent(s) || notServing(s) != nil {
 			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && (c.clearedOnly || needsSecondMember(value))), err)
 		}
 		if ctx.Err() != nil {
@@ -223,13 +234,26 @@ func (r refusal) Is(target error) bool {
 	return target == ErrMoved && strings.Contains(string(r), catalog.MovedProblem)
 }
 
-// ErrUnreachable means that the call failed at every address, and no address answered as a store member.
+// ErrUnreachable means that the call failed at every address, and that for some seconds none has answered as a store member.
 var ErrUnreachable = errors.New("no store member can be reached")
 
 // lastErrors holds each member's latest error, or nil for a member that has not answered yet.
 type lastErrors map[string]*status.Status
 
-func (e lastErrors) allFailed() bool { return !slices.Contains(slices.Collect(maps.Values(e)), nil) }
+// noneIsMember reports whether every address has failed, and none in its latest answer as a store member does.
+func (e lastErrors) noneIsMember() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(e)), func(s *status.Status) bool { return s == nil || isMembers(s) })
+}
+
+// orNotServing makes cause match ErrNotServing too, if that is a member's latest answer.
+func (e lastErrors) orNotServing(cause error) error {
+	for _, s := range e {
+		if notServing(s) != nil {
+			return fmt.Errorf("%w: %w", ErrNotServing, cause)
+		}
+	}
+	return cause
+}
 
 // explain wraps cause, and appends a line with each member's latest error.
 func (e lastErrors) explain(cause error) error {

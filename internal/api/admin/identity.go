@@ -33,8 +33,9 @@ type target struct {
 	cleared    sync.Map    // The keys of members that have passed Client.vet.
 	seconded   atomic.Bool // A second member, current or not, has been asked about one that answered, and does not list it.
 
-	mu      sync.Mutex
-	chooser *identity.Chooser
+	mu           sync.Mutex
+	chooser      *identity.Chooser
+	heardCluster bool
 }
 
 // Remembering returns a client whose calls share what they learn about which cluster its addresses stand for.
@@ -56,6 +57,14 @@ func (t *target) chosen() ids.ClusterID {
 	return cluster
 }
 
+// choosing reports whether some cluster has answered, and the other addresses still have time to.
+func (t *target) choosing() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	cluster, _ := t.chooser.Choice()
+	return t.configured == 0 && t.heardCluster && cluster == 0 && !t.chooser.Undecided()
+}
+
 // name returns a context whose calls name the cluster.
 func (t *target) name(ctx context.Context) context.Context {
 	md := metadata.MD{StoreKey: convert.Strings[string](t.chooser.Addresses())}
@@ -73,6 +82,7 @@ func (t *target) hear(member string, trailer metadata.MD) {
 	member, _, _ = strings.Cut(member, atIP)
 	for _, value := range trailer[ClusterKey] {
 		cluster, _ := ids.ParseCluster(value) // A member that is of no cluster yet counts for nothing.
+		t.heardCluster = t.heardCluster || cluster != 0
 		for _, address := range t.chooser.Addresses() {
 			t.chooser.Hear(ids.Address(member), cluster, address, slices.Contains(trailer[StoreKey], string(address)))
 		}

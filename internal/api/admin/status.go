@@ -278,11 +278,16 @@ func preferLeader[T any](ctx context.Context, c Client, timeout time.Duration, c
 	}
 	chosenBefore := c.target.chosen()
 	a := askLeader()
+	// Members refuse every call until their cluster is chosen. Only a process of no cluster, such as a newcomer, would answer.
+	//plant:newcomer-speaks-first cond = false
+	for errors.Is(a.err, context.DeadlineExceeded) && ctx.Err() == nil && c.target.choosing() {
+		a = askLeader()
+	}
 	ofLeader, late := a.err == nil, a.err != nil && !a.reached
 	switch {
 	case ofLeader:
 	case c.LeaderOnly:
-		if a.reached && ctx.Err() != nil {
+		if a.reached && ctx.Err() != nil && !errors.Is(a.err, ErrNotServing) {
 			a.err = fmt.Errorf("%w: %w", ErrUnconfirmed, a.err)
 		}
 	default:

@@ -52,7 +52,7 @@ func (r Status) Detail(s Subject) (Detail, error) {
 func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return slices.Contains(g.Tenants, id) })
 	if at < 0 {
-		return Detail{}, cmp.Or(r.mayBeBehind(fmt.Sprint("tenant ", id)), r.Absence(id))
+		return Detail{}, cmp.Or(r.mayNotKnow(fmt.Sprint("tenant ", id)), r.Absence(id))
 	}
 	d := r.groupDetail(r.Groups[at])
 	d.Transfers = where(d.Transfers, func(t Transfer) bool {
@@ -75,7 +75,8 @@ func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 func (r Status) Group(id ids.GroupID) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return g.ID == id })
 	if at < 0 {
-		return Detail{}, r.notFound(fmt.Sprint("group ", id), "it may have been merged; `tso group list` lists them")
+		group := fmt.Sprint("group ", id)
+		return Detail{}, cmp.Or(r.mayNotKnow(group), r.notFound(group, "it may have been merged; `tso group list` lists them"))
 	}
 	d := r.groupDetail(r.Groups[at])
 	d.Summary = fmt.Sprintf("Group %d %s.", id, d.Group.servingPhrase())
@@ -129,6 +130,14 @@ func (r Status) mayBeBehind(thing string) error {
 		return fmt.Errorf("%s knows of no %s, but the store's leader did not answer, so it may be behind", r.Store.Reporter, thing)
 	}
 	return nil
+}
+
+// mayNotKnow is mayBeBehind for a tenant or a group, which even a leader may not know yet.
+func (r Status) mayNotKnow(thing string) error {
+	if err := r.mayBeBehind(thing); err != nil || r.WhyNotServing() == "" {
+		return err
+	}
+	return fmt.Errorf("the store cannot tell yet whether there is a %s: %s", thing, r.WhyNotServing())
 }
 
 func (t Transfer) touches(g Group) bool { return t.Source == g.ID || t.Target == g.ID }

@@ -71,6 +71,9 @@ func (r Status) AtRisk(risk Risk) (groups []ids.GroupID) {
 // problems returns sentences that say what is wrong and what to do about it. Those that affect tenants come first,
 // except that a missing leader precedes them, because the rest of the report may then be stale.
 func (r Status) problems() []string {
+	if r.Store.Outsider {
+		return []string{fmt.Sprintf("%s cannot speak for the store, so ask its members. It says: %s.", r.Store.Reporter, r.Store.Waiting)}
+	}
 	var p []string
 	if r.Store.Leader == "" {
 		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))

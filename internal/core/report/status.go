@@ -46,6 +46,9 @@ type Status struct {
 	Withheld    int  `json:"withheld,omitempty"`
 	Due         int  `json:"due,omitempty"` // Tenants whose moves are known here, and that have yet to be created or dropped.
 
+	// NotServing says why the store does not know all its tenants yet or, in an outline of one tenant, that one.
+	NotServing string `json:"not_serving,omitempty"`
+
 	// Unconfirmed says that no leader answered the operator's client, so that this is only what one member last knew.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
@@ -59,6 +62,9 @@ type Status struct {
 
 	digest *digest // Derived.
 }
+
+// WhyNotServing is NotServing, for a status that may come from release 0.4.0.
+func (r Status) WhyNotServing() string { return cmp.Or(r.NotServing, r.WithholdingProblem()) }
 
 // Caveat is what a reader of an Unconfirmed status must be told.
 func (r Status) Caveat() string {
@@ -81,6 +87,8 @@ type Store struct {
 	TrustClocks bool `json:"trust_clocks"` // Always false. Release 0.1.0 had such a flag.
 	// Waiting says why the reporter is not serving, if it is not.
 	Waiting string `json:"waiting,omitempty"`
+	// Outsider says that the reporter has been removed, or not added yet. It then knows nothing of the store's health.
+	Outsider bool `json:"outsider,omitempty"`
 	// MemberChange says what an operator's change of members is waiting for, if one is.
 	MemberChange string `json:"member_change,omitempty"`
 	// Witnesses maps each process that the store is waiting on to what that process remembers.

@@ -17,7 +17,7 @@ type bounds struct {
 
 // askBounds handles a request for the bounds of all tenants' timestamps. Any serving member answers, leader or not.
 func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
-	if !m.Serving() || len(m.catalog.Groups) == 0 {
+	if !m.Serving() || m.catalog.CheckServes() != nil {
 		m.refuse(request, asker, wire.NoStore)
 		return
 	}
@@ -36,7 +36,7 @@ func (m *Member) askBounds(request wire.Request, asker msg.Asker) {
 // Without a mark, that cannot be told.
 func (m *Member) answerBounds(request wire.Request, asker msg.Asker, mark trail.Mark) {
 	//plant:bounds-without-mark drop term2
-	if mark == (trail.Mark{}) || !m.catalog.Admits(mark) {
+	if mark == (trail.Mark{}) || !m.catalog.Admits(mark) || m.catalog.CheckKnows(0) != nil {
 		m.refuse(request, asker, wire.NoStore)
 		return
 	}

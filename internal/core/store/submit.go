@@ -106,8 +106,13 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if op.Replacement != "" && !m.caughtUp() {
 		return m.NotLeader() // It is judged by the steps that earlier leaders took.
 	}
-	if err := m.refuseIfOvertaken(op); err != nil {
-		return err
+	unknown := m.catalog.CheckMayJudge(op)
+	if unknown != nil && !m.caughtUp() {
+		return m.NotLeader()
+	}
+	if refusal := cmp.Or(unknown, m.refuseIfOvertaken(op)); refusal != nil {
+		m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: request, Err: refusal})
+		return nil
 	}
 	if op.Kind == catalog.RevokeKeys {
 		op.Basis = nil // It can undo nothing, and must not fail because a flood of commands has made the catalog forget its Basis.
@@ -229,7 +234,7 @@ func (m *Member) caughtUp() bool {
 
 // Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
 func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
-	if refusal := cmp.Or(m.refuseForMembers(op), m.refuseIfRecollected(op)); refusal != nil {
+	if refusal := cmp.Or(m.refuseForMembers(op), m.refuseIfRecollected(op), m.catalog.CheckMayJudge(op)); refusal != nil {
 		return nil, refusal
 	}
 	op, outcome := m.catalog.Review(op, m.clocks.Time(m.now))

@@ -12,4 +12,10 @@ var commandBugs = []bug{
 		caughtBy(commandScenarios, "TestEveryCommandOfAnEntryIsCheckedForRoom"),
 	plant("revocations-add-up", "two revocations are checked side by side").
 		caughtBy(commandScenarios, "TestRevocationIsCheckedAgainIfAnotherComesBetween"),
+	plant("answers-while-withholding", "a restored cell speaks of its tenants before the other cells have answered").
+		caughtBy("internal/core/catalog", "TestCatalogThatDoesNotKnowItsTenantsSaysSo"),
+	plant("answers-before-arrivals", "a cell lists and bounds its tenants though some have yet to arrive").
+		caughtBy("internal/core/catalog", "TestCatalogThatDoesNotKnowItsTenantsSaysSo"),
+	plant("newcomer-speaks-first", "a newcomer's status is taken while the members' cluster is being chosen").
+		caughtBy("internal/api/admin", "TestStatusWaitsForTheClusterBesideANewcomer"),
 }
