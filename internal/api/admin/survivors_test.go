@@ -116,7 +116,10 @@ func (s *stranger) serve(t *testing.T, address string) string {
 	}))
 	tsov1.RegisterAdminServer(server, s)
 	go server.Serve(listener)
-	s.stop = server.Stop
+	s.stop = func() {
+		server.Stop()
+		listener.Close() // Stop leaves it open if Serve has yet to begin, and the kernel would go on taking connections.
+	}
 	t.Cleanup(s.stop)
 	return listener.Addr().String()
 }
