@@ -79,12 +79,19 @@ func (s *adminService) receiveFile(stream tsov1.Admin_RestoreServer) (u upload, 
 	return u, nil
 }
 
+// errNoGoAhead refuses a restore that could take effect long after its caller has gone, or has found the old cluster running.
+var errNoGoAhead = status.Error(codes.FailedPrecondition,
+	"nothing was restored: a restore needs a go-ahead; use the command of release 0.4.0 or later, or in gRPC set awaits_go_ahead")
+
 // Restore reads a backup file, which arrives in parts, and restores it.
 func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	ctx := stream.Context()
 	u, err := s.receiveFile(stream)
 	if err != nil {
 		return err
+	}
+	if !u.awaitsGoAhead {
+		return errNoGoAhead
 	}
 	if err := checkCluster(ctx, s.store); err != nil { // Only now, since the store may have formed while the file arrived.
 		return err
@@ -147,31 +154,18 @@ func (s *adminService) finishRestore(stream tsov1.Admin_RestoreServer, op catalo
 		if !errors.Is(err, store.ErrRestoreMustWait) {
 			return err // A refusal, or a repeat.
 		}
-		if err := s.awaitClock(ctx, restoreWait-u.waited); err != nil {
-			return err
+		s.log.Info("a restore is waiting for the clock to pass the old cluster's timestamps", "for", restoreWait-u.waited)
+		if !dial.Sleep(ctx, restoreWait-u.waited) {
+			return ctx.Err()
 		}
 		op.Waited = stamp.Span(restoreWait - restoreWait/20)
 	}
-	if u.awaitsGoAhead {
-		op.GoAheadUntil, err = s.awaitGoAhead(stream)
-		if err != nil {
-			return err
-		}
+	op.GoAheadUntil, err = s.awaitGoAhead(stream)
+	if err != nil {
+		return err
 	}
 	_, err = s.store.Submit(ctx, op)
 	return err
-}
-
-// awaitClock lets the rest of restoreWait pass.
-func (s *adminService) awaitClock(ctx context.Context, rest time.Duration) error {
-	s.log.Info("a restore is waiting for the clock to pass the old cluster's timestamps", "for", rest)
-	if !dial.Sleep(ctx, rest) {
-		return ctx.Err()
-	}
-	if deadline, has := ctx.Deadline(); has && time.Now().After(deadline) { // After a pause, either timer may fire first.
-		return context.DeadlineExceeded
-	}
-	return nil
 }
 
 // awaitGoAhead tells the caller that only its word is missing, and returns when that word expires. It first sees an entry

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"strings"
 	"testing"
-	"time"
 
+	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
@@ -13,32 +15,45 @@ import (
 )
 
 // emptyStore takes any restore that has waited.
-type emptyStore struct{ Store }
+type emptyStore struct {
+	Store
+	restored bool
+}
 
-func (emptyStore) Submit(_ context.Context, op catalog.Operation) (catalog.Outcome, error) {
+func (s *emptyStore) Submit(_ context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	if op.Waited == 0 {
 		return catalog.Outcome{}, store.ErrRestoreMustWait
 	}
+	s.restored = true
 	return catalog.Outcome{}, nil
 }
 
-// overdue is a context whose deadline has passed during a pause, and whose timer has yet to fire.
-type overdue struct{ context.Context }
-
-func (overdue) Deadline() (time.Time, bool) { return time.Now().Add(-time.Second), true }
-
-// restoreCall is the call of an older command, which gives no go-ahead.
-type restoreCall struct {
+// olderCall is the call of a command that gives no go-ahead.
+type olderCall struct {
 	tsov1.Admin_RestoreServer
-	ctx context.Context
+	ctx     context.Context
+	request *tsov1.RestoreRequest
 }
 
-func (c restoreCall) Context() context.Context { return c.ctx }
+func (c *olderCall) Context() context.Context                  { return c.ctx }
+func (c *olderCall) SendAndClose(*tsov1.RestoreResponse) error { return nil }
 
-func TestRestoreTakesNoEffectIfItsCallExpiredWhileTheMemberWasPaused(t *testing.T) {
-	s := &adminService{store: emptyStore{}, log: slog.New(slog.DiscardHandler)}
-	op := catalog.Operation{Kind: catalog.Restore, Backup: &catalog.Backup{Peers: []ids.Address{"old"}}}
-	if s.finishRestore(restoreCall{ctx: overdue{t.Context()}}, op, upload{waited: restoreWait}) == nil {
-		t.Error("the restore took effect")
+func (c *olderCall) Recv() (request *tsov1.RestoreRequest, _ error) {
+	if c.request == nil {
+		return nil, io.EOF
+	}
+	request, c.request = c.request, nil
+	return request, nil
+}
+
+// Such a caller may have died, or found the old cluster running, long before a paused member reads its call.
+func TestRestoreTakesNoEffectForACallerThatGivesNoGoAhead(t *testing.T) {
+	empty := &emptyStore{}
+	s := &adminService{store: empty, log: slog.New(slog.DiscardHandler)}
+	b := &catalog.Backup{Peers: []ids.Address{"old"}, Groups: []catalog.SavedGroup{{ID: 1}}, LastGroup: 1, Initial: catalog.Initial{Groups: 1}}
+	request := &tsov1.RestoreRequest{Part: backup.Encode(b), WaitedMs: uint64(restoreWait.Milliseconds())}
+	err := s.Restore(&olderCall{ctx: t.Context(), request: request})
+	if empty.restored || err == nil || !strings.Contains(err.Error(), "awaits_go_ahead") {
+		t.Errorf("the call gave %v, and restored: %v", err, empty.restored)
 	}
 }

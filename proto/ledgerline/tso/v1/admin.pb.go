@@ -2962,7 +2962,7 @@ type RestoreRequest struct {
 	// the wait of 15 s, which would otherwise begin afresh at each new leader.
 	WaitedMs uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// Ends the file, and asks the member to restore nothing until a go-ahead. The member sends the response's headers once it
-	// has staged the file and the wait is over. Without this, a restore can take effect though its caller has long been gone.
+	// has staged the file and the wait is over. A call without it is refused, since its caller may have long been gone.
 	AwaitsGoAhead bool `protobuf:"varint,5,opt,name=awaits_go_ahead,json=awaitsGoAhead,proto3" json:"awaits_go_ahead,omitempty"`
 	// The go-ahead, in the one message that follows. The member proposes the restore only before its clock reads this: see
 	// PositionResponse.clock_ns. After that the call fails with UNAVAILABLE, and can be repeated.
