@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -127,7 +128,7 @@ func (o certOptions) identities() (all []trust.Identity, _ error) {
 			continue
 		}
 		tenants, err := trust.ParseTenants(strings.Join(address.Split(rangeDash.ReplaceAllString(list, "-")), ","))
-		if err != nil {
+		if err := cmp.Or(err, ids.CheckUngrouped(list)); err != nil {
 			return nil, fmt.Errorf("--client %s: %w", name, err)
 		}
 		all[len(all)-1].Tenants = tenants

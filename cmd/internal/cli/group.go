@@ -45,7 +45,7 @@ func groupSplit() *cobra.Command {
 	cmd.Flags().StringArrayVar(&leaving, "tenants", nil, "the `TENANTS` that leave, with commas between")
 	return change(cmd, func(req *draft, args []string) (string, error) {
 		group, groupErr := ids.Parse("group", args[0])
-		tenants, tenantsErr := parseIDs("tenant", leaving)
+		tenants, tenantsErr := parseListedIDs("tenant", leaving)
 		if err := cmp.Or(groupErr, tenantsErr); err != nil {
 			return "", err
 		}

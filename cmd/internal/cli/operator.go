@@ -178,14 +178,25 @@ func family(use, short string, commands ...*cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// parseIDs parses a list of arguments, each of which holds one ID or several separated by commas.
-func parseIDs(noun string, words []string) (all []uint64, _ error) {
+// parseIDs parses a command's arguments, each of which holds one ID or several separated by commas.
+func parseIDs(noun string, words []string) ([]uint64, error) {
+	if err := ids.CheckSpaced(strings.Join(words, " ")); err != nil {
+		return nil, err
+	}
+	return parseListedIDs(noun, words)
+}
+
+// parseListedIDs is parseIDs for a flag, which has no other way than commas to part its IDs.
+func parseListedIDs(noun string, words []string) (all []uint64, _ error) {
+	if err := ids.CheckUngrouped(strings.Join(words, " ")); err != nil {
+		return nil, err
+	}
 	for i, list := range words {
 		if i < len(words)-1 { // The shell has cut "1, 2" after the comma.
 			list = strings.TrimSuffix(list, ",")
 		}
 		for word := range strings.SplitSeq(list, ",") {
-			id, err := ids.Parse(noun, word)
+			id, err := ids.Parse(noun, address.Trim(word))
 			if err != nil {
 				return nil, err
 			}

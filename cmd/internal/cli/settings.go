@@ -40,6 +40,9 @@ func (s setting) Set(text string) error {
 	if s.Type() == "list" { // Quotes part its items.
 		return s.Value.Set(address.Uncommented(text))
 	}
+	if s.name == "advanced-to" { // No part of it may be dropped unseen, not even a comment.
+		return s.Value.Set(text)
+	}
 	value, err := address.Setting(text)
 	switch {
 	case s.Type() == "stringArray": // Each has a syntax of its own, with lines and commas, and refuses what does not fit.

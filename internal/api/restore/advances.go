@@ -3,10 +3,12 @@ package restore
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -18,15 +20,32 @@ type Advances struct {
 	Tenants map[ids.TenantID]stamp.Timestamp `cbor:"2,keyasint,omitempty"`
 }
 
-// parseAdvances reads lists of "none", TIMESTAMP and TENANT=TIMESTAMP, with commas or line breaks between.
+// longNumber matches what may be a timestamp.
+var longNumber = regexp.MustCompile(`\d{15}`)
+
+// parseAdvances reads lists of "none", TIMESTAMP and TENANT=TIMESTAMP, with commas or line breaks between. A line may have quotes,
+// as in a member's log, and a comment.
 func parseAdvances(lists []string) (Advances, error) {
 	a := Advances{Tenants: map[ids.TenantID]stamp.Timestamp{}}
-	words := strings.FieldsFunc(strings.TrimSpace(strings.Join(lists, ",")), func(r rune) bool { return r == ',' || r == '\n' })
+	var words []string
+	for line := range strings.FieldsFuncSeq(strings.Join(lists, "\n"), func(r rune) bool { return r == '\r' || r == '\n' }) {
+		list, comment, _ := strings.Cut(line, "#")
+		if longNumber.MatchString(comment) { // Lines may have been joined.
+			return a, fmt.Errorf("--advanced-to has a timestamp in the comment %q; take the comment out, or end it with a line break", "#"+comment)
+		}
+		if err := ids.CheckUngrouped(list); err != nil {
+			return a, fmt.Errorf("--advanced-to: %w", err)
+		}
+		for word := range strings.SplitSeq(list, ",") {
+			words = append(words, address.Unquoted(word))
+		}
+	}
+	words = slices.DeleteFunc(words, func(word string) bool { return word == "" })
 	if len(words) == 0 {
 		words = []string{""} // An empty list must not pass for "none".
 	}
 	for _, word := range words {
-		if err := a.add(strings.TrimSpace(word)); err != nil {
+		if err := a.add(word); err != nil {
 			return a, err
 		}
 	}

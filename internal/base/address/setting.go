@@ -10,9 +10,9 @@ import (
 // A shell takes the quotes and the comment off a value. Docker's --env-file, systemd and a manifest each leave some of them on.
 
 var (
-	quoted = regexp.MustCompile(`(?s)^(?:'([^']*)'|"([^"]*)"|“([^”]*)”|‘([^’]*)’)(?:\s+#.*)?$`)
+	quoted = regexp.MustCompile(`^(?:'([^']*)'|"([^"]*)"|“([^”]*)”|‘([^’]*)’)(?:\s+#[^\r\n]*)*$`)
 	// comment needs a space on both sides of its mark, since "rack #4" may be a name.
-	comment    = regexp.MustCompile(`(?m)(^|[\s\p{Z}])#+([ \t\r].*)?$`)
+	comment    = regexp.MustCompile(`(?m)(^|[\s\p{Z}])#+([ \t].*)?$`)
 	doubtful   = regexp.MustCompile(`[\s\p{Z}](#|;|//)|[;,]$`)
 	unexpanded = regexp.MustCompile(`^~|\$[({\pL_]`)
 )
@@ -20,7 +20,12 @@ var (
 const quotes = "\"'“”‘’`"
 
 // Uncommented returns a text without the comments that end its lines.
-func Uncommented(text string) string { return comment.ReplaceAllString(text, "") }
+func Uncommented(text string) string {
+	return comment.ReplaceAllString(strings.ReplaceAll(text, "\r", "\n"), "$1")
+}
+
+// Unquoted returns a word without the padding and the quotes at its ends.
+func Unquoted(word string) string { return Trim(strings.Trim(Trim(word), quotes)) }
 
 // Setting returns one value as it was meant: without its padding, its quotes and its comment. It refuses what could be meant in
 // two ways. Whatever stands in single quotes is taken as it is.

@@ -22,7 +22,8 @@ func TestASettingIsReadAsItWasMeantOrRefused(t *testing.T) {
 			}
 		}
 	}
-	for _, text := range []string{`"z0`, `z0'`, `"a"b`, `"'z0'"`, "`z0`", "z0 #4", "z0 ; rack", "z0,", "${ZONE}", `"$HOME/d"`, "~", "--insecure", "z\x1b0"} {
+	for _, text := range []string{`"z0`, `z0'`, `"a"b`, `"'z0'"`, "`z0`", "z0 #4", "z0 ; rack", "z0,", "${ZONE}", `"$HOME/d"`, "~", "--insecure", "z\x1b0",
+		"\"z0\" # one\n\"z1\" # two", "\"z0\" # one\r\"z1\""} {
 		if got, err := address.Setting(text); err == nil {
 			t.Errorf("%q is read as %q; want a refusal", text, got)
 		}
