@@ -50,7 +50,7 @@ func (c *Client) CreateTenants(ctx context.Context, options CreateOptions, tenan
 			req.Operation = &tsov1.ChangeRequest_CreateTenantsAbove{CreateTenantsAbove: create}
 		}
 	}
-	done, err := c.submit(ctx, req)
+	done, err := c.submitAbove(ctx, req, tenants, options.Above)
 	if !done.GetCompared() {
 		return Creation{}, err
 	}
@@ -161,7 +161,9 @@ type AdvanceOptions struct {
 // AdvanceTenant makes all later timestamps of a tenant exceed a value. Nothing can undo it.
 func (c *Client) AdvanceTenant(ctx context.Context, options AdvanceOptions, tenant tso.TenantID, to tso.Timestamp) error {
 	advance := &tsov1.AdvanceTenant{Tenant: uint64(tenant), To: uint64(to), Force: options.Force}
-	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: advance}})
+	req := &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: advance}}
+	_, err := c.submitAbove(ctx, req, []tso.TenantID{tenant}, to)
+	return err
 }
 
 // Limit is the most that a tenant may take in a second, over all its clients. Zero is no cap.

@@ -1,107 +1,78 @@
 package cli
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
-	public "github.com/ledgerline/tso/admin"
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/api/restore"
-	"github.com/ledgerline/tso/internal/base/assert"
-	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/statedir"
-	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
-	"github.com/ledgerline/tso/internal/net/convert"
 )
-
-// A backup from before two cells were linked knows nothing of the other. If it is restored on new machines, at new addresses, then
-// only the operator's own machine may remember. So the commands that deal with a cell leave a note there for either side, and a
-// restore adds to the new store the cells that its notes name. A note that cannot be written is only one witness fewer.
-
-// cellNote is what one cell should know of another.
-type cellNote struct {
-	Name    string   `json:"name"`
-	ID      string   `json:"id"`
-	Members []string `json:"members"`
-}
-
-func notePath(of, about string) string {
-	return filepath.Join(statedir.Defaults()[0], "cell-"+of+"-knows-"+about+".json")
-}
 
 // noteCell leaves the notes of a cell that has been linked, or with no link removes them.
 func noteCell(status report.Status, name string, linked bool) {
-	other, found := linkedCell(status, name)
-	if !found {
-		return
+	switch other, found := linkedCell(status, name); {
+	case found && linked:
+		restore.OwnNotes().NoteLink(status, other)
+	case found:
+		restore.OwnNotes().ForgetLink(status, other)
 	}
-	if !linked {
-		_ = os.Remove(notePath(status.CellID, other.ID))
-		return
-	}
-	write := func(of string, note cellNote) {
-		if statedir.Make(statedir.Defaults()[0]) == nil {
-			_ = durable.WriteFile(notePath(of, note.ID), assert.Must(json.Marshal(note)), 0o600)
-		}
-	}
-	write(status.CellID, cellNote{other.Name, other.ID, convert.Strings[string](other.Members)})
-	own := report.List(status.Store.Members, func(m report.Member) string { return string(m.Address) })
-	write(other.ID, cellNote{status.CellName, status.CellID, own})
 }
 
-// addNotedCells tells a new store of the cells that notes name, and its backup lacks or has as removed. It gives the restore the
-// notes of those that are gone.
-func addNotedCells(ctx context.Context, store admin.Client, r *restore.Request, file string) error {
-	notes, _ := filepath.Glob(filepath.Join(statedir.Defaults()[0], "cell-*"))
-	if info, err := os.Stat(file); len(notes) == 0 || err != nil || !info.Mode().IsRegular() || r.Drill || !r.Stopped {
-		return nil // The restore itself says what is wrong with a file, and a pipe can be read only once.
+// noteSentLeads notes the offsets of tenants that are about to go to a cell.
+func noteSentLeads(req *draft, outline report.Status, to report.Cell, tenants []tso.TenantID) {
+	if outline.Whole != nil && outline.Whole.Furthest.OffsetMS+outline.LeastOffsetMS == 0 {
+		return
 	}
-	data, _ := os.ReadFile(file)
-	b, err := backup.Decode(data)
-	if err != nil || statedir.Make(statedir.Defaults()[0]) != nil {
-		return nil
+	status, err := req.store.List(req.ctx, report.Subject{}, false)
+	if err != nil {
+		return
 	}
-	notes, _ = filepath.Glob(notePath(b.Line().Hex(), "*"))
-	for _, path := range notes {
-		var note cellNote
-		data, _ := os.ReadFile(path)
-		if err := json.Unmarshal(data, &note); err != nil {
-			return fmt.Errorf("nothing was restored: %s names a cell that may have some of the tenants, but cannot be read; add that cell with `tso cell add`, and delete the file", path)
-		}
-		id, _ := ids.ParseCluster(note.ID)
-		if at, known := b.Cells.WithID(id); known && b.Cells.Cells[at].Standing != cells.Removed {
-			continue
-		}
-		if err := addNotedCell(ctx, store, note, r.DryRun); err != nil {
-			return fmt.Errorf("nothing was restored: the backup is older than the link with cell %s, which may have some of its tenants, and cannot be asked: %w\n"+
-				"start that cell, or give the new store its addresses with `tso cell add`. If it is gone for good, delete %s", note.Name, err, path)
+	defer status.Close()
+	leads := catalog.Leads{Tenants: map[ids.TenantID]stamp.Timestamp{}}
+	for _, tenant := range tenants {
+		if o := status.OffsetOf(ids.TenantID(tenant)); o.OffsetMS > 0 {
+			leads.Tenants[o.Tenant] = stamp.Timestamp(o.OffsetMS) * stamp.Millisecond
 		}
 	}
-	r.Noted, err = leadsOfGoneCells(b)
-	return err
+	restore.OwnNotes().NoteLeads(to.ID, outline.CellID, outline.CellName, leads)
 }
 
-func addNotedCell(ctx context.Context, store admin.Client, note cellNote, dryRun bool) error {
-	hasIt := func() (bool, error) {
-		status, err := store.Summary(ctx, "")
-		return len(status.Groups) > 0 || slices.ContainsFunc(status.Cells, func(c report.Cell) bool { return c.ID == note.ID }), err
+// prepareRemoval notes what a cell could have told this one's next restore. If it has yet to tell the last, and is to be given up,
+// prepareRemoval returns an error unless that restore has covered the note.
+func prepareRemoval(req *draft, status report.Status, cell report.Cell, force bool) error {
+	notes := restore.OwnNotes()
+	backUp := sync.OnceValues(func() (*catalog.Backup, error) {
+		file, err := req.store.Backup(req.ctx)
+		if err != nil {
+			return nil, err
+		}
+		return backup.Decode(file)
+	})
+	if cell.Unasked && force {
+		if err := notes.CheckLeadsCovered(status.CellID, cell.ID, backUp); err != nil {
+			return fmt.Errorf("nothing was removed: %w", err)
+		}
 	}
-	if has, err := hasIt(); has || err != nil || dryRun {
-		return err
+	if b, err := backUp(); err == nil && !req.dryRun {
+		notes.NoteLeads(status.CellID, cell.ID, cell.Name, b.Leads(0, b.Time))
 	}
-	if err := public.Over(store).AddCell(ctx, public.AddCellOptions{}, note.Name, note.Members...); err != nil {
-		return err
+	return nil
+}
+
+// linkedCell returns the cell that has a name or an ID, unless it has never answered.
+func linkedCell(status report.Status, name string) (_ report.Cell, found bool) {
+	at := slices.IndexFunc(status.Cells, func(c report.Cell) bool {
+		return c.ID != "" && (strings.EqualFold(c.Name, name) || strings.EqualFold(c.ID, name))
+	})
+	if at < 0 || status.CellID == "" {
+		return report.Cell{}, false
 	}
-	if has, err := hasIt(); has || err != nil {
-		return err
-	}
-	return fmt.Errorf("it is not at %s", strings.Join(note.Members, ","))
+	return status.Cells[at], true
 }

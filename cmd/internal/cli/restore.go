@@ -61,9 +61,6 @@ backup. If the backup is older than "tso cell add", run that on the new store fi
 		"`ADDRESSES` and IDs of clusters that a refusal has named: you vouch that nothing there can serve these tenants again")
 	cmd.Flags().BoolVar(&r.Overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		if err := addNotedCells(ctx, store, &r, args[0]); err != nil {
-			return result{}, err
-		}
 		outcome, err := r.Run(ctx, store, args[0])
 		if outcome.Unrecorded != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The restore is done, but a later one will not be checked against it: %v\n", outcome.Unrecorded)

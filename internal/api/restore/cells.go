@@ -9,35 +9,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/dial"
-	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 )
-
-// Noted is how far ahead a cell's tenants were when another sent them there, or was removed. That cell would tell a restore so itself,
-// and so the note matters only once it is gone.
-type Noted struct {
-	Leads      catalog.Leads
-	Cell, Path string // The other cell's name, and the file.
-}
-
-func (n Noted) evidence() evidence {
-	return evidence{
-		leads:  n.Leads,
-		what:   fmt.Sprintf("this machine has a note of advanced tenants, which cell %s can no longer tell of", n.Cell),
-		unless: fmt.Sprintf("if no database will use those IDs again, delete %s", n.Path),
-	}
-}
-
-// CheckCovered returns an error unless a restored cluster, of which b is a backup, gives every tenant its noted lead.
-func (n Noted) CheckCovered(b *catalog.Backup) error {
-	p, err := newPlan(b, Advances{Tenants: map[ids.TenantID]stamp.Timestamp{}}, b.Time)
-	if err != nil {
-		return err
-	}
-	return p.lacks([]evidence{n.evidence()})
-}
 
 // A restore looks at the new cluster every cellsPause, and waits for cellsPatience while another cell does not answer.
 const (

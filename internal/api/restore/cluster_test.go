@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -169,4 +170,8 @@ func (c *testCluster) Backup(context.Context) ([]byte, error) {
 		return nil, err
 	}
 	return backup.Encode(b), nil
+}
+
+func (c *testCluster) addCell(context.Context, string, []string) error {
+	return errors.New("no cell answers")
 }

@@ -37,6 +37,10 @@
 // value that looks like a Unix time in nanoseconds needs --force. A backup whose date is in the future needs
 // --old-clocks-ahead.
 //
+// An advance, and a creation above a value, first leave a note on the machine that makes them, named advance-*, in
+// $XDG_STATE_HOME/tso or ~/.local/state/tso. A restore on that machine is refused until it covers each note of its line of
+// clusters. Receipts are kept there too, besides beside the backup.
+//
 // A restore that goes beyond its file is itself an advance, and prints its target for a later restore that cannot see
 // the receipt. To the servers' files, the arrival of an advanced tenant from another cell is an advance too.
 //
@@ -48,7 +52,7 @@
 //
 //   - Each cell calls the others every second, and so is heard if the new store has the old addresses.
 //   - The servers' files name some cells, and those name the rest.
-//   - `tso cell add` and `tso tenant transfer` leave notes, named cell-*, in $XDG_STATE_HOME/tso or ~/.local/state/tso.
+//   - `tso cell add` and `tso tenant transfer` leave notes, named cell-*, beside those of advances.
 //     `tso restore` refuses to begin while a cell that a note names is out of reach.
 //   - The operator runs `tso cell add` on the new store first.
 //

@@ -264,7 +264,7 @@ func TestRestoreNeedsTheIDOfAnEarlierOneThatMayRunUnseen(t *testing.T) {
 		first, second := l.newClusterElsewhere(), l.newCluster()
 		first.restores(stopped("none"), l.files[0])
 		if second.sight = (sight{"elsewhere:1"}); !strings.Contains(why, "elsewhere") {
-			f := receiptsIn(l.dir, l.files[0].read())[0]
+			f := assert.Must(receiptsIn(l.dir))[0]
 			f.Members = nil
 			assert.NoError(os.WriteFile(f.path, codec.Encode(f.receipt), 0o600))
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/statedir"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 )
@@ -127,28 +128,36 @@ func (f filed) leadsFor(b *catalog.Backup) catalog.Leads {
 	return leads
 }
 
-// receiptDirs returns where a backup's receipts are: beside the file and, if its name is a symbolic link, beside that too.
-func receiptDirs(backup string) (dirs []string) {
-	if file, err := filepath.EvalSymlinks(backup); err == nil { // A pipe has no place.
-		dirs = append(dirs, filepath.Dir(file))
+// receiptDirs returns where a backup's receipts are: beside the file, beside its name if that is a symbolic link, and among this
+// machine's notes. Those are for a backup that comes from a pipe, or is copied without its receipts.
+func receiptDirs(backup string, notes Notes) (dirs []string) {
+	if info, err := os.Stat(backup); err == nil && info.Mode().IsRegular() {
+		typed, _ := filepath.Split(backup) // Dir would cancel ".." against a name that may be a link.
+		if file, err := filepath.EvalSymlinks(backup); err == nil {
+			dirs = append(dirs, filepath.Dir(file))
+		}
+		if dir, err := filepath.EvalSymlinks(typed + "."); err == nil {
+			dirs = append(dirs, dir)
+		}
 	}
-	typed, _ := filepath.Split(backup) // Dir would cancel ".." against a name that may be a link.
-	if dir, err := filepath.EvalSymlinks(typed + "."); err == nil {
-		dirs = append(dirs, dir)
+	if notes != "" {
+		_ = statedir.Make(string(notes)) // If it cannot be made, it has no receipts, and the restore says that it left none.
+		dirs = append(dirs, string(notes))
 	}
 	return slices.Compact(dirs)
 }
 
 // receiptsIn reads all the receipts in a directory.
-func receiptsIn(dir string, b *catalog.Backup) (found []filed) {
-	names := []string{receiptPrefix + b.Cluster.Hex()} // A directory that cannot be listed may still be read.
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if name := entry.Name(); name != names[0] && strings.HasPrefix(name, receiptPrefix) {
-			names = append(names, name)
-		}
+func receiptsIn(dir string) (found []filed, _ error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !isAbsent(err) {
+		return nil, fmt.Errorf("nothing was restored, since the receipts of earlier restores cannot be looked for: %w", err)
 	}
-	for _, name := range names {
+	for _, entry := range entries {
+		name := entry.Name()
+		if !strings.HasPrefix(name, receiptPrefix) {
+			continue
+		}
 		id, suffix, _ := strings.Cut(strings.TrimPrefix(name, receiptPrefix), ".")
 		f := filed{path: filepath.Join(dir, name)}
 		f.of, _ = ids.ParseCluster(id)
@@ -158,14 +167,18 @@ func receiptsIn(dir string, b *catalog.Backup) (found []filed) {
 			found = append(found, f)
 		}
 	}
-	return found
+	return found, nil
 }
 
 // findReceipts returns the receipts of all the clusters that have had a backup's tenants, before or since.
 func findReceipts(dirs []string, b *catalog.Backup) (related []filed, _ error) {
 	var rest []filed
 	for _, dir := range dirs {
-		rest = append(rest, receiptsIn(dir, b)...)
+		found, err := receiptsIn(dir)
+		if err != nil {
+			return nil, err
+		}
+		rest = append(rest, found...)
 	}
 	for clusters := b.Ancestry(); len(clusters) > 0; clusters = clusters[1:] {
 		for i := len(rest) - 1; i >= 0; i-- {

@@ -20,7 +20,7 @@ func TestReleasedReceiptIsFoundAndRead(t *testing.T) {
 	dir := t.TempDir()
 	assert.NoError(os.WriteFile(filepath.Join(dir, ".tso-restored-00000000000000ab"), []byte(released), 0o644))
 
-	got, err := findReceipts(receiptDirs(filepath.Join(dir, "tso.backup")), &catalog.Backup{Cluster: 0xab})
+	got, err := findReceipts([]string{dir}, &catalog.Backup{Cluster: 0xab})
 	if err != nil || len(got) != 1 || !reflect.DeepEqual(got[0].receipt, want) {
 		t.Errorf("the receipt is read as %+v, %v; want %+v", got, err, want)
 	}

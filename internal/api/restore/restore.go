@@ -22,6 +22,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/trail"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // Request holds the flags of `tso restore`, in which the operator states what has happened since the backup.
@@ -35,7 +37,7 @@ type Request struct {
 	Force       bool
 	Gone        []string // Addresses and IDs of clusters, in lists with commas between.
 
-	Noted []Noted // What the operator's machine remembers of cells that the new cluster cannot ask.
+	notes Notes
 }
 
 // Outcome is what the operator must be told of a restore.
@@ -56,6 +58,7 @@ type cluster interface {
 	OverruleWitnesses(context.Context) error
 	RestoreIf(_ context.Context, file []byte, advancedTo stamp.Timestamp, oldClocksAhead bool, gate admin.Gate) error
 	Backup(context.Context) ([]byte, error)
+	addCell(_ context.Context, name string, members []string) error
 }
 
 // watch is an admin.Watch.
@@ -70,9 +73,16 @@ type lookout struct{ *admin.Lookout }
 
 func (l lookout) watch(ctx context.Context, b *catalog.Backup) watch { return l.Watch(ctx, b) }
 
+func (l lookout) addCell(ctx context.Context, name string, members []string) error {
+	add := &tsov1.AddCell{Name: name, Addresses: members}
+	_, err := l.ChangeInSteps(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddCell{AddCell: add}})
+	return err
+}
+
 // Run restores the backup in a file into a new cluster. An error that would come again is an admin.ErrRefused.
 func (r Request) Run(ctx context.Context, client admin.Client, path string) (Outcome, error) {
 	client.OnUnconfirmed = nil // The status is polled during the wait.
+	r.notes = OwnNotes()
 	gone, err := parseGone(r.Gone)
 	if err != nil {
 		return Outcome{}, refusal(err)
@@ -96,7 +106,7 @@ type attempt struct {
 	dirs     []string // Where receipts are kept.
 	receipts []filed
 	known    []ids.Address // The members that they named at the start.
-	drafts   []*draft      // The first is beside the file itself.
+	drafts   []*draft      // The first is beside the file itself, if that has a place.
 }
 
 func (r Request) run(ctx context.Context, into cluster, credentials *trust.Credentials, path string) (Outcome, error) {
@@ -110,6 +120,11 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	a.gone, _ = parseGone(r.Gone) // Run has checked it.
 	if err := a.watchFor(ctx, b); err != nil {
 		return Outcome{}, err
+	}
+	if !r.Drill {
+		if err := a.addNotedCells(ctx, b); err != nil {
+			return Outcome{}, err
+		}
 	}
 	a.before, err = into.Summary(ctx, "")
 	if err != nil {
@@ -126,7 +141,7 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	}
 	outcome := a.outcome(contents)
 	if r.DryRun {
-		return outcome, nil
+		return outcome, a.checkRepeat(ctx)
 	}
 	outcome.Unrecorded, err = a.carryOut(ctx)
 	return outcome, err
@@ -213,7 +228,7 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 		return capped
 	}
 	if !a.Drill {
-		a.dirs = receiptDirs(path)
+		a.dirs = receiptDirs(path, a.notes)
 		a.receipts, err = findReceipts(a.dirs, a.file)
 		a.drafts = report.List(a.dirs, func(dir string) *draft { return newDraft(dir, a.file) })
 	}
@@ -237,8 +252,33 @@ func (a *attempt) vet(ctx context.Context, credentials *trust.Credentials, path 
 	for _, e := range earlier {
 		a.keepGroupsLead(e.leads.Groups)
 	}
-	earlier = append(earlier, report.List(a.Noted, Noted.evidence)...)
-	return cmp.Or(a.checkNewStore(a.before.Store, earlier...), a.checkEarlierRestoresEnded())
+	noted, err := a.noted()
+	return cmp.Or(err, a.checkNewStore(a.before.Store, append(earlier, noted...)...), a.checkEarlierRestoresEnded())
+}
+
+// noted returns the evidence in this machine's notes.
+func (a *attempt) noted() ([]evidence, error) {
+	if a.Drill {
+		return nil, nil
+	}
+	arrivals, arrivalsErr := a.notes.leadsOfGoneCells(a.file)
+	advances, advancesErr := a.notes.advances(a.plan)
+	return append(arrivals, advances...), cmp.Or(arrivalsErr, advancesErr)
+}
+
+// checkRepeat returns what the store would say to a restore, if the cluster has groups.
+func (a *attempt) checkRepeat(ctx context.Context) error {
+	if !a.isRepeat() {
+		return nil
+	}
+	made, err := a.backUp(ctx)
+	if err != nil {
+		return err
+	}
+	if made.RestoredFrom != (trail.BackupID{Cluster: a.sent.Cluster, At: ids.Position{Term: a.sent.Term, Revision: a.sent.Revision}}) {
+		return refusal(errors.New("this cluster has groups already; restore into a new store, on empty disks, in place of `tso init`"))
+	}
+	return a.checkOffsets(made)
 }
 
 // checkNewStore returns an error unless the plan covers some evidence and all that the new cluster's servers remember, and a
@@ -359,7 +399,7 @@ func (a *attempt) mayHaveRestored(ctx context.Context) bool {
 	return err != nil || len(now.Groups) > 0
 }
 
-// record writes the receipt. It returns an error unless that is beside the file itself.
+// record writes the receipt. It returns an error unless that is in the first of its places.
 func (a *attempt) record(into report.Store, pending bool) (err error) {
 	r := a.receipt(into.Cluster)
 	r.At, r.Pending, r.Members = max(r.At, stamp.At(into.Time)), pending, membersOf(into)
@@ -373,8 +413,12 @@ func (a *attempt) record(into report.Store, pending bool) (err error) {
 // repeat of the one that made its cluster, though it names further advances.
 func (a *attempt) readBack(ctx context.Context) (report.Store, error) {
 	after, err := a.into.Summary(ctx, "")
+	var made *catalog.Backup
 	if err == nil {
-		err = a.checkOffsets(ctx)
+		made, err = a.backUp(ctx)
+	}
+	if err == nil {
+		err = a.checkOffsets(made)
 	}
 	if err != nil && !errors.Is(err, admin.ErrRefused) {
 		err = fmt.Errorf("the store has taken the restore, but it could not be read back; repeat the command before any database uses it: %w", err)
@@ -382,17 +426,18 @@ func (a *attempt) readBack(ctx context.Context) (report.Store, error) {
 	return after.Store, err
 }
 
-// checkOffsets reads a backup of the new cluster, since nothing else has the offsets of tenants that are yet to be created again.
-// The receipt gets the offsets that it finds, which may be those of another operator's restore.
-func (a *attempt) checkOffsets(ctx context.Context) error {
+// backUp returns a backup of the new cluster. Nothing else has the offsets of tenants that are yet to be created again.
+func (a *attempt) backUp(ctx context.Context) (*catalog.Backup, error) {
 	file, err := a.into.Backup(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	made, err := backup.Decode(file)
-	if err != nil {
-		return err
-	}
+	return backup.Decode(file)
+}
+
+// checkOffsets returns an error unless a backup of the new cluster has the plan's offsets. The receipt gets the offsets that it
+// finds, which may be those of another operator's restore.
+func (a *attempt) checkOffsets(made *catalog.Backup) error {
 	found := made.Leads(0, a.now)
 	if newShortfall().add(found, evidence{leads: catalog.Leads{Least: a.leads.Least, Tenants: a.leads.Tenants}}) {
 		return refusal(errors.New("this cluster has groups already, from a restore with fewer advances; restore into a new store, on empty disks"))

@@ -1,0 +1,45 @@
+package control
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/admin"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// The new cluster has new servers, so only the operator's machine remembers.
+func TestTheMachineThatAdvancedTenantsHoldsARestoreToThem(t *testing.T) {
+	rig.LongTest(t)
+	old := rig.Start(t, rig.Shape{Idle: true, Groups: 2, Tenants: 4})
+	next := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	file, to := old.TakeBackup(), stamp.At(time.Now().Add(time.Hour))
+	old.Operate("tenant advance 1 --to %d", to)
+	old.Operate("tenant create 9 --above %d", to)
+	rig.Rejects(t, old.Cluster, fmt.Sprintf("tenant advance 2 --to %d", stamp.At(time.Now().Add(1000*time.Hour))), "--force")
+	before := old.Get(1)
+	old.Lose()
+	old.Tenants = nil // Nothing is left to ask of it.
+	old.Must(os.Rename(old.OperatorHome(), next.OperatorHome()))
+
+	rig.Rejects(t, next.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), "tenant 1 was to go above")
+	rig.Rejects(t, next.Cluster, fmt.Sprintf(rig.RestoreCommand, file, fmt.Sprint("1=", uint64(to))), "tenant 9 was to go above")
+	next.Operate(rig.RestoreCommand, file, fmt.Sprintf("1=%d,9=%d", to, to))
+	next.GetsAbove(before)
+}
+
+func TestAProgramThatAdvancedATenantCannotRestoreWithoutIt(t *testing.T) {
+	old := rig.Start(t, rig.Shape{Idle: true, Groups: 2, Tenants: 4})
+	next := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	ctx, file := rig.Deadline(t, rig.Patience), old.TakeBackup()
+	old.Must(newClient(old).AdvanceTenant(ctx, admin.AdvanceOptions{}, 1, tso.Timestamp(stamp.At(time.Now().Add(time.Hour)))))
+	old.Lose()
+	old.Tenants = nil // Nothing is left to ask of it.
+	_, err := newClient(next).Restore(ctx, admin.RestoreOptions{OldClusterStopped: true, AdvancedTo: &admin.Advances{}}, file)
+	fails(t, err, admin.ErrRefused, "tenant 1 was to go above")
+}
