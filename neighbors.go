@@ -11,7 +11,8 @@ import (
 )
 
 // A store knows which of its tenants' IDs the cells that it is linked to may have too. A client of several cells asks it for that
-// when one of them is slow to answer, so that a cell which is down holds up only those IDs. See net/cells/vouch.go.
+// when one of them is slow to answer, so that a cell which is down holds up only those IDs. See net/cells/vouch.go. The same word
+// tells which cells and clusters are gone, which a client that started after them could not know.
 
 const (
 	// neighborsLife is how long a store's word counts.
@@ -36,33 +37,88 @@ func (c *cell) isVacant() bool {
 	return n != nil && n.Vacant && (c.identity.Load().Cluster == 0 || n.heard.Within(neighborsLife, clock.Now()))
 }
 
-// Vouches implements async.Cell. A cell that has never answered is known only by its addresses.
+// word returns what the cell's store has lately said, or nil.
+func (c *cell) word(now clock.Instant) *neighbors {
+	if n := c.neighbors.Load(); n != nil && n.cluster == c.identity.Load().Cluster && n.heard.Within(neighborsLife, now) {
+		return n
+	}
+	return nil
+}
+
+// is reports whether a store's neighbor is this cell. A cell that has never answered is known only by its addresses.
+func (c *cell) is(neighbor wire.Neighbor) bool {
+	founder := c.identity.Load().Descent.Founder
+	isConfigured := func(a ids.Address) bool { return slices.Contains(c.config.Store, a) }
+	return neighbor.Founder == founder || founder == c.config.Cluster && slices.ContainsFunc(neighbor.Store, isConfigured)
+}
+
+// Vouches implements async.Cell.
 func (c asyncClient) Vouches(now clock.Instant, tenant ids.TenantID, other async.Cell) bool {
-	own, theirs, n := c.identity.Load(), other.(asyncClient), c.neighbors.Load()
-	founder := theirs.identity.Load().Descent.Founder
-	if founder != 0 && founder == own.Descent.Founder {
+	theirs, n := other.(asyncClient), c.word(now)
+	if founder := theirs.identity.Load().Descent.Founder; founder != 0 && founder == c.identity.Load().Descent.Founder {
 		return true
 	}
-	if n == nil || n.cluster != own.Cluster || !n.heard.Within(neighborsLife, now) {
+	if n == nil {
 		return false
-	}
-	isConfigured := func(a ids.Address) bool { return slices.Contains(theirs.config.Store, a) }
-	isOther := func(cell wire.Neighbor) bool {
-		return cell.Founder == founder || founder == theirs.config.Cluster && slices.ContainsFunc(cell.Store, isConfigured)
 	}
 	// A doubt toward any cell counts. The namesake may have gone to a third, or the vacant cluster may be awaiting its restore.
 	doubts := slices.ContainsFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Doubted.Has(tenant) })
 	//plant:namesake-vouched-for drop term1
-	return !doubts && (slices.ContainsFunc(n.Cells, isOther) || theirs.isVacant())
+	return !doubts && (slices.ContainsFunc(n.Cells, theirs.is) || theirs.isVacant())
+}
+
+// IsGone implements async.Cell. A retired cell may yet get tenants from one that has not removed it, so all the others must agree.
+func (c asyncClient) IsGone(now clock.Instant) bool {
+	if slices.ContainsFunc(c.all, func(other *cell) bool { return other.wasRestoredFrom(now, c.cell) }) {
+		return true
+	}
+	remains := func(other *cell) bool { return !other.isCalledRetired(now) } // Two cells can have removed each other.
+	objects := func(other *cell) bool {
+		n := other.word(now)
+		isLinked := func(cell wire.Neighbor) bool { return !cell.Retired && c.is(cell) }
+		return remains(other) && (n == nil || slices.ContainsFunc(n.Cells, isLinked))
+	}
+	//plant:retired-on-one-word drop term2
+	return c.isCalledRetired(now) && !slices.ContainsFunc(c.all, objects) && slices.ContainsFunc(c.all, remains)
+}
+
+func (c *cell) isCalledRetired(now clock.Instant) bool {
+	return slices.ContainsFunc(c.all, func(other *cell) bool {
+		n := other.word(now)
+		return n != nil && slices.ContainsFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Retired && c.is(cell) })
+	})
+}
+
+// wasRestoredFrom reports whether this cell has taken the place of one that has never answered. Its store must have had all of that
+// one's addresses, and know of no other cell at any of them.
+func (c *cell) wasRestoredFrom(now clock.Instant, silent *cell) (replaces bool) {
+	own, n := c.identity.Load().Descent, c.word(now)
+	if n == nil || own.Restored == 0 || silent.identity.Load().Cluster != 0 {
+		return false
+	}
+	for _, cell := range n.Cells {
+		if cell.Founder == own.Founder {
+			replaces = !slices.ContainsFunc(silent.config.Store, func(a ids.Address) bool { return !slices.Contains(cell.Store, a) })
+		} else if silent.is(cell) {
+			return false
+		}
+	}
+	return replaces
+}
+
+// HasTakenOver implements async.Cell.
+func (c asyncClient) HasTakenOver(cluster ids.ClusterID) (has, sure bool) {
+	n := c.neighbors.Load()
+	return n != nil && slices.Contains(n.Former, cluster), c.word(clock.Now()) != nil
 }
 
 // AskForNeighbors implements async.Cell.
 func (c asyncClient) AskForNeighbors() {
 	now := c.beginEvent()
 	defer c.endEvent(now)
-	q, n := &c.inquiries, c.neighbors.Load()
+	q := &c.inquiries
 	gap := min(neighborsGap<<min(q.vainAsks, 16)/2, neighborsPause)
-	if n != nil && n.heard.Within(neighborsLife, now) {
+	if c.word(now) != nil {
 		gap = neighborsPause
 	}
 	if !c.closed && q.askedNeighbors.TryReset(gap, now) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -101,4 +102,46 @@ func TestTenantsCellIsFoundHoweverSlowAnotherIs(t *testing.T) {
 	if _, err := c.router.Find(promised(t), 99); err != ErrUnknownTenant {
 		t.Errorf("Find gave %v", err)
 	}
+}
+
+// say gives one of a client's cells a store's word.
+func say(c *Client, cell int, word wire.Neighbors) {
+	c.all[cell].neighbors.Store(&neighbors{word, c.all[cell].identity.Load().Cluster, clock.Now()})
+}
+
+func wantUnknownAndBounds(t *testing.T, c *Client) {
+	t.Helper()
+	if _, err := c.Next(promised(t), 99); err != ErrUnknownTenant {
+		t.Errorf("an unknown tenant got %v", err)
+	}
+	if _, err := c.Bounds(promised(t)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRetiredCellIsGivenUpOnlyIfAllOthersAgree(t *testing.T) {
+	a, b := startTwoCells(t)
+	retired := startFakeCell(t, fakeCluster{id: 5, down: true})
+	c := dialUnlinked(t, retired, a, b)
+	mustWait(t, c, 99)
+	word := func(isRetired bool) wire.Neighbors {
+		return wire.Neighbors{Cells: []wire.Neighbor{{Founder: 5, Store: []ids.Address{ids.Address(retired.address)}, Retired: isRetired}}}
+	}
+	say(c, 1, word(true))
+	mustWait(t, c, 99)
+	say(c, 2, word(false))
+	mustWait(t, c, 99)
+	say(c, 2, word(true))
+	wantUnknownAndBounds(t, c)
+}
+
+func TestNewClientGivesUpACellWhoseAddressesARestoredOneHasHad(t *testing.T) {
+	lost, spare := startFakeCell(t, fakeCluster{id: 1, down: true}), startFakeCell(t, restored(3, 1, 50, 1))
+	c := dialUnlinked(t, lost, spare)
+	mustWait(t, c, 99)
+	former := wire.Neighbor{Founder: 1, Store: []ids.Address{ids.Address(lost.address)}}
+	say(c, 1, wire.Neighbors{Cells: []wire.Neighbor{former, {Founder: 7, Store: former.Store}}}) // Another cell has the address now.
+	mustWait(t, c, 99)
+	say(c, 1, wire.Neighbors{Cells: []wire.Neighbor{former}})
+	wantUnknownAndBounds(t, c)
 }

@@ -92,7 +92,9 @@ func TestAgentManagesWithItsRenewedCertificate(t *testing.T) {
 	dir := assert.Must(r.Certify(holder))
 	c, old := callerOf(t, r.RunAgent("--manage", "--tls", dir)), filepath.Join(t.TempDir(), "old.crt")
 	r.Must(os.WriteFile(old, []byte(rig.ReadFile(t, rig.CertificateIn(dir))), 0o600))
-	c.expect("GET 1", 200, "")
+	for range 2 { // The first call's connections may end once it has learned of the store.
+		c.expect("GET 1", 200, "")
+	}
 	assert.Must(r.Certify(holder))
 	time.Sleep(rig.FilesReloaded)
 	r.Operate("cert revoke %s", old)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -34,5 +35,19 @@ func (m *Member) neighborsFor(request wire.Request) *wire.Neighbors {
 		return nil
 	}
 	c := m.replica.ServedCatalog()
-	return &wire.Neighbors{Vacant: m.Serving() && len(c.Groups) == 0, Cells: c.Neighbors()}
+	return &wire.Neighbors{Vacant: m.Serving() && len(c.Groups) == 0, Cells: c.Neighbors(), Former: formerClusters(c)}
+}
+
+// formerClusters returns the clusters whose tenants a catalog has taken over. A drill has taken over none.
+func formerClusters(c *catalog.Catalog) []ids.ClusterID {
+	if c.IsDrill() {
+		return nil
+	}
+	former := c.Ancestry()
+	for _, cell := range c.Cells.Cells {
+		if cell.Standing == cells.Removed && cell.Received > 0 {
+			former = append(former, cell.ID, cell.Cluster)
+		}
+	}
+	return former
 }

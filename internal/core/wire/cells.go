@@ -37,6 +37,8 @@ func (d Descent) Succeeds(other Descent) bool {
 type Neighbors struct {
 	Vacant bool // The store has no groups yet.
 	Cells  []Neighbor
+	// Former are the clusters whose tenants this one has taken over. Programs that have outlived them still go by their IDs.
+	Former []ids.ClusterID
 }
 
 // Neighbor is a cell that has no tenant with the ID of one of the member's own, outside Doubted.
@@ -44,6 +46,7 @@ type Neighbor struct {
 	Founder ids.ClusterID
 	Store   []ids.Address // Its members, past and present.
 	Doubted ids.Span
+	Retired bool // It was found empty, and has been removed.
 }
 
 // MovedTo names the cell that a tenant has left for. The tenant may have moved on, or been deleted there.

@@ -24,7 +24,11 @@ type Cell interface {
 	Inquire(name ids.ClusterID)
 	// Vouches reports whether another of the client's cells is known to have no namesake of a tenant that this one serves. It takes no lock.
 	Vouches(now clock.Instant, tenant ids.TenantID, other Cell) bool
-	// AskForNeighbors asks the store for what Vouches needs, unless it has lately said.
+	// IsGone reports whether the stores of the other cells say that this one will never again have a tenant. It takes no lock.
+	IsGone(now clock.Instant) bool
+	// HasTakenOver reports whether the store has said that it has the tenants of a former cluster. If not, sure says that it has lately been heard.
+	HasTakenOver(cluster ids.ClusterID) (has, sure bool)
+	// AskForNeighbors asks the store for what those three need, unless it has lately said.
 	AskForNeighbors()
 	// Explain returns the error of a call that ended, for some cause, while it waited for this cell. The reason may be zero.
 	Explain(tenant ids.TenantID, cause error, refused wire.Reason) error

@@ -218,8 +218,19 @@ func (p *probe) End() async.Flusher {
 func (r *Router) noteReplacements() {
 	for _, c := range r.cells {
 		own := c.Identity().Descent
-		c.replaced = slices.ContainsFunc(r.cells, func(other *cell) bool { return other.Identity().Descent.Succeeds(own) })
+		c.replaced = c.gone || slices.ContainsFunc(r.cells, func(other *cell) bool { return other.Identity().Descent.Succeeds(own) })
 	}
+}
+
+// noteGone finds the cells that the others' stores call gone, and reports whether there are any. That lapses with their word.
+func (r *Router) noteGone() (some bool) {
+	now := clock.Now()
+	for _, c := range r.cells {
+		c.gone = c.IsGone(now)
+		some = some || c.gone
+	}
+	r.noteReplacements()
+	return some
 }
 
 // settle makes the cell that has answered a probe its tenant's home, and sends the calls there.

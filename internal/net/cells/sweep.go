@@ -41,7 +41,14 @@ func (r *Router) sweep() {
 	for _, c := range r.cells {
 		c.silent += min(c.legs, 1)
 	}
+	someGone := slices.ContainsFunc(r.cells, func(c *cell) bool { return c.gone || c.silent >= sweepsToDoubt }) && r.noteGone()
 	for _, t := range r.busy {
+		if t.home == nil && t.isStuck() { // The search may be waiting for a cell that is gone.
+			r.askWhichAreGone(w)
+			if someGone {
+				r.advance(w, t)
+			}
+		}
 		r.review(w, t)
 		t.busy = len(t.calls) > 0 || t.search != nil
 	}
@@ -81,7 +88,7 @@ func (r *Router) review(w *work, t *tenant) {
 	if t.isStuck() {
 		r.shed(w, t)
 	}
-	if t.untidy {
+	if t.untidy || t.home != nil && t.home.gone {
 		r.tidy(w, t)
 	}
 }
@@ -110,7 +117,7 @@ func (r *Router) tidy(w *work, t *tenant) {
 		case l == nil:
 		case c.why != nil:
 			r.cancel(w, c, c.why)
-		case l.recalled || t.home != nil && l.cell != t.home:
+		case l.recalled || l.cell.gone || t.home != nil && l.cell != t.home:
 			l.recalled, t.untidy = true, true
 			w.cancel(l.cell, &l.inner, async.ErrNeedless)
 			if l.stop != nil {

@@ -25,7 +25,7 @@ func filled[T any]() (value T) {
 			v.SetBool(true)
 		case v.Kind() == reflect.String:
 			v.SetString("c:3")
-		case v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Struct:
+		case v.Kind() == reflect.Slice && v.Type().Elem().Kind() != reflect.String:
 			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 			fill(v.Index(0))
 		case v.Kind() == reflect.Slice:

@@ -40,6 +40,9 @@ func (c *call) End() async.Flusher {
 	if c.call.Tenant == wire.AllTenants {
 		answer.Kind, answer.Count = frame.Bounds, 0
 	}
+	if err == nil && answer.Status != frame.OK { // The caller names another cluster, and gets no values.
+		err = tso.ErrWrongCluster
+	}
 	s.server.observe(tso.Call{Tenant: tso.TenantID(c.call.Tenant), Wait: time.Since(c.began), Err: err})
 	return s.finish(c, answer)
 }

@@ -87,7 +87,7 @@ func route[Input any](m *manager, call func(context.Context, *admin.Client, tso.
 		ctx, cancel := context.WithTimeout(r.Context(), manageFor)
 		defer cancel()
 		run := func() error {
-			return m.inCellsOf(ctx, tenant, r.Method == http.MethodDelete, func(store *admin.Client) error {
+			return m.keepTrying(ctx, tenant, r.Method == http.MethodDelete, func(store *admin.Client) error {
 				ownCode, ownBody, err := call(ctx, store, tenant, input)
 				if err == nil {
 					code, body = ownCode, withHigherBound(ownBody, body)

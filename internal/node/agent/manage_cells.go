@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/admin"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/net/async"
@@ -18,6 +20,32 @@ import (
 
 // This file finds the cells to which a call of manage.go must go. The agent's Go client knows: it finds tenants among cells, and
 // it alone may say that one is unknown or has moved.
+
+// passingRefusals are the words of the refusals that end by themselves. Stores of release 0.4.0 have no code for that.
+var passingRefusals = []string{"cannot be asked whether", "serves no tenant yet", "is on its way here"}
+
+// isPassing reports whether a call has done nothing, for a cause that may end by itself.
+func isPassing(err error) bool {
+	says := func(words string) bool { return strings.Contains(err.Error(), words) }
+	return errors.Is(err, admin.ErrClosed) || errors.Is(err, admin.ErrNotServing) ||
+		errors.Is(err, admin.ErrRefused) && slices.ContainsFunc(passingRefusals, says)
+}
+
+// keepTrying repeats inCellsOf while it fails for a passing cause. The pauses double, since the store logs each refusal.
+func (m *manager) keepTrying(ctx context.Context, tenant tso.TenantID, toAll bool, call func(*admin.Client) error) error {
+	for pause := firstManagePause; ; pause *= 2 {
+		err := m.inCellsOf(ctx, tenant, toAll, call)
+		if !isPassing(err) {
+			return err
+		}
+		if router, several := async.Of(m.client).(*cells.Router); several {
+			router.AskWhichAreGone() // A cell that has been removed creates no tenant.
+		}
+		if !dial.Sleep(ctx, pause) {
+			return fmt.Errorf("%v", err) // It must not count as a refusal.
+		}
+	}
+}
 
 // inCellsOf runs a call where its tenant is. If it is refused because the tenant has left meanwhile, it runs the call again.
 //
@@ -38,7 +66,7 @@ func (m *manager) inCellsOf(ctx context.Context, tenant tso.TenantID, toAll bool
 			return refusal
 		}
 		refusedBy, refusal = found, runInEach(ctx, found, toAll, call)
-		if code := statusOfFailure(refusal); code != http.StatusNotFound && code != http.StatusConflict {
+		if code := statusOfFailure(refusal); code != http.StatusNotFound && code != http.StatusConflict || isPassing(refusal) {
 			return refusal
 		}
 	}
@@ -48,7 +76,7 @@ func (m *manager) inCellsOf(ctx context.Context, tenant tso.TenantID, toAll bool
 func runInEach(ctx context.Context, each []*managedCell, toAll bool, call func(*admin.Client) error) (refusal error) {
 	for _, cell := range each {
 		err := cell.run(ctx, call)
-		if toAll && err != nil || !toAll && !errors.Is(err, admin.ErrRefused) {
+		if isPassing(err) || toAll && err != nil || !toAll && !errors.Is(err, admin.ErrRefused) {
 			return err
 		}
 		refusal = cmp.Or(refusal, err)
@@ -60,7 +88,7 @@ func (m *manager) inOnlyCell(ctx context.Context, tenant tso.TenantID, call func
 	for {
 		err := m.cells[0].run(ctx, call)
 		moved := errors.Is(err, admin.ErrMoved)
-		if !moved && statusOfFailure(err) != http.StatusNotFound {
+		if isPassing(err) || !moved && statusOfFailure(err) != http.StatusNotFound {
 			return err
 		}
 		_, absence := m.client.Next(ctx, tenant)
@@ -96,7 +124,7 @@ func (m *manager) find(ctx context.Context, router *cells.Router, tenant tso.Ten
 			knowing = append(knowing, cell)
 		case errors.Is(err, admin.ErrNotFound):
 			ignorant = append(ignorant, cell)
-		case !errors.Is(err, admin.ErrRefused):
+		case isPassing(err) || !errors.Is(err, admin.ErrRefused):
 			return nil, err
 		}
 	}

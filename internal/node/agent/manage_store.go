@@ -30,12 +30,9 @@ const (
 	maxManageCalls = 64
 	// anyTenant is asked for to find out whether a store answers for its tenants. It need not exist, and hardly will.
 	anyTenant = math.MaxInt64
-	// firstManagePause is the first pause before a call that was put off is tried again. It doubles, as the store logs each refusal.
+	// firstManagePause is the first pause before a call that was put off is tried again.
 	firstManagePause = 250 * time.Millisecond
 )
-
-// passingRefusals are the words of the refusals that end by themselves. Stores of release 0.4.0 have no code for that.
-var passingRefusals = []string{"cannot be asked whether", "serves no tenant yet", "is on its way here"}
 
 // managedCell is the operator's client of one cell.
 type managedCell struct {
@@ -57,24 +54,8 @@ func newManagedCell(cell Cell, followed async.Cell) *managedCell {
 	return c
 }
 
-// run makes a call at the cell's store, and repeats it for as long as that is refused for a passing cause.
+// run makes a call at the cell's store.
 func (c *managedCell) run(ctx context.Context, call func(*admin.Client) error) error {
-	for pause := firstManagePause; ; pause *= 2 {
-		err := c.runOnce(ctx, call)
-		if !errors.Is(err, admin.ErrClosed) && !isPassing(err) {
-			return err
-		}
-		if !dial.Sleep(ctx, pause) {
-			return fmt.Errorf("%v", err) // It must not count as a refusal.
-		}
-	}
-}
-
-func isPassing(err error) bool {
-	return errors.Is(err, admin.ErrRefused) && slices.ContainsFunc(passingRefusals, func(words string) bool { return strings.Contains(err.Error(), words) })
-}
-
-func (c *managedCell) runOnce(ctx context.Context, call func(*admin.Client) error) error {
 	if err := c.turns.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%d other calls are waiting for the store: %w", maxManageCalls, err)
 	}

@@ -2,9 +2,14 @@ package agent
 
 import (
 	"cmp"
+	"context"
+	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
 )
@@ -17,8 +22,12 @@ type names struct {
 	pinned bool
 	// first is the cluster of the agent's first answer. Libraries and TiKV's client keep to the first that they are told, even
 	// on a connection that names none, so the agent tells them this one for life.
-	first atomic.Uint64
+	first     atomic.Uint64
+	inquiring atomic.Bool
 }
+
+// inquiryWait allows for a handshake with a far member, after one that is silent.
+const inquiryWait = time.Second
 
 // current returns the first of the agent's clusters that it has reached, or zero.
 func (n *names) current() ids.ClusterID {
@@ -39,28 +48,50 @@ func (n *names) lasting(answered ids.ClusterID, believed bool) ids.ClusterID {
 }
 
 // answerAs returns the cluster for a caller that may have named one, given the agent's usual. The two differ if the name is
-// another cluster's. It is not sure of that while it has yet to reach one of its cells.
+// another cluster's. It is not sure of that until every cell's store has said whose tenants it has taken over: a library that has
+// outlived an earlier agent may have the name of a cluster that this one never met.
 func (n *names) answerAs(named, usual ids.ClusterID) (_ ids.ClusterID, sure bool) {
 	if !wire.Foreign(named, usual) {
 		return usual, true
 	}
 	sure = true
+	unreached := slices.ContainsFunc(n.cells, func(c async.Cell) bool { return c.Identity().Cluster == 0 })
 	for _, c := range n.cells {
-		identity := c.Identity()
-		if identity.Has(named) {
+		known := c.Identity()
+		has, heard := c.HasTakenOver(named)
+		if has || known.Has(named) {
 			return named, true
 		}
-		sure = sure && identity.Cluster != 0
+		sure = sure && heard
 	}
-	if !sure {
-		go n.inquire(named)
+	if !identity.IsID(named) {
+		return usual, !unreached
 	}
-	return usual, sure
+	if n.inquiring.CompareAndSwap(false, true) {
+		go n.inquire(named, unreached)
+	}
+	return usual, sure && !unreached
 }
 
-// inquire asks the cells that are up whether a name is that of one which is down. A library that has outlived an earlier agent may have only that name.
-func (n *names) inquire(named ids.ClusterID) {
+// inquire asks the stores about a name. It may be that of a linked cell which the agent has not reached. If the agent has reached
+// all of its own, a linked cell is none of them, and its tenants may be namesakes.
+func (n *names) inquire(named ids.ClusterID, unreached bool) {
+	defer n.inquiring.Store(false)
 	for _, c := range n.cells {
-		c.Inquire(named)
+		if c.Identity().Cluster != 0 {
+			c.AskForNeighbors()
+		}
+		if unreached {
+			c.Inquire(named)
+		}
+	}
+}
+
+// awaitSure waits a while until answerAs is sure of a name, so that a caller's first call gets a final answer.
+func (n *names) awaitSure(ctx context.Context, named ids.ClusterID) {
+	for began := time.Now(); time.Since(began) < inquiryWait; {
+		if _, sure := n.answerAs(named, n.current()); sure || !dial.Sleep(ctx, inquiryWait/100) {
+			return
+		}
 	}
 }

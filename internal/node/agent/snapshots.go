@@ -58,6 +58,7 @@ func (a *agent) askForSnapshot(caller context.Context, named ids.ClusterID, aske
 	ctx, leave := a.enter(caller, keep)
 	defer leave()
 	got, cluster, err := a.snapshot(ctx, asked)
+	a.names.awaitSure(ctx, named)
 	return a.names.answerOf(named, got, cluster, err), err
 }
 

@@ -1002,8 +1002,10 @@ func (x *ReserveStreamResponse) GetNeighbors() *Neighbors {
 type Neighbors struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store has no groups yet, and so no tenant.
-	Vacant        bool        `protobuf:"varint,1,opt,name=vacant,proto3" json:"vacant,omitempty"`
-	Cells         []*Neighbor `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	Vacant bool        `protobuf:"varint,1,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	Cells  []*Neighbor `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The clusters whose tenants this one has taken over: those that it was restored from, and removed cells.
+	Former        []uint64 `protobuf:"fixed64,3,rep,packed,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1054,13 @@ func (x *Neighbors) GetCells() []*Neighbor {
 	return nil
 }
 
+func (x *Neighbors) GetFormer() []uint64 {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 // Neighbor is a cell that has no tenant with the ID of one of this cell's, apart from those that are doubted.
 type Neighbor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1059,8 +1068,10 @@ type Neighbor struct {
 	// Its members, past and present.
 	Store []string `protobuf:"bytes,2,rep,name=store,proto3" json:"store,omitempty"`
 	// The first and the last doubted ID, or zero.
-	FirstDoubted  uint64 `protobuf:"varint,3,opt,name=first_doubted,json=firstDoubted,proto3" json:"first_doubted,omitempty"`
-	LastDoubted   uint64 `protobuf:"varint,4,opt,name=last_doubted,json=lastDoubted,proto3" json:"last_doubted,omitempty"`
+	FirstDoubted uint64 `protobuf:"varint,3,opt,name=first_doubted,json=firstDoubted,proto3" json:"first_doubted,omitempty"`
+	LastDoubted  uint64 `protobuf:"varint,4,opt,name=last_doubted,json=lastDoubted,proto3" json:"last_doubted,omitempty"`
+	// It was found empty, and has been removed.
+	Retired       bool `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1132,13 @@ func (x *Neighbor) GetLastDoubted() uint64 {
 		return x.LastDoubted
 	}
 	return 0
+}
+
+func (x *Neighbor) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 // MovedTo names the cell that a tenant has left for. The tenant may have moved on since, or been deleted there.
@@ -1488,15 +1506,17 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\x125\n" +
 	"\bmoved_to\x18  \x01(\v2\x1a.ledgerline.tso.v1.MovedToR\amovedTo\x124\n" +
 	"\adescent\x18! \x01(\v2\x1a.ledgerline.tso.v1.DescentR\adescent\x12:\n" +
-	"\tneighbors\x18\" \x01(\v2\x1c.ledgerline.tso.v1.NeighborsR\tneighborsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"V\n" +
+	"\tneighbors\x18\" \x01(\v2\x1c.ledgerline.tso.v1.NeighborsR\tneighborsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"n\n" +
 	"\tNeighbors\x12\x16\n" +
 	"\x06vacant\x18\x01 \x01(\bR\x06vacant\x121\n" +
-	"\x05cells\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.NeighborR\x05cells\"\x82\x01\n" +
+	"\x05cells\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.NeighborR\x05cells\x12\x16\n" +
+	"\x06former\x18\x03 \x03(\x06R\x06former\"\x9c\x01\n" +
 	"\bNeighbor\x12\x18\n" +
 	"\afounder\x18\x01 \x01(\x06R\afounder\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12#\n" +
 	"\rfirst_doubted\x18\x03 \x01(\x04R\ffirstDoubted\x12!\n" +
-	"\flast_doubted\x18\x04 \x01(\x04R\vlastDoubted\"M\n" +
+	"\flast_doubted\x18\x04 \x01(\x04R\vlastDoubted\x12\x18\n" +
+	"\aretired\x18\x05 \x01(\bR\aretired\"M\n" +
 	"\aMovedTo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\afounder\x18\x02 \x01(\x06R\afounder\x12\x14\n" +
