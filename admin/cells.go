@@ -55,12 +55,13 @@ func (c *Client) AddCell(ctx context.Context, options AddCellOptions, name strin
 
 // RemoveCellOptions are the flags of `tso cell remove`.
 type RemoveCellOptions struct {
-	// Force vouches that the cell is gone for good. It is needed if that cell has not confirmed some arrivals, or has not answered
-	// since this cluster was restored.
+	// Force vouches that the cell is gone for good. It is needed if that cell has tenants, if it is silent and has not said that
+	// it is empty, or if it has not answered since this cluster was restored.
 	Force bool
 }
 
-// RemoveCell ends all dealings with a cell. A restore then no longer waits for it.
+// RemoveCell takes over the pasts of the tenants that an empty cell has deleted, and ends all dealings with it. A restore then no
+// longer waits for it.
 func (c *Client) RemoveCell(ctx context.Context, options RemoveCellOptions, name string) error {
 	remove := &tsov1.RemoveCell{Name: name, Force: options.Force}
 	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveCell{RemoveCell: remove}})
@@ -94,6 +95,7 @@ func (c *Client) TransferTenants(ctx context.Context, options TransferOptions, t
 		if err := c.offer(ctx, to, part); err != nil {
 			return total, err
 		}
+		unoffered := total.ToGo - len(part)
 		if c.plan != nil {
 			continue
 		}
@@ -103,13 +105,13 @@ func (c *Client) TransferTenants(ctx context.Context, options TransferOptions, t
 				return store.AwaitTransfer(ctx, &tsov1.AwaitTransferRequest{Tenants: part, To: to})
 			})
 			if err != nil {
-				return total, unfinished(err, total)
+				return total, unfinished(err, total, unoffered)
 			}
-			if p.Delay == "" && total.ToGo == before.ToGo-len(part)+int(p.UnderWay) { // A new leader may not have tried yet.
+			if p.Delay == "" && total.ToGo == unoffered+int(p.UnderWay) { // A new leader may not have tried yet.
 				p.Delay = total.Delay
 			}
 			total = Progress{
-				Arrived: before.Arrived + int(p.Arrived), ToGo: before.ToGo - len(part) + int(p.UnderWay), Delay: p.Delay,
+				Arrived: before.Arrived + int(p.Arrived), ToGo: unoffered + int(p.UnderWay), Delay: p.Delay,
 				Stayed: slices.Concat(before.Stayed, convert.IDs[tso.TenantID](p.Stayed)),
 			}
 			if len(before.Stayed) == 0 {
@@ -127,21 +129,39 @@ func (c *Client) TransferTenants(ctx context.Context, options TransferOptions, t
 	return total, nil
 }
 
-func unfinished(err error, p Progress) error {
+func unfinished(err error, p Progress, unoffered int) error {
 	if p.Delay != "" {
 		err = fmt.Errorf("%w\nthe other cell holds it up: %s", err, p.Delay)
+	}
+	if unoffered > 0 {
+		return fmt.Errorf("%w\nthe stores go on by themselves with %s; repeat the command for the other %d", err, report.Count(p.ToGo-unoffered, "tenant"), unoffered)
 	}
 	return fmt.Errorf("%w\nwith %s to go, the stores finish the transfer by themselves unless it is cancelled", err, report.Count(p.ToGo, "tenant"))
 }
 
-// CancelTransfer keeps some tenants from being transferred. It fails with ErrMoved if one has left, and then changes nothing.
+// CancelTransfer keeps some tenants from being transferred. It fails with ErrMoved if one has left, and then changes nothing. It
+// keeps 100,000 at a time, so if one of more than that leaves meanwhile, the error says how many have been kept.
 func (c *Client) CancelTransfer(ctx context.Context, tenants ...tso.TenantID) error {
-	for part := range inParts(numbers(tenants)) {
-		if err := c.offer(ctx, "", part); err != nil {
+	cancel := func(c *Client) error {
+		kept := 0
+		for part := range inParts(numbers(tenants)) {
+			err := c.offer(ctx, "", part)
+			if err != nil && kept > 0 && c.plan == nil {
+				return fmt.Errorf("%w\nonly the first %d tenants have been kept", err, kept)
+			}
+			if err != nil {
+				return err
+			}
+			kept += len(part)
+		}
+		return nil
+	}
+	if len(tenants) > catalog.MaxCommandTenants && c.plan == nil {
+		if _, err := c.DryRun(cancel); err != nil {
 			return err
 		}
 	}
-	return nil
+	return cancel(c)
 }
 
 // inParts yields an empty list too, for the store to refuse.

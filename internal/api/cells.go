@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
@@ -33,6 +34,13 @@ type Cells interface {
 	Greet(ctx context.Context, members []ids.Address, authorities []byte) (*cells.Answer, error)
 	// Trouble says why the latest call to a cell has failed, if it has.
 	Trouble(cell ids.ClusterID) string
+	// Consult returns an error if what other cells have stands against a Create, a Delete or an Offer. It changes nothing. For a
+	// Delete, it also returns a value that no tenant had exceeded when another cell deleted it.
+	Consult(ctx context.Context, op catalog.Operation) (past stamp.Timestamp, _ error)
+	// PrepareRemoval takes over the pasts of the cell of a RemoveCell, and completes the operation or refuses it.
+	PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun bool) error
+	// HandOver has every linked cell take over the pasts of this one, which is empty.
+	HandOver(ctx context.Context) error
 }
 
 const (
@@ -82,6 +90,30 @@ func admitCell(who trust.Identity, call *cells.Call, trusted []cells.Authority) 
 	return errCellNotTrusted
 }
 
+// involveCells does what a command needs of other cells before it is planned or submitted. A Create asks them as it is submitted.
+func (s *adminService) involveCells(ctx context.Context, p *tsov1.ChangeRequest, op *catalog.Operation) (err error) {
+	switch {
+	case op.Kind == catalog.AddCell:
+		return s.addCell(ctx, p, op)
+	case op.Kind == catalog.RemoveCell:
+		err = s.cells.PrepareRemoval(ctx, op, p.DryRun)
+	case op.Kind == catalog.Offer:
+		s.awaitLink(ctx, op.Cell.Name)
+		_, err = s.consult(ctx, *op)
+	case op.Kind == catalog.Create && p.DryRun:
+		_, err = s.consult(ctx, *op)
+	}
+	return adminError(err)
+}
+
+// consult is Cells.Consult, for a store that may have no dealings with cells.
+func (s *adminService) consult(ctx context.Context, op catalog.Operation) (past stamp.Timestamp, _ error) {
+	if s.cells == nil || len(op.Tenants) == 0 {
+		return 0, nil
+	}
+	return s.cells.Consult(ctx, op)
+}
+
 // addCell completes an AddCell with the other cell's answer. With an authority, it first records that by itself, since the other
 // cell answers only once both operators have spoken.
 func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *catalog.Operation) error {
@@ -92,7 +124,11 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 	}
 	op.Members = convert.Strings[ids.Address](members)
 	authority := add.Authority
+	var named cells.Cell
 	err = s.store.Read(func(c *catalog.Catalog) *catalog.Error {
+		if at, found := c.Cells.Named(add.Name); found {
+			named = c.Cells.Cells[at]
+		}
 		if len(authority) == 0 {
 			authority = c.Cells.AuthorityOf(0, add.Name)
 		}
@@ -113,6 +149,8 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 		return status.Errorf(codes.FailedPrecondition, "the cluster at %s cannot be a cell yet: %s", strings.Join(members, ","), answer.Problem)
 	case ctx.Err() != nil:
 		return adminError(ctx.Err())
+	case refusedThere && named.Standing == cells.Linked && !slices.ContainsFunc(op.Members, named.WasAt): // Its trust would be replaced.
+		return status.Errorf(codes.FailedPrecondition, "nothing was added: the name %s belongs to cell %s, at %s; choose another", named.Name, named.ID.Hex(), named.Members)
 	case refusedThere && len(authority) > 0:
 	case errors.Is(err, ErrUnknownAuthority) || refusedThere && s.credentials != nil:
 		return status.Errorf(codes.FailedPrecondition, "nothing was added: the two cells do not trust each other. "+
@@ -174,6 +212,11 @@ func (s *adminService) AwaitTransfer(ctx context.Context, p *tsov1.AwaitTransfer
 			return nil, adminError(err)
 		}
 		progress := progressOf(&state, here, to, convert.IDs[ids.TenantID](p.Tenants)) // Outside the core's lock.
+		if len(p.Tenants) == 0 && here.Len() == 0 {
+			if err := s.cells.HandOver(ctx); err != nil {
+				progress.Delay = err.Error()
+			}
+		}
 		if progress.UnderWay == 0 {
 			return progress, nil
 		}

@@ -148,7 +148,7 @@ func TestCellsOfDifferentAuthoritiesNeedAnOperatorOfEach(t *testing.T) {
 	p.b.Operate("tenant transfer 1 --to a")
 	p.serves(p.a, 1)
 
-	p.b.Operate("cell remove a")
+	p.b.Operate("cell remove a --force")
 	rig.Rejects(t, p.a.Cluster, "tenant transfer 2 --to b --timeout 6s", "the other cell holds it up")
 	p.serves(p.a, 2)
 }

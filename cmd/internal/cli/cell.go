@@ -103,15 +103,18 @@ func cellRemove() *cobra.Command {
 	var options public.RemoveCellOptions
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
-		Short: "End all dealings with a cell that is gone",
-		Long: `Remove calls off the transfers to a cell, and ends this cluster's calls to it and its
-trust in it. A restore no longer waits for its answer. So remove only a cell that has
-been emptied, or is lost for good, and remove it from every other cell.`,
+		Short: "End all dealings with a cell that is empty, or gone",
+		Long: `Remove takes over the pasts of the tenants that a cell has deleted, so that they can be
+created again, and ends this cluster's calls to it and its trust in it. A restore no
+longer waits for its answer. Remove it from every other cell, and then back those up.
+
+The cell must be empty. It must also be running, unless "tso tenant transfer --all"
+has emptied it. Once it is removed, it can create no tenant.`,
 		Example: `  tso cell remove east`,
 	}
 	// --force gives up on a cell that still owes an answer; there is nothing to measure. It is off because that cell may be serving
 	// tenants which this one would then serve too. Turn it on once it is gone for good. See journal/decisions/cells.md.
-	cmd.Flags().BoolVar(&options.Force, "force", false, "you vouch that it is gone for good, though it has not confirmed arrivals, or answered since a restore")
+	cmd.Flags().BoolVar(&options.Force, "force", false, "you vouch that it is gone for good, though it has tenants, or cannot say")
 	return change(cmd, func(req *draft, args []string) (string, error) {
 		status, err := req.before()
 		if cell, found := linkedCell(status, args[0]); found && err == nil {
@@ -121,6 +124,9 @@ been emptied, or is lost for good, and remove it from every other cell.`,
 			err = req.RemoveCell(req.ctx, options, args[0])
 		}
 		if err == nil && !req.dryRun {
+			if cell, found := linkedCell(status, args[0]); found {
+				_ = prepareRemoval(req, status, cell, false) // Its note now has the pasts that were taken over too.
+			}
 			noteCell(status, args[0], false)
 		}
 		return "removed cell " + args[0], err
@@ -139,7 +145,10 @@ that were given both cells follow it; others are told where it went.
 
 A tenant is served here until the other cell has made room for it. If the command
 ends early, the two stores finish by themselves. Repeat it to wait again, or give
---cancel to keep the tenants. --timeout counts from the last progress.`,
+--cancel to keep the tenants. --timeout counts from the last progress.
+
+With --all it also waits for the tenants that earlier commands have sent off, and says
+how many have been created meanwhile.`,
 		Example: `  tso tenant transfer 42 43 --to east
   tso tenant transfer --all --to east
   tso tenant transfer 42 --cancel`,
@@ -158,7 +167,7 @@ ends early, the two stores finish by themselves. Repeat it to wait again, or giv
 		switch {
 		case err != nil:
 			return "", err
-		case len(tenants) == 0:
+		case len(tenants) == 0 && cancel:
 			return "the cluster has no tenants", nil
 		case cancel:
 			return "kept " + report.Some("tenant", tenants), req.CancelTransfer(req.ctx, tenants...)
@@ -170,6 +179,9 @@ ends early, the two stores finish by themselves. Repeat it to wait again, or giv
 		}
 		ctx, options, stop := followProgress(cmd)
 		defer stop()
+		if all {
+			return emptyCell(ctx, req, options, to, tenants)
+		}
 		done, err := req.TransferTenants(ctx, options, to, tenants...)
 		req.json = map[string]any{"done": true, "transferred": done.Arrived}
 		return fmt.Sprintf("transferred %s to cell %s", report.Some("tenant", tenants), to), err
@@ -184,9 +196,12 @@ func chooseTenants(req *draft, args []string, all bool) (tenants []tso.TenantID,
 		numbers, err := parseIDs("tenant", args)
 		return asTenants(numbers), err
 	}
-	store := req.store
+	return leadersTenants(req.ctx, req.store)
+}
+
+func leadersTenants(ctx context.Context, store admin.Client) ([]tso.TenantID, error) {
 	store.LeaderOnly = true
-	return listTenantIDs(req.ctx, store)
+	return listTenantIDs(ctx, store)
 }
 
 func listTenantIDs(ctx context.Context, store admin.Client) (tenants []tso.TenantID, _ error) {

@@ -44,6 +44,13 @@ type CellOperands struct {
 	Compared *cells.Comparison `cbor:"9,keyasint,omitempty"`
 	// Recollected are the cells that servers' files name. The leader adds them to a Restore.
 	Recollected []cells.Contact `cbor:"5,keyasint,omitempty"`
+
+	// Pasts are taken over by an Exchange. If it names a cell as To, Adopted are where its tenants have gone on to, and EmptiedAt
+	// replaces that cell's.
+	Pasts     *cells.Pasts `cbor:"10,keyasint,omitempty" since:"6"`
+	EmptiedAt uint64       `cbor:"11,keyasint,omitempty" since:"6"`
+	// RunsOn is as in cells.Cell, for a RemoveCell. The leader adds it.
+	RunsOn bool `cbor:"12,keyasint,omitempty" since:"6"`
 }
 
 // host is the catalog as package cells sees it.
@@ -163,7 +170,21 @@ func (c *Catalog) checkCellCommand(op Operation) *Error {
 	return nil
 }
 
-// checkOffer refuses an offer, unless each tenant is here, or has gone to that very cell.
+// checkEmptied refuses a RemoveCell whose cell has had a tenant since the leader asked it. A dry run takes nothing over, so it is
+// not held to this.
+func (c *Catalog) checkEmptied(op Operation) *Error {
+	if op.Kind != RemoveCell || op.Force || op.Cell == nil || c.Version < version.InheritedPasts || len(c.Groups) == 0 {
+		return nil
+	}
+	at, _ := c.Cells.Named(op.Cell.Name)
+	//plant:pasts-removal-unchecked cond = true
+	if at == cells.Here || c.Cells.Cells[at].Standing != cells.Linked || c.Cells.Cells[at].IsEmptied() {
+		return nil
+	}
+	return refuse("see that nothing creates tenants there or sends them there, and repeat the command", "nothing was removed: cell %s is still in use", op.Cell.Name)
+}
+
+// checkOffer refuses an offer, unless each tenant is here, has gone to that very cell, or has been deleted while others remain.
 func (c *Catalog) checkOffer(tenants []ids.TenantID, to cells.Index) *Error {
 	if len(tenants) == 0 {
 		return refuse("name at least one", "a transfer needs tenants")
@@ -175,8 +196,9 @@ func (c *Catalog) checkOffer(tenants []ids.TenantID, to cells.Index) *Error {
 	if to != cells.Here && c.Cells.Cells[to].Standing != cells.Linked {
 		return refuse("run `tso cell add` for it", "this cluster has no link to cell %s", c.Cells.Cells[to].Label())
 	}
+	skipsDeleted := c.Version >= version.OffersSkipDeleted && slices.ContainsFunc(tenants, func(t ids.TenantID) bool { return c.Owners.Of(t) != 0 })
 	for _, tenant := range tenants {
-		if c.Owners.Of(tenant) != 0 || to != cells.Here && c.Cells.Moves.Of(tenant).To == to {
+		if at := c.Cells.Moves.Of(tenant).To; c.Owners.Of(tenant) != 0 || to != cells.Here && at == to || skipsDeleted && at == cells.Here && c.DeletedAt(tenant) != 0 {
 			continue
 		}
 		problem, next := report.NoTenant(tenant, c.DeletedAt(tenant))
@@ -218,6 +240,7 @@ func (c *Catalog) startCellCommand(op Operation) {
 		c.Cells.Distrust(operands.Name, 0)
 		if at != cells.Here {
 			c.Cells.Remove(c.host(), at)
+			c.Cells.Cells[at].RunsOn = operands.RunsOn
 		}
 		c.settleMoves()
 	case Offer:
@@ -302,6 +325,8 @@ func (c *Catalog) exchange(request RequestID, operands *CellOperands, outcome *O
 		outcome.Answer = c.Cells.Hear(c.host(), operands.Call)
 	case len(c.Groups) == 0:
 		return
+	case operands.Pasts != nil:
+		c.takePasts(operands)
 	case operands.Compared != nil:
 		c.Cells.TakeComparison(operands.Compared)
 	case operands.Answer != nil:

@@ -22,10 +22,16 @@ func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool
 	if a.Problem == "" && call.To != 0 && call.To != c.Line() {
 		a.Problem = "its addresses now belong to another cell, " + c.Line().Hex()
 	}
+	//plant:pasts-removed-cell-creates cond = false
+	if at, known := c.Cells.WithID(call.Header[0].ID); known && c.Cells.Cells[at].Standing == cells.Removed && call.Pasts == nil && !call.JustLooks {
+		a.Problem = "it has removed this cell, so a tenant that is made here would be lost; create it in another cell"
+	}
 	if a.Problem != "" {
 		return a
 	}
 	h := c.host()
+	//plant:pasts-forgotten-untold drop
+	a.Forgotten = c.forgotten()
 	for _, tenant := range call.Probe {
 		move := c.Cells.Moves.Of(tenant)
 		found := cells.Finding{Tenant: tenant, Number: move.Number}
@@ -47,13 +53,30 @@ func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool
 	return a
 }
 
-// ToProbe returns the tenants of a Create that the linked cells must be asked about, if there are any such cells.
-func (c *Catalog) ToProbe(op Operation) []ids.TenantID {
-	if op.Kind != Create || len(c.Cells.Others()) == 0 || c.Carries(op) || len(op.Tenants) > MaxCommandTenants || c.checkWhereabouts(op) != nil {
-		return nil
+// BeginProbe returns whom to ask about which tenants, for an operation that rests on what other cells have: a Create of new tenants,
+// a Delete of those that are gone already, or an Offer of those that have arrived.
+func (c *Catalog) BeginProbe(op Operation) Probed {
+	p := Probed{Cells: c.Cells.Others(), Forgotten: c.Cells.Forgotten}
+	if c.Carries(op) || len(op.Tenants) > MaxCommandTenants {
+		return p
 	}
-	h := c.host()
-	return sortedSet(slices.DeleteFunc(slices.Clone(op.Tenants), h.Has))
+	// The objection may be gone when the entry is applied, and nobody has been asked [refuses_unasked].
+	if objection := cmp.Or(c.CheckMayJudge(op), c.checkWhereabouts(op)); objection != nil {
+		//plant:pasts-unasked-create drop
+		p.Refusal = objection
+		return p
+	}
+	p.Tenants = sortedSet(slices.DeleteFunc(slices.Clone(op.Tenants), c.host().Has))
+	if op.Kind == Offer {
+		to, _ := c.Cells.Named(op.Cell.Name)
+		if to == cells.Here {
+			return Probed{}
+		}
+		stageOf := c.Cells.StageOf(to)
+		p.Tenants = slices.DeleteFunc(p.Tenants, func(t ids.TenantID) bool { return stageOf(t) != cells.Arrived })
+		p.Cells = slices.DeleteFunc(p.Cells, func(cell cells.Contact) bool { return cell.ID != c.Cells.Cells[to].ID })
+	}
+	return p
 }
 
 // ToCompare begins a comparison with a linked cell, and yields the IDs to ask it about. They can be read outside the core. It
@@ -91,50 +114,102 @@ func (c *Catalog) Neighbors() (all []wire.Neighbor) {
 		if cell.Standing != cells.Removed { // An operator has said that such a cell is gone.
 			n.Doubted = cell.Common.Doubted()
 		}
-		if cell.Standing != cells.Mentioned {
+		if cell.Standing != cells.Mentioned && !cell.RunsOn {
 			all = append(all, n)
 		}
 	}
 	return all
 }
 
-// Probed gathers what the linked cells have said about the tenants of a Create.
+// Probed gathers what some cells have said about some tenants of an operation.
 type Probed struct {
-	Refusal *Error // It is Busy if the Create should be tried again.
+	Cells   []cells.Contact
+	Tenants []ids.TenantID
+
+	Refusal *Error // It is Busy if the operation should be tried again.
 	// Yield says that a cell which comes first is creating one of the tenants too. This leader must then give up its intent for a
 	// while. Otherwise it keeps it, and that cell's leader yields.
-	Yield   bool
-	Adopted []cells.Record
-	Unasked uint64
+	Yield     bool
+	Adopted   []cells.Record
+	Unasked   uint64
+	Forgotten stamp.Timestamp // The highest of any cell.
+	Past      stamp.Timestamp // The highest of any tenant that another cell has deleted.
 }
 
 // Judge adds one cell's answer, or the reason that there is none.
 func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.Answer, failure error) {
 	at, _ := c.Cells.WithID(cell.ID)
 	if failure != nil {
-		p.Unasked |= 1 << at
-		//plant:namesake-silence-trusted cond = false
-		if !op.Force {
-			p.object(refuse("repeat the command once it is back, or give --force if you know that the IDs are free there; `tso cell remove` gives up a cell that is gone",
-				"nothing was created: cell %s cannot be asked whether it has tenants with these IDs: %.200v", cell.Label(), failure))
-		}
-		return
+		a = new(cells.Answer)
+	} else if a.Withholding { // A tenant may have arrived there since its backup [awaits_restored].
+		failure = cells.ErrWithholding
 	}
+	if failure != nil {
+		p.Unasked |= 1 << at
+		//plant:namesake-silence-trusted drop
+		p.object(c.checkSilence(op, cell, failure))
+	}
+	p.Forgotten = max(p.Forgotten, a.Forgotten)
+	h := c.host()
 	for _, f := range a.Found {
+		movedOn := f.Use == cells.MovedOn && f.Number > c.Cells.Latest(h, f.Tenant)
 		switch {
+		case op.Kind == Offer:
+			p.object(checkStillThere(f, cell, a.Header[f.To]))
 		//plant:namesake-created cond = false
 		case f.Use == cells.InUse:
-			p.object(refuse("choose another ID, or transfer that tenant here", "nothing was created: tenant %d lives in cell %s", f.Tenant, cell.Label()))
+			p.object(refuseFor(op, "choose another ID, or transfer that tenant here", "tenant %d lives in cell %s", f.Tenant, cell.Label()))
 		case f.Use == cells.Creating:
 			p.Yield = p.Yield || cell.ID < c.Line()
 			p.object(busy("cell %s is creating tenant %d too", cell.Label(), f.Tenant))
-		case f.Use == cells.MovedOn && f.Number > c.Cells.Moves.Of(f.Tenant).Number:
-			p.object(c.checkMovedOn(op, f, a.Header[f.To]))
+		case movedOn && !(a.Header[f.To].Removed && op.To != 0): // The cell that it went to may have had no word of it when it was asked.
+			p.object(refuseFor(op, "choose another ID, or create it there", "tenant %d %s %s", f.Tenant, MovedProblem, a.Header[f.To].Label()))
+		case f.Use == cells.Deleted && op.Kind == Delete:
+			p.Past = max(p.Past, f.Past)
 		case f.Use == cells.Deleted:
 			p.object(c.checkAbovePast(op, f, cell))
 			p.adopt(f, at)
 		}
 	}
+}
+
+// refuseFor refuses a Create with some advice, or a Delete with its own.
+func refuseFor(op Operation, next, problem string, args ...any) *Error {
+	if op.Kind == Delete {
+		return refuse("give the command there", "this cell can give no bound: "+problem, args...)
+	}
+	return refuse(next, "nothing was created: "+problem, args...)
+}
+
+// checkSilence judges an operation for which a cell has not answered. A Force that a slip needs says nothing about that cell.
+func (c *Catalog) checkSilence(op Operation, cell cells.Contact, failure error) *Error {
+	const problem = "cell %s cannot be asked whether it has tenants with these IDs: %.200v"
+	unforced := op
+	unforced.Force = false
+	switch {
+	case op.Kind == Offer:
+		return busy(problem, cell.Label(), failure)
+	case op.Kind == Delete:
+		return refuse("repeat the command once it is back", "this cell can give no bound: "+problem, cell.Label(), failure)
+	case !op.Force:
+		return refuse("repeat the command once it is back, or give --force if you know that the IDs are free there; `tso cell remove` gives up a cell that is gone",
+			"nothing was created: "+problem, cell.Label(), failure)
+	case c.checkGuards(unforced, c.Time) != nil:
+		return refuse("repeat the command once it is back; or if you know that the IDs are free there, create them with --force alone, and then advance them",
+			"nothing was created: "+problem, cell.Label(), failure)
+	}
+	return nil
+}
+
+// checkStillThere refuses the repeat of an Offer whose tenant did arrive, but is no longer there.
+func checkStillThere(f cells.Finding, cell cells.Contact, to cells.Listing) *Error {
+	switch f.Use {
+	case cells.MovedOn:
+		return refuse("give the command there, with --store "+joinAddresses(to.Members), "tenant %d %s %s, by way of cell %s", f.Tenant, MovedProblem, to.Label(), cell.Label())
+	case cells.Deleted:
+		return refuse("leave it out", "tenant %d went to cell %s, and has been deleted there", f.Tenant, cell.Label())
+	}
+	return nil
 }
 
 // object keeps the first refusal that is final, or else the first.
@@ -148,21 +223,15 @@ func (p *Probed) adopt(f cells.Finding, from cells.Index) {
 	p.Adopted = append(p.Adopted, cells.Record{Tenant: f.Tenant, Move: cells.Move{Number: f.Number + 1, Visited: 1 << from}})
 }
 
-// checkMovedOn refuses an ID whose tenant has gone to a third cell. That may have had no word of it yet when it was asked.
-func (c *Catalog) checkMovedOn(op Operation, f cells.Finding, to cells.Listing) *Error {
-	if to.Removed && op.To != 0 {
-		return nil
-	}
-	return refuse("choose another ID, or create it there", "nothing was created: tenant %d %s %s", f.Tenant, MovedProblem, to.Label())
-}
-
-// checkAbovePast keeps a tenant that another cell has deleted from starting below its timestamps there.
+// checkAbovePast keeps a tenant that another cell has deleted from passing for new, or starting below its timestamps there.
 func (c *Catalog) checkAbovePast(op Operation, f cells.Finding, cell cells.Contact) *Error {
-	switch past := c.floorFor(f.Tenant, f.Past); {
-	//plant:namesake-below-its-past cond = true
-	case op.To >= f.Past || c.Time > past+ClockSkew:
+	switch {
+	case op.MustChange && op.To == 0 && !op.Force:
+		return refuse("if its database has used another oracle since, give --above; or add --force if its database is gone for good",
+			"nothing was created: tenant %d was deleted in cell %s", f.Tenant, cell.Label())
+	case c.startsAbove(op, f.Tenant, f.Past):
 		return nil
-	case past <= c.Time+cells.MaxLift:
+	case c.floorFor(f.Tenant, f.Past) <= c.Time+cells.MaxLift:
 		return busy("tenant %d has only just been deleted in cell %s", f.Tenant, cell.Label())
 	}
 	return refuse(fmt.Sprintf("create it there, or give --above %d", min(f.Past, stamp.Max)),

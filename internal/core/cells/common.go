@@ -112,10 +112,13 @@ func (h Header) linkTo(id ids.ClusterID) Listing {
 // maxSeenAt bounds Cell.SeenAt.
 const maxSeenAt = 2 * maxAddresses
 
+// WasAt reports whether an address is among the cell's latest.
+func (c *Cell) WasAt(address ids.Address) bool { return slices.Contains(c.SeenAt, address) }
+
 // noteAddresses keeps a cell's present addresses in SeenAt.
 func (c *Cell) noteAddresses() {
 	for _, address := range slices.Concat(c.Members, c.Advertised) {
-		if !slices.Contains(c.SeenAt, address) {
+		if !c.WasAt(address) {
 			c.SeenAt = append(slices.Clone(c.SeenAt[max(0, len(c.SeenAt)+1-maxSeenAt):]), address)
 		}
 	}

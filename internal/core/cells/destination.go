@@ -1,10 +1,14 @@
 package cells
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 )
+
+// ErrWithholding says why a cell's word on its tenants does not count yet.
+var ErrWithholding = errors.New("it has been restored, and is still asking other cells")
 
 // Glance answers a call without an entry in the log, or returns nil if it takes one.
 func (s *State) Glance(h Host, call *Call) *Answer {
@@ -61,7 +65,7 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 	case call.Turn == ids.Position{}:
 		return ""
 	case s.Withholding:
-		return "it has been restored, and is still asking other cells"
+		return ErrWithholding.Error()
 	//plant:cells-late-call cond = false
 	case call.Turn.Before(c.Heard): // It would end reservations that a later call has made [keeps_place].
 		return "it has heard a later call"

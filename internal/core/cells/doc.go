@@ -16,6 +16,9 @@
 //
 // A cell asks every linked cell before it creates a tenant. The create is refused if one has the ID, or has sent that
 // tenant on. If one has deleted the tenant while it was ahead of the clock, the create needs the --above that the
-// refusal prints. An agent with --manage creates a deleted tenant in the cell where it was deleted. Each of its calls
-// takes one of the tenant's timestamps, to find the cell.
+// refusal prints. Each cell also gives a bound on the IDs that it has no record of, and the new tenant starts above it.
+//
+// # Removing a cell
+//
+// A cell takes over the pasts of another before it stops asking that one: see pasts.go.
 package cells

@@ -28,6 +28,9 @@ func (s *State) known(h Host, tenant ids.TenantID, rank uint64) Move {
 	return move
 }
 
+// Latest returns the number of the latest move of a tenant, as this cell gives it to others.
+func (s *State) Latest(h Host, tenant ids.TenantID) uint64 { return s.known(h, tenant, s.Rank).Number }
+
 // isOfSameTenant reports whether two moves of one ID can be of one tenant. Every move of a tenant names the cell where it began.
 func (m Move) isOfSameTenant(other Move) bool {
 	return m.Visited == 0 || m.Visited&other.Visited != 0

@@ -212,7 +212,7 @@ func (s *State) meetOther(h Host, l Listing) (Index, error) {
 // forgetPromises ends all that was agreed with a cell's last cluster.
 func (s *State) forgetPromises(h Host, c *Cell) {
 	h.Unreserved(c.Reserved)
-	c.Reserved, c.Heard, c.Turn = nil, ids.Position{}, ids.Position{}
+	c.Reserved, c.Heard, c.Turn, c.EmptiedAt = nil, ids.Position{}, ids.Position{}, 0
 	//plant:cells-stale-placement drop
 	c.Placed = Placement{}
 }
@@ -226,7 +226,7 @@ func (s *State) link(c *Cell) {
 	if c.Standing != Linked {
 		c.doubtAll()
 	}
-	c.Standing = Linked
+	c.Standing, c.RunsOn = Linked, false
 	//plant:cells-late-link-unasked cond = false
 	if s.Cells[Here].Generation > 0 && !c.Asked && c.AskFrom == 0 {
 		c.AskFrom = 1

@@ -39,7 +39,11 @@ type Call struct {
 
 	Ask *Page `cbor:"9,keyasint,omitempty"` // From a restored caller, with what it knows itself.
 
-	Probe []ids.TenantID `cbor:"10,keyasint,omitempty"` // With no Turn. See probe.go.
+	// These come with no Turn, and never enter a log. See probe.go and pasts.go.
+	Probe     []ids.TenantID `cbor:"10,keyasint,omitempty"`
+	JustLooks bool           `cbor:"11,keyasint,omitempty" since:"6"` // The caller will not create the tenants of Probe.
+	Pasts     *PastsFrom     `cbor:"12,keyasint,omitempty" since:"6"`
+	Emptied   bool           `cbor:"13,keyasint,omitempty" since:"6"` // The caller asks that its pasts be taken over.
 }
 
 // Page is the moves that a cell knows of the tenants from First on, up to but not including Next. A Next of zero is the end.
@@ -75,6 +79,11 @@ type Answer struct {
 
 	Page  *Page     `cbor:"12,keyasint,omitempty"`
 	Found []Finding `cbor:"13,keyasint,omitempty"`
+	// Forgotten is a value that no ID has exceeded here, unless it is in Found.
+	Forgotten stamp.Timestamp `cbor:"14,keyasint,omitempty" since:"6"`
+	Pasts     *Pasts          `cbor:"15,keyasint,omitempty" since:"6"`
+	// Delay says why the cell has placed no offer for now.
+	Delay string `cbor:"16,keyasint,omitempty" since:"6"`
 }
 
 // Arrival confirms a move.
@@ -151,7 +160,8 @@ func (c *Call) Check() error {
 
 // Check is Call.Check for an answer that has a header.
 func (a *Answer) Check() error {
-	if len(a.Found) > ProbeTenants || slices.ContainsFunc(a.Found, func(f Finding) bool { return int(f.To) >= len(a.Header) || f.Number >= maxNumber }) {
+	if !a.Pasts.valid() || a.Forgotten > stamp.Max || len(a.Found) > ProbeTenants ||
+		slices.ContainsFunc(a.Found, func(f Finding) bool { return int(f.To) >= len(a.Header) || f.Number >= maxNumber }) {
 		return errSenseless
 	}
 	if !a.Header.valid() || len(a.Placed) > Batch || len(a.Refused) > Batch || len(a.Arrived) > 2*Batch+pageRecords || !a.Header.coversPage(a.Page) {

@@ -88,7 +88,7 @@ func TestCommandsOnATenantThatHasLeftSayWhereItWent(t *testing.T) {
 	a.must(offer("B", 1)) // A repeat.
 	a.refuses(offer("d", 2), "it knows b, c")
 
-	a.must(remove("b", false))
+	a.must(remove("b", true))
 	a.refuses(create(1), "which has been removed")
 	a.must(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{1}, To: w.now})
 	if got := a.Cells.Find(1); got.Left {

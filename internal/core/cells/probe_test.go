@@ -7,14 +7,16 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
 )
 
 // probe asks every linked cell about a creation, as a leader does. Each of those is creating the tenants in creating.
 func (c *cell) probe(op catalog.Operation, creating ids.TenantID, failure error) (probed catalog.Probed) {
+	probed = c.BeginProbe(op)
 	for _, other := range c.w.cells {
-		if at, linked := c.Cells.WithID(other.id); linked {
+		if at, known := c.Cells.WithID(other.id); known && c.Cells.Cells[at].Standing == cells.Linked {
 			call := c.Greeting(other.id)
-			call.Probe = c.ToProbe(op)
+			call.Probe = probed.Tenants
 			c.Judge(&probed, op, c.Cells.Cells[at].Contact, other.AnswerProbe(call, func(t ids.TenantID) bool { return t == creating }), failure)
 		}
 	}

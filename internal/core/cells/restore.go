@@ -18,10 +18,10 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	if len(s.Cells) == 0 {
 		return State{}, nil
 	}
-	saved = State{Moves: s.Moves, Due: s.Due, Rank: s.Rank, Authorities: s.Authorities}
+	saved = State{Moves: s.Moves, Due: s.Due, Rank: s.Rank, Authorities: s.Authorities, Forgotten: s.Forgotten}
 	var before []Record
 	for _, c := range s.Cells {
-		saved.Cells = append(saved.Cells, Cell{Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c)})
+		saved.Cells = append(saved.Cells, Cell{Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), RunsOn: c.RunsOn})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
 		for _, d := range c.Leaving {
 			undone, before = append(undone, d), append(before, Record{Tenant: d.Tenant, Move: d.Before})
@@ -33,7 +33,7 @@ func (s *State) Saved() (saved State, undone []Departure) {
 
 // Valid reports whether a backup's state could have come from Saved. It reads every move.
 func (s *State) Valid() bool {
-	if s.Verify() != nil || s.Withholding || s.Rank >= maxNumber {
+	if s.Verify() != nil || s.Withholding || s.Rank >= maxNumber || s.Forgotten > stamp.Max {
 		return false
 	}
 	for _, place := range s.Moves.Places.All() {

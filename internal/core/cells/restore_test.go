@@ -59,7 +59,7 @@ func TestBackupFromBeforeTheLinkBringsBackNoTenant(t *testing.T) {
 			a, b := w.cells[0], w.cells[1]
 			if removed {
 				w.linkAll()
-				a.must(remove("b", false))
+				a.retire(b)
 			}
 			old := a.backup()
 			w.linkAll().transfer(a, b, 1)

@@ -65,6 +65,11 @@ type Cell struct {
 	// SeenAt are its latest addresses, old ones included. A caller that has never heard the cell knows it only by one of those.
 	SeenAt []ids.Address `cbor:"7,keyasint,omitempty"`
 
+	// EmptiedAt is its Traffic when this cell took over its pasts and found it empty, or zero. See pasts.go.
+	EmptiedAt uint64 `cbor:"8,keyasint,omitempty" since:"6"`
+	// RunsOn says that it answered, and had tenants, when it was removed. It is not gone, whatever the operator has said.
+	RunsOn bool `cbor:"9,keyasint,omitempty" since:"6"`
+
 	// As the destination of this cell's moves.
 	Offered Column       `cbor:"10,keyasint,omitzero"` // The tenants that are to go there, and are still served here.
 	Refused Column       `cbor:"11,keyasint,omitzero"` // The Refusal of each tenant whose latest offer it has refused.
@@ -123,6 +128,9 @@ type State struct {
 	Withheld    Column `cbor:"7,keyasint,omitzero"`
 
 	Authorities []Authority `cbor:"8,keyasint,omitempty"` // Never changed in place.
+
+	// Forgotten is a value that no ID has exceeded whose past this cell has taken over without a record of its own.
+	Forgotten stamp.Timestamp `cbor:"9,keyasint,omitempty" since:"6"`
 }
 
 // IsZero lets an encoder leave out the state of a cell that is alone.

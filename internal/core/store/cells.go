@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
@@ -37,6 +38,11 @@ func (m *Member) CellTrouble(cell ids.ClusterID) string {
 		return ""
 	}
 	return m.cellTroubles[cell]
+}
+
+// CanServeArrivals reports whether a tenant that came from another cell now would have a server.
+func (m *Member) CanServeArrivals(now clock.Instant) bool {
+	return m.detector.At(now, m.catalog).HearsAny()
 }
 
 func (m *Member) describeCells(status *report.Status) {

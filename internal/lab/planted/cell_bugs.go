@@ -58,6 +58,16 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestCreationIsRefusedAnIDThatAnotherCellHasOrHasHadAhead"),
 	plant("namesake-restored", "a restore brings back a tenant that was deleted, and created in another cell").
 		caughtBy(cellsPackage, "TestRestoreBringsBackNoTenantThatWasDeletedAndCreatedInAnotherCell"),
+	plant("pasts-unasked-create", "a create that asked no cell, since a tenant was on its way, goes ahead once that has arrived").
+		caughtBy(cellsPackage, "TestCreationThatRacesAnArrivalMakesNoNamesake"),
+	plant("pasts-forgotten-untold", "a restored cell does not say how far ahead the tenants that it has lost may be").
+		caughtBy(cellsPackage, "TestTenantThatARestoreHasLostGoesOnAboveItsPastInAnotherCell"),
+	plant("pasts-offsets-dropped", "a cell is removed, and the offsets of its deleted tenants with it").
+		caughtBy(cellsPackage, "TestPastsOfARetiredCellOutliveIt"),
+	plant("pasts-removal-unchecked", "a cell is removed though it has had a tenant since it was found empty").
+		caughtBy(cellsPackage, "TestOnlyACellThatIsStillEmptyIsRemoved"),
+	plant("pasts-removed-cell-creates", "a cell that has been removed goes on creating tenants").
+		caughtBy(cellsPackage, "TestOnlyACellThatIsStillEmptyIsRemoved"),
 	plant("common-link-trusted", "cells vouch for each other's IDs before they have compared them").
 		caughtBy(cellsPackage, "TestCellsVouchOnlyForIDsThatTheyHaveCompared"),
 	plant("common-not-told", "a cell ignores the IDs that the other doubts").

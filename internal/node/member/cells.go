@@ -44,7 +44,8 @@ type cellLinks struct {
 	command ids.Revision
 	leading bool
 
-	trusted []cells.Authority // As the credentials were last told.
+	trusted    []cells.Authority     // As the credentials were last told.
+	inheriting map[ids.ClusterID]int // How many goroutines are taking over each cell's pasts.
 }
 
 // followCells runs after every event.
@@ -268,9 +269,12 @@ func (l *cellLink) carry(ctx context.Context, call *cells.Call, began clock.Inst
 	if ctx.Err() != nil {
 		return nil
 	}
-	news := false
+	news, trouble := false, err
+	if err == nil && answer.Delay != "" {
+		trouble = errors.New(answer.Delay)
+	}
 	l.Do(func(clock.Instant) {
-		l.member.NoteCellTrouble(l.cell, err)
+		l.member.NoteCellTrouble(l.cell, trouble)
 		news = answer != nil && l.member.Catalog().IsNews(answer)
 	})
 	if err == nil {
@@ -347,14 +351,27 @@ func (n *Node) Answer(ctx context.Context, call *cells.Call, admit func([]cells.
 			n.cells.refused.Raise()
 		}
 	}
-	if err == nil && len(call.Probe) > 0 {
-		return n.answerProbe(call)
-	}
-	if err != nil || answer != nil {
-		return answer, err
+	switch {
+	case err != nil:
+		return nil, err
+	case len(call.Probe) > 0 || call.Pasts != nil:
+		return n.answerProbe(ctx, call)
+	case call.Emptied:
+		return n.answerEmptied(call)
+	case answer != nil:
+		return answer, nil
 	}
 	outcome, err := n.Submit(ctx, catalog.Operation{Kind: catalog.Exchange, Cell: &catalog.CellOperands{Call: call}})
-	return outcome.Answer, err
+	if err != nil || len(outcome.Answer.Placed) == 0 {
+		return outcome.Answer, err
+	}
+	answer = new(*outcome.Answer)
+	n.Do(func(now clock.Instant) {
+		if !n.member.CanServeArrivals(now) { // The tenants are better served where they are, and will be offered again.
+			answer.Placed, answer.Delay = nil, "it has no live server"
+		}
+	})
+	return answer, nil
 }
 
 // Trouble implements api.Cells.

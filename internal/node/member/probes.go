@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -80,9 +81,14 @@ func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcom
 	defer n.Do(func(clock.Instant) { delete(n.probes.intents, own) })
 	for {
 		probed, err := n.probeAll(ctx, op, own)
+		if err == nil {
+			err = n.coverForgotten(ctx, &probed, op)
+		}
 		switch {
 		case err != nil:
 			return catalog.Outcome{}, err
+		case probed.Yield && probed.Refusal.Busy, probed.Refusal != nil && probed.Refusal.NotYet:
+			return catalog.Outcome{}, probed.Refusal
 		case probed.Refusal == nil || !probed.Refusal.Busy:
 			// The intent must outlast the entry, even if the operator gives up.
 			return n.submit(n.Running, func(now clock.Instant, request catalog.RequestID) error {
@@ -94,40 +100,75 @@ func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcom
 				}
 				return n.member.Submit(now, request, probed.With(op))
 			})
-		case probed.Yield:
-			return catalog.Outcome{}, probed.Refusal
 		case !dial.Sleep(ctx, callPause/4):
 			return catalog.Outcome{}, ctx.Err()
 		}
 	}
 }
 
-// probeAll notes an intent, and asks every linked cell.
+// coverForgotten gives the new tenants of a Create the past that some cell may have forgotten.
+func (n *Node) coverForgotten(ctx context.Context, probed *catalog.Probed, op catalog.Operation) error {
+	var exchanges []catalog.CellOperands
+	cover := func(clock.Instant) { exchanges = n.member.Catalog().CoverForgotten(probed, op) }
+	n.Do(cover)
+	if len(exchanges) == 0 {
+		return nil
+	}
+	for _, operands := range exchanges {
+		if err := n.takePasts(ctx, operands); err != nil {
+			return err
+		}
+	}
+	n.Do(cover)
+	if len(exchanges) > 0 {
+		return &catalog.Error{Problem: "another command has one of the tenants in hand", Next: "repeat the command", Busy: true}
+	}
+	return nil
+}
+
+// Consult implements api.Cells.
+func (n *Node) Consult(ctx context.Context, op catalog.Operation) (past stamp.Timestamp, _ error) {
+	for {
+		probed, err := n.probeAll(ctx, op, nil)
+		if op.Kind == catalog.Create {
+			n.Do(func(clock.Instant) { n.member.Catalog().CoverForgotten(&probed, op) })
+		}
+		switch {
+		case err != nil:
+			return 0, err
+		case probed.Refusal == nil, probed.Refusal.Busy && op.Kind == catalog.Create: // The command itself would wait.
+			return max(probed.Past, probed.Forgotten), nil
+		case !probed.Refusal.Busy || !dial.Sleep(ctx, callPause):
+			return 0, probed.Refusal
+		}
+	}
+}
+
+// probeAll notes an intent, unless that is nil, and asks the linked cells.
 func (n *Node) probeAll(ctx context.Context, op catalog.Operation, own *intent) (probed catalog.Probed, _ error) {
-	var tenants []ids.TenantID
-	var others []cells.Contact
 	var clients []*probeClient
 	var greeting *cells.Call
 	err := n.Read(func(c *catalog.Catalog) *catalog.Error {
 		if n.probes.intents == nil {
 			n.probes = probes{map[*intent]bool{}, map[ids.ClusterID]*probeClient{}}
 		}
-		n.probes.intents[own] = true
-		tenants, others, greeting = c.ToProbe(op), c.Cells.Others(), c.Greeting(0)
-		own.asked = others
-		clients = report.List(others, func(cell cells.Contact) *probeClient { return n.probeClientOf(c, cell) })
+		probed, greeting = c.BeginProbe(op), c.Greeting(0)
+		if own != nil {
+			n.probes.intents[own], own.asked = true, probed.Cells
+		}
+		clients = report.List(probed.Cells, func(cell cells.Contact) *probeClient { return n.probeClientOf(c, cell) })
 		return nil
 	})
 	if err != nil {
 		return probed, err
 	}
 	var asking sync.WaitGroup
-	for i, cell := range others {
+	for i, cell := range probed.Cells {
 		asking.Go(func() {
 			client := clients[i].Client
 			client.Credentials = n.clientOf(nil, clients[i].authority).Credentials // This may read files, so not under the core's lock.
-			for page := range slices.Chunk(tenants, cells.ProbeTenants) {
-				answer, err := probe(ctx, client, cell, &cells.Call{Header: greeting.Header, To: cell.ID, Probe: page})
+			for page := range slices.Chunk(probed.Tenants, cells.ProbeTenants) {
+				answer, err := probe(ctx, client, cell, &cells.Call{Header: greeting.Header, To: cell.ID, Probe: page, JustLooks: own == nil})
 				n.Do(func(clock.Instant) {
 					n.member.Catalog().Judge(&probed, op, cell, answer, err)
 					if err != nil && ctx.Err() == nil && n.probes.clients[cell.ID] == clients[i] {
@@ -156,21 +197,23 @@ func (n *Node) probeClientOf(c *catalog.Catalog, cell cells.Contact) *probeClien
 	return client
 }
 
-func probe(ctx context.Context, client admin.Client, cell cells.Contact, call *cells.Call) (*cells.Answer, error) {
-	answer, err := exchangeWith(ctx, client, call)
-	if err == nil && answer.Problem != "" {
-		err = errors.New(answer.Problem)
-	}
-	if err == nil && answer.Header[0].Generation < cell.Generation {
-		err = errors.New("a cluster that a restore has replaced answers for it")
-	}
-	return answer, err
-}
-
-func (n *Node) answerProbe(call *cells.Call) (answer *cells.Answer, err error) {
+// answerProbe answers a call that asks about IDs, or for pasts. A cell that is about to create a tenant is no longer empty [reopens].
+func (n *Node) answerProbe(ctx context.Context, call *cells.Call) (answer *cells.Answer, err error) {
+	var reopened cells.Index
 	err = n.Read(func(c *catalog.Catalog) *catalog.Error {
-		answer = c.AnswerProbe(call, n.probes.isCreating)
+		creates := len(call.Probe) > 0 && !call.JustLooks
+		mustWait := creates && n.cells.inheriting[call.Header[0].ID] > 0
+		answer = c.AnswerProbe(call, func(tenant ids.TenantID) bool { return mustWait || n.probes.isCreating(tenant) })
+		if call.Pasts != nil && answer.Problem == "" {
+			answer.Pasts = c.PastsFrom(*call.Pasts, len(n.probes.intents))
+		}
+		if at, known := c.Cells.WithID(call.Header[0].ID); known && creates && c.Cells.Cells[at].EmptiedAt != 0 {
+			reopened = at
+		}
 		return nil
 	})
+	if reopened != cells.Here {
+		err = n.takePasts(ctx, catalog.CellOperands{Pasts: new(cells.Pasts), To: reopened})
+	}
 	return answer, err
 }

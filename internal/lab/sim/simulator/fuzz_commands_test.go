@@ -42,6 +42,10 @@ func (noCells) Greet(context.Context, []ids.Address, []byte) (*cells.Answer, err
 
 func (noCells) Trouble(ids.ClusterID) string { return "" }
 
+func (noCells) Consult(context.Context, catalog.Operation) (stamp.Timestamp, error) { return 0, nil }
+
+func (noCells) PrepareRemoval(context.Context, *catalog.Operation, bool) error { return nil }
+
 // No series of commands may stop a member or a server, now or when the members next start. The commands come through the
 // real gRPC service, or past it and straight to the leader, among servers' proposals. They repeat IDs, and have empty and huge fields.
 // Fuzz with -fuzzminimizetime 0.

@@ -1,0 +1,10 @@
+package version
+
+// The gates of cells at version 6.
+const (
+	// InheritedPasts lets a cell take over the pasts of another's IDs, which it must do before it removes that cell.
+	InheritedPasts = Sixth
+
+	// OffersSkipDeleted lets the other tenants of a transfer go, though one has been deleted.
+	OffersSkipDeleted = Sixth
+)

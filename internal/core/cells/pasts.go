@@ -1,0 +1,61 @@
+package cells
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// The past of an ID stays in the cell that deleted it, and a create asks for it there. So a cell takes over all the pasts of another
+// before it stops asking that one, and removes it only if it was empty then and has made no tenant since. spec/pasts.pml models this.
+
+// PastsFrom is where a page of Pasts begins.
+type PastsFrom struct {
+	_        struct{} `cbor:",toarray"`
+	Tenant   ids.TenantID
+	Deletion uint32 // How many of the cell's records of deletions come before.
+}
+
+// Pasts is a page of what a cell knows of the timestamps of IDs.
+type Pasts struct {
+	// No ID has exceeded both Forgotten, and Bound plus its offset. The offset of any that is on no page is Least.
+	Bound     stamp.Timestamp `cbor:"1,keyasint,omitempty"`
+	Least     stamp.Timestamp `cbor:"2,keyasint,omitempty"`
+	Forgotten stamp.Timestamp `cbor:"3,keyasint,omitempty"`
+	Offsets   []Offset        `cbor:"4,keyasint,omitempty"`
+	Deletions []Deletion      `cbor:"5,keyasint,omitempty"`
+
+	// Tenants counts those that the cell has, is creating, or has a move of under way.
+	Tenants uint64     `cbor:"6,keyasint,omitempty"`
+	Next    *PastsFrom `cbor:"7,keyasint,omitempty"` // Nil on the last page.
+}
+
+// Deletion says when a tenant was deleted.
+type Deletion struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant ids.TenantID
+	At     stamp.Timestamp
+}
+
+// PastsPerPage bounds each list of a page.
+const PastsPerPage = pageRecords
+
+func (p *Pasts) valid() bool {
+	return p == nil || max(p.Bound, p.Forgotten) <= stamp.Max && validOffsets(&Page{Least: p.Least, Offsets: p.Offsets}) &&
+		len(p.Deletions) <= PastsPerPage && !slices.ContainsFunc(p.Deletions, func(d Deletion) bool { return d.Tenant == 0 || d.At == 0 })
+}
+
+// Traffic changes whenever a tenant goes to the cell or comes from there. It is never zero.
+func (c *Cell) Traffic() uint64 { return c.Sent + c.Received + 1 }
+
+// IsEmptied reports whether this cell has all the pasts of the other, which then had no tenant, and has had none since.
+func (c *Cell) IsEmptied() bool { return c.EmptiedAt == c.Traffic() && len(c.Reserved) == 0 }
+
+// Redirect takes in where some tenants went on to from a cell, while that is still the latest that this one knows of them.
+func (s *State) Redirect(from Index, records []Record) {
+	s.Moves.Set(slices.DeleteFunc(slices.Clone(records), func(r Record) bool {
+		known := s.Moves.Of(r.Tenant)
+		return known.To != from || r.Move.Number <= known.Number || r.Move.Number >= maxNumber || int(r.Move.To) >= len(s.Cells)
+	}))
+}

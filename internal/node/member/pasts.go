@@ -1,0 +1,154 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
+)
+
+// The leader takes over another cell's pasts before it removes that cell, and when the cell says that it has been emptied, since it
+// may be switched off first. See cells/pasts.go.
+
+var errTellsNoPasts = errors.New("it runs release 0.4.0, which cannot say; upgrade it")
+
+// inheritance says how much of a cell's pasts to take.
+type inheritance int
+
+const (
+	justLook inheritance = iota
+	ifEmpty
+	evenIfOccupied
+)
+
+// unreachedError is another cell's failure to answer, as opposed to this store's to act.
+type unreachedError struct{ error }
+
+// inherit takes over a cell's pasts, and returns how many tenants it has. Meanwhile that cell can create none: see answerProbe.
+func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance) (tenants uint64, _ error) {
+	n.Do(func(clock.Instant) { n.cells.inheriting[from]++ })
+	defer n.Do(func(clock.Instant) { n.cells.inheriting[from]-- })
+	var logs bool
+	peer, err := n.connectTo(from, func(c *catalog.Catalog) { logs = c.Version >= version.InheritedPasts && how != justLook })
+	if err != nil {
+		return 0, err
+	}
+	defer peer.disconnect()
+	for next := (&cells.PastsFrom{Tenant: 1}); next != nil; {
+		answer, err := peer.ask(ctx, cells.Call{Pasts: next})
+		if err == nil && answer.Pasts == nil {
+			err = errTellsNoPasts
+		}
+		if err != nil {
+			return 0, unreachedError{err}
+		}
+		tenants, next = max(tenants, answer.Pasts.Tenants), answer.Pasts.Next
+		if tenants > 0 && how != evenIfOccupied {
+			return tenants, nil
+		}
+		if !logs {
+			return tenants, n.Read(func(c *catalog.Catalog) *catalog.Error { return c.CheckCanInherit(answer.Pasts) })
+		}
+		if err := n.takePasts(ctx, catalog.CellOperands{Pasts: answer.Pasts}); err != nil {
+			return 0, err
+		}
+	}
+	err = n.redirect(ctx, peer)
+	if err != nil || tenants > 0 {
+		return tenants, err
+	}
+	return 0, n.takePasts(ctx, catalog.CellOperands{Pasts: new(cells.Pasts), To: peer.at, EmptiedAt: peer.Traffic()})
+}
+
+// redirect asks a cell what has become of the tenants that went there.
+func (n *Node) redirect(ctx context.Context, peer *peer) error {
+	sent := func(func(ids.TenantID) bool) {}
+	n.Do(func(clock.Instant) { sent = n.member.Catalog().SentTo(peer.at) })
+	return peer.lookUp(ctx, sent, func(answer *cells.Answer) error {
+		operands := catalog.CellOperands{Pasts: new(cells.Pasts), To: peer.at}
+		n.Do(func(clock.Instant) { operands.Adopted = n.member.Catalog().Redirections(answer) })
+		if len(operands.Adopted) == 0 {
+			return nil
+		}
+		return n.takePasts(ctx, operands)
+	})
+}
+
+func (n *Node) takePasts(ctx context.Context, operands catalog.CellOperands) error {
+	_, err := n.Submit(ctx, catalog.Operation{Kind: catalog.Exchange, Cell: &operands})
+	return err
+}
+
+// PrepareRemoval implements api.Cells.
+func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun bool) error {
+	var cell cells.Cell
+	err := n.Read(func(c *catalog.Catalog) *catalog.Error {
+		if at, found := c.Cells.Named(op.Cell.Name); found && at != cells.Here && len(c.Groups) > 0 && !c.Carries(*op) {
+			cell = c.Cells.Cells[at]
+		}
+		return nil
+	})
+	owesAnswer := len(cell.Leaving) > 0 || cell.AskFrom != 0 // The catalog refuses that in its own words.
+	if err != nil || cell.ID == 0 || op.Force && dryRun || !op.Force && (cell.Standing != cells.Linked || owesAnswer) {
+		return err
+	}
+	how := ifEmpty
+	if op.Force {
+		how = evenIfOccupied
+	} else if dryRun {
+		how = justLook
+	}
+	tenants, err := n.inherit(ctx, cell.ID, how)
+	op.Cell.RunsOn = tenants > 0
+	_, unreached := errors.AsType[unreachedError](err)
+	_, refused := errors.AsType[*catalog.Error](err)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case op.Force && (unreached || refused), unreached && cell.IsEmptied():
+		return nil
+	case unreached || err == nil && tenants > 0 && !op.Force:
+		return catalog.RefuseRemoval(cell.Contact, tenants, err)
+	}
+	return err
+}
+
+// HandOver implements api.Cells.
+func (n *Node) HandOver(ctx context.Context) error {
+	var others []cells.Contact
+	n.Do(func(clock.Instant) { others = n.member.Catalog().Cells.Others() })
+	errs := make([]error, len(others))
+	var telling sync.WaitGroup
+	for i, cell := range others {
+		telling.Go(func() {
+			peer, err := n.connectTo(cell.ID, func(*catalog.Catalog) {})
+			if err == nil {
+				defer peer.disconnect()
+				_, err = peer.ask(ctx, cells.Call{Emptied: true})
+			}
+			if err != nil {
+				errs[i] = fmt.Errorf("cell %s: %w", cell.Label(), err)
+			}
+		})
+	}
+	telling.Wait()
+	return errors.Join(errs...)
+}
+
+// answerEmptied takes over the pasts of a cell that says that it has been emptied. That goes on though the caller gives up.
+func (n *Node) answerEmptied(call *cells.Call) (*cells.Answer, error) {
+	answer, err := n.answerProbe(n.Running, &cells.Call{Header: call.Header, To: call.To})
+	if err != nil || answer.Problem != "" {
+		return answer, err
+	}
+	if _, err := n.inherit(n.Running, call.Header[0].ID, ifEmpty); err != nil {
+		answer.Problem = err.Error()
+	}
+	return answer, nil
+}
