@@ -51,7 +51,7 @@ the cluster's machines. docs/security.md says how to use another authority.`,
 	flags := cmd.Flags()
 	flags.StringVar(&o.dir, "dir", defaultCertDir, "where the authority is, and the certificates go")
 	addressesFlag(flags, &o.members, "members", address.StorePort, "store members, by the addresses that they advertise")
-	hostsFlag(flags, &o.aliases, "aliases", "other host names that those members are reached by, such as a load balancer's")
+	hostsFlag(flags, &o.aliases, "aliases", "other host names that those members are reached by, such as a load balancer's (default: as before)")
 	addressesFlag(flags, &o.servers, "servers", address.ServerPort, "timestamp servers, by the addresses that they advertise")
 	flags.StringArrayVar(&o.clients, "client", nil, "a client's `NAME[=TENANTS]`; may be repeated")
 	flags.StringArrayVar(&o.operators, "operator", nil, "an operator's `NAME`; may be repeated")
@@ -151,6 +151,10 @@ func (o certOptions) run(cmd *cobra.Command) error {
 }
 
 func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) error {
+	issued, _ := trust.Register(o.dir).Issued() // A new directory has none.
+	if err := checkHolders(identities, issued); err != nil {
+		return err
+	}
 	open, had := trust.OpenAuthority, trust.HasAuthority(o.dir)
 	if o.newAuthority {
 		open = trust.NewAuthority
@@ -167,6 +171,9 @@ func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) erro
 		requests[i].Identity = id
 		if id.Role == trust.Store {
 			requests[i].Aliases = o.aliases
+		}
+		if id.Role == trust.Store && len(o.aliases) == 0 {
+			requests[i].Aliases = earlierAliases(issued, id)
 		}
 	}
 	dirs, err := authority.IssueAll(requests...)
