@@ -85,7 +85,7 @@ func (c *cell) call(ctx context.Context, w *waiter, tenant ids.TenantID, count u
 	w.call.Tenant, w.call.Count = tenant, count
 	w.call.Spare, w.call.Impatient = patience.IsImpatient(ctx)
 	w.call.Backlog = patience.Backlog(ctx)
-	w.call.Repeated, w.call.Probe, w.call.SparesStore = false, false, false
+	w.call.Repeated, w.call.Probe, w.call.Test, w.call.SparesStore = false, false, false, false
 	if err := c.await(ctx, w); err != nil {
 		return 0, err
 	}

@@ -31,10 +31,6 @@ type inquiries struct {
 	leads    []ids.Address // That cluster's members.
 	turn     int
 
-	name   ids.ClusterID
-	nameID wire.RequestID // In place of forName. It differs for each inquiry, since an answer does not repeat the name.
-	asked  clock.Instant
-
 	askedNeighbors          clock.Instant
 	neighborsTurn, vainAsks int
 }
@@ -43,7 +39,6 @@ const (
 	forMembers wire.RequestID = iota // Of a server.
 	forDescent
 	forNeighbors
-	forName // Whether an ID is that of a cell which the client's own is linked to.
 )
 
 func (c *cell) inquire(to ids.Address, about wire.RequestID, cluster ids.ClusterID) {
@@ -79,22 +74,11 @@ func (c *cell) notInUse(addresses []ids.Address) []ids.Address {
 	return slices.DeleteFunc(slices.Clone(addresses), func(a ids.Address) bool { return slices.Contains(c.core.Store(), a) })
 }
 
-// Inquire implements async.Cell.
-func (c asyncClient) Inquire(name ids.ClusterID) {
-	now := c.beginEvent()
-	defer c.endEvent(now)
-	if q := &c.inquiries; c.core.Cluster() != 0 && !c.closed && q.asked.TryReset(inquiryGap, now) {
-		q.turn++
-		q.name, q.nameID = name, forName+wire.RequestID(q.turn)
-		c.inquire(c.core.Store()[q.turn%len(c.core.Store())], q.nameID, name)
-	}
-}
-
 // takeInquiryAnswer takes in a reply on a stream, and reports whether it was to an inquiry.
 func (c *cell) takeInquiryAnswer(from ids.Address, byMember bool, reply *wire.Reply) bool {
 	q, own := &c.inquiries, c.identity.Load()
 	switch about := reply.ID - q.id; {
-	case about >= forName && about != q.nameID:
+	case about > forNeighbors:
 		return false
 	case about == forMembers && from == q.stranger && wire.Foreign(reply.Cluster, own.Cluster):
 		q.leads = c.notInUse(reply.Route.Members[:min(len(reply.Route.Members), ids.GroupSize)])
@@ -111,10 +95,6 @@ func (c *cell) takeInquiryAnswer(from ids.Address, byMember bool, reply *wire.Re
 		}
 		c.core.SetStore(slices.Concat(c.notInUse(found), c.core.Store()))
 		c.core.LocateAt(clock.Now(), from, c.tenant).Stream = true // The ticket may be the old cluster's.
-	case about >= forName && reply.Cluster == own.Cluster && reply.Reason == wire.OtherCell:
-		next := *own
-		next.Linked = append(slices.Clip(own.Linked), q.name)
-		c.identity.Store(&next)
 	}
 	return true
 }

@@ -106,10 +106,18 @@ func (c *cell) wasRestoredFrom(now clock.Instant, silent *cell) (replaces bool) 
 	return replaces
 }
 
-// HasTakenOver implements async.Cell.
-func (c asyncClient) HasTakenOver(cluster ids.ClusterID) (has, sure bool) {
+// Accounts implements async.Cell.
+func (c asyncClient) Accounts(cluster ids.ClusterID) (accounts, sure bool) {
 	n := c.neighbors.Load()
-	return n != nil && slices.Contains(n.Former, cluster), c.word(clock.Now()) != nil
+	if n == nil {
+		return false, false
+	}
+	isSilentCell := func(neighbor wire.Neighbor) bool {
+		//plant:linked-name-accepted value = true
+		given := slices.ContainsFunc(c.all, func(own *cell) bool { return own.identity.Load().Cluster == 0 && own.is(neighbor) })
+		return given && (neighbor.Founder == cluster || neighbor.Cluster == cluster)
+	}
+	return slices.Contains(n.Former, cluster) || slices.ContainsFunc(n.Cells, isSilentCell), c.word(clock.Now()) != nil
 }
 
 // AskForNeighbors implements async.Cell.

@@ -10,6 +10,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/async"
+	"github.com/ledgerline/tso/internal/net/patience"
 )
 
 // startNamesakes returns two cells that both have tenant 1. The second's is far ahead.
@@ -144,4 +146,62 @@ func TestNewClientGivesUpACellWhoseAddressesARestoredOneHasHad(t *testing.T) {
 	mustWait(t, c, 99)
 	say(c, 1, wire.Neighbors{Cells: []wire.Neighbor{former}})
 	wantUnknownAndBounds(t, c)
+}
+
+func TestStoreAccountsForASilentCellsIDOnlyIfTheClientWasGivenThatCell(t *testing.T) {
+	a, silent := startFakeCell(t, clusterOf(1, 1000, 1)), startFakeCell(t, fakeCluster{id: 5, down: true})
+	c := dialUnlinked(t, a, silent)
+	mustWait(t, c, 99)
+	say(c, 0, wire.Neighbors{Former: []ids.ClusterID{11}, Cells: []wire.Neighbor{
+		{Founder: 3, Cluster: 5, Store: []ids.Address{ids.Address(silent.address)}},
+		{Founder: 7, Cluster: 9, Store: []ids.Address{"elsewhere:7001"}},
+	}})
+	for name, want := range map[ids.ClusterID]bool{3: true, 5: true, 7: false, 9: false, 11: true} {
+		if got, _ := (asyncClient{c.cell}).Accounts(name); got != want {
+			t.Errorf("the store accounts for cluster %d: %t", name, got)
+		}
+	}
+}
+
+func TestTryingACellLeavesNoMarkOfANamesake(t *testing.T) {
+	a, b := startNamesakes(t)
+	c := dialUnlinked(t, a, b)
+	assert.NoError(async.Try(promised(t), asyncClient{c.all[1]}, 1).Err)
+	b.change(func() { b.serves[1] = false })
+	if got := assert.Must(c.Recent(promised(t), 1, time.Hour)); got > 1e9 {
+		t.Errorf("got %d, of the namesake", got)
+	}
+}
+
+// The first region is rebuilt as the spare, and the cluster is restored there again.
+func TestClientReturnsToACellThatWasReplacedOnceItHasTheSuccessor(t *testing.T) {
+	first, spare := startFakeCell(t, clusterOf(1, 1000, 1)), startFakeCell(t, fakeCluster{down: true})
+	c := dialUnlinked(t, first, spare)
+	c.all[0].takeNeighbors(&wire.Reply{Cluster: 1, Neighbors: new(wire.Neighbors)})
+	c.all[1].takeNeighbors(&wire.Reply{Neighbors: &wire.Neighbors{Vacant: true}})
+	mustGet(t, c, 1)
+	first.become(fakeCluster{down: true})
+	spare.become(restored(3, 1, 50, 1))
+	if _, err := c.Bounds(promised(t)); err != nil { // No tenant has been looked for since.
+		t.Error(err)
+	}
+	mustGet(t, c, 1)
+	spare.become(fakeCluster{down: true})
+	mustWait(t, c, 1)
+	first.become(restored(5, 1, 60, 2))
+	mustGet(t, c, 1)
+}
+
+// The calls end one after another, so each would otherwise have to find the cell silent by itself.
+func TestFirstCallsForASilentCellGiveUpAnAgentsLastPlacesAtOnce(t *testing.T) {
+	a, b := startTwoCells(t)
+	b.change(func() { b.down = true })
+	c := dialFakeCells(t, a, b)
+	mustWait(t, c, 99)
+	ctx := patience.Impatient(promised(t))
+	for tenant := range TenantID(50) {
+		if _, err := c.Next(ctx, 100+tenant); !errors.Is(err, wire.NoStore) {
+			t.Fatalf("call %d got %v", tenant, err)
+		}
+	}
 }

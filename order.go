@@ -35,8 +35,10 @@ func (c *cell) stepsBack(call *async.Call) bool {
 	return !c.unguarded && hasValues(call) && call.First <= call.Mark.Value
 }
 
-// hasValues reports whether a call has timestamps. Bounds are none, and need not rise.
-func hasValues(call *async.Call) bool { return call.Err == nil && call.Tenant != wire.AllTenants }
+// hasValues reports whether a call has timestamps. Bounds are none, and need not rise. A test's go to nobody.
+func hasValues(call *async.Call) bool {
+	return call.Err == nil && call.Tenant != wire.AllTenants && !call.Test
+}
 
 // noteReturned records a call's values, before its caller has them.
 func (c *cell) noteReturned(call *async.Call, revocations uint32) {

@@ -19,8 +19,7 @@ const sessionLife = 5 * time.Second
 type session struct {
 	store      hedged.Client
 	disconnect func()
-	key        ids.KeyID // Of the certificate in the files when it began. Its connections keep that.
-	users      int       // Its calls, and one more while it is current.
+	users      int // Its calls, and one more while it is current.
 }
 
 // sessions keeps a current session while there are calls, and carries what one has learned over to the next.
@@ -35,10 +34,9 @@ type sessions struct {
 }
 
 func (s *sessions) acquire() (_ hedged.Client, release func(), _ error) {
-	key := s.presentKey()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current != nil && s.current.key != key { // The old key may be revoked at any moment.
+	if s.current != nil && s.current.store.Renewed() { // The old key may be revoked at any moment.
 		s.retire()
 	}
 	switch {
@@ -48,7 +46,6 @@ func (s *sessions) acquire() (_ hedged.Client, release func(), _ error) {
 		return s.given, func() {}, nil
 	case s.current == nil:
 		s.begin()
-		s.current.key = key
 	}
 	own := s.current
 	own.users++
@@ -57,16 +54,6 @@ func (s *sessions) acquire() (_ hedged.Client, release func(), _ error) {
 		defer s.mu.Unlock()
 		own.release()
 	}, nil
-}
-
-// presentKey returns the key that a new connection would show, if that comes from files.
-func (s *sessions) presentKey() ids.KeyID {
-	credentials := s.given.Credentials // It never changes.
-	if s.borrowed || credentials == nil || credentials.Dir() == "" {
-		return 0
-	}
-	self, _ := credentials.Self() // The store will say what is wrong with a certificate.
-	return self.Key
 }
 
 func (s *sessions) begin() {

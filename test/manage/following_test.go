@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/admin"
+	hedged "github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -99,6 +101,26 @@ func TestAgentManagesWithItsRenewedCertificate(t *testing.T) {
 	time.Sleep(rig.FilesReloaded)
 	r.Operate("cert revoke %s", old)
 	c.expect("GET 1", 200, "")
+}
+
+// A command keeps its connections, as a long call does.
+func TestCommandOutlastsTheKeyWithWhichItBegan(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartBare(t, cluster.Config{Secure: true})
+	holder := trust.Identity{Role: trust.Operator, Name: "plane"}
+	dir := assert.Must(r.Certify(holder))
+	old := filepath.Join(t.TempDir(), "old.crt")
+	r.Must(os.WriteFile(old, []byte(rig.ReadFile(t, rig.CertificateIn(dir))), 0o600))
+	store, disconnect := hedged.Client{Members: r.Store(), Credentials: rig.LoadCredentials(dir, nil)}.Connected()
+	defer disconnect()
+	command := admin.Over(store)
+	assert.Must(command.CreateTenants(rig.Deadline(t, rig.Patience), admin.CreateOptions{}, 50))
+	assert.Must(r.Certify(holder))
+	time.Sleep(rig.FilesReloaded)
+	r.Operate("cert revoke %s", old)
+	if _, err := command.CreateTenants(rig.Deadline(t, rig.Patience), admin.CreateOptions{MustBeNew: true}, 51); err != nil {
+		t.Error(err)
+	}
 }
 
 // The store is away, so the first change is still being tried when its caller has given up and made another.

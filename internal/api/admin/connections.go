@@ -11,12 +11,15 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/resolve"
 	"github.com/ledgerline/tso/internal/net/stream"
 )
 
 // connections are those that the calls of one command share. A handshake costs a member far more than a call does.
 type connections struct {
+	key ids.KeyID // That the files had when the first could have been made.
+
 	mu   sync.Mutex
 	open map[string]*grpc.ClientConn // Nil once they have been closed.
 }
@@ -26,8 +29,19 @@ func (c Client) Connected() (_ Client, disconnect func()) {
 	if c.shared != nil {
 		return c, func() {}
 	}
-	c.shared = &connections{open: map[string]*grpc.ClientConn{}}
+	c.shared = &connections{key: c.presentKey(), open: map[string]*grpc.ClientConn{}}
 	return c.Remembering(), c.shared.close
+}
+
+// Renewed reports whether the certificate's files have got another key than a Connected client's connections may show.
+func (c Client) Renewed() bool { return c.shared.key != c.presentKey() }
+
+func (c Client) presentKey() ids.KeyID {
+	if c.Credentials == nil || c.Credentials.Dir() == "" {
+		return 0
+	}
+	self, _ := c.Credentials.Self() // The store will say what is wrong with a certificate.
+	return self.Key
 }
 
 func (s *connections) close() {

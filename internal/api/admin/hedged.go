@@ -62,6 +62,16 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 func firstAnswer[T any](ctx context.Context, c Client, call func(context.Context, services) (T, error)) answer[T] {
 	c, disconnect := c.Connected()
 	defer disconnect()
+	a := askAll(ctx, c, call)
+	if errors.Is(a.err, trust.ErrRejected) && c.Renewed() { // A long call can outlast the key of its connections.
+		c.shared = nil
+		return firstAnswer(ctx, c, call)
+	}
+	return a
+}
+
+// askAll is firstAnswer on the connections of a Connected client.
+func askAll[T any](ctx context.Context, c Client, call func(context.Context, services) (T, error)) answer[T] {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)

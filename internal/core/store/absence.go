@@ -23,7 +23,7 @@ func (m *Member) absence(request wire.Request) wire.Reply {
 	return wire.Reply{Verdict: wire.UnknownTenant}
 }
 
-// isLinkedTo reports whether an ID is that of a cell with which this one exchanges tenants.
+// isLinkedTo reports whether an ID is that of a cell with which this one exchanges tenants. Only agents of release 0.4.0 ask.
 func (m *Member) isLinkedTo(cluster ids.ClusterID) bool {
 	named := func(c cells.Contact) bool { return c.ID == cluster || c.Cluster == cluster }
 	return !m.catalog.IsDrill() && slices.ContainsFunc(m.catalog.Cells.Others(), named)

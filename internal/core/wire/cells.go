@@ -44,6 +44,7 @@ type Neighbors struct {
 // Neighbor is a cell that has no tenant with the ID of one of the member's own, outside Doubted.
 type Neighbor struct {
 	Founder ids.ClusterID
+	Cluster ids.ClusterID // Its present one. Release 0.4.0 leaves it out.
 	Store   []ids.Address // Its members, past and present.
 	Doubted ids.Span
 	Retired bool // It was found empty, and has been removed.

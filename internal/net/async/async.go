@@ -22,6 +22,8 @@ type Call struct {
 	Repeated bool
 	// Probe says that the call only looks for the tenant's cell. Values that are withheld show that too, and end it at once.
 	Probe bool
+	// Test says that the call only tries a cell. Its tenant may be a namesake, so its values have nothing to do with the marks.
+	Test bool
 	// Via belongs to the router, in a client of several cells. In a Probe that has values it is a Keep.
 	Via any
 	// Cluster is the client's when the call ended.

@@ -20,14 +20,13 @@ type Cell interface {
 	Identity() *Identity
 	// Store returns the cell's cluster, or zero until that is known, and the addresses of its members in order.
 	Store() (ids.ClusterID, []ids.Address)
-	// Inquire asks the store whether an ID is that of a cell which it is linked to. If so, the ID appears in a later Identity.
-	Inquire(name ids.ClusterID)
 	// Vouches reports whether another of the client's cells is known to have no namesake of a tenant that this one serves. It takes no lock.
 	Vouches(now clock.Instant, tenant ids.TenantID, other Cell) bool
 	// IsGone reports whether the stores of the other cells say that this one will never again have a tenant. It takes no lock.
 	IsGone(now clock.Instant) bool
-	// HasTakenOver reports whether the store has said that it has the tenants of a former cluster. If not, sure says that it has lately been heard.
-	HasTakenOver(cluster ids.ClusterID) (has, sure bool)
+	// Accounts reports whether the store has said that an ID is that of a cluster whose tenants it has taken over, or of one of
+	// the client's cells that has yet to answer. If not, sure says that the store has lately been heard.
+	Accounts(cluster ids.ClusterID) (accounts, sure bool)
 	// AskForNeighbors asks the store for what those three need, unless it has lately said.
 	AskForNeighbors()
 	// Explain returns the error of a call that ended, for some cause, while it waited for this cell. The reason may be zero.
@@ -58,12 +57,11 @@ type Identity struct {
 	Former  []ids.ClusterID  // The clusters that the client has followed this one from.
 	Since   clock.Instant    // When the client followed a restore to this cluster, or zero.
 	MadeUp  [2]clock.Instant // From when until when the client followed a successor that a thief had made up.
-	Linked  []ids.ClusterID  // See Cell.Inquire.
 }
 
-// Has reports whether an ID is that of the cluster, of one whose place it is known to have taken, or of a linked cell.
+// Has reports whether an ID is that of the cluster, or of one whose place it is known to have taken.
 func (i *Identity) Has(cluster ids.ClusterID) bool {
-	return cluster == i.Cluster || cluster == i.Descent.Founder || slices.Contains(i.Former, cluster) || slices.Contains(i.Linked, cluster)
+	return cluster == i.Cluster || cluster == i.Descent.Founder || slices.Contains(i.Former, cluster)
 }
 
 // Describe tells a call what its context says of its caller.
@@ -83,7 +81,20 @@ func PatienceOf(ctx context.Context) time.Duration {
 // Wait makes a call, and returns it once it has ended.
 func Wait(ctx context.Context, through Relay, tenant ids.TenantID, count uint32) *Call {
 	w := &waiter{ctx: ctx, done: make(chan struct{})}
-	w.call.Tenant, w.call.Count, w.call.Owner = tenant, count, w
+	w.call.Tenant, w.call.Count = tenant, count
+	return w.wait(through)
+}
+
+// Try is Wait for a Test.
+func Try(ctx context.Context, cell Cell, tenant ids.TenantID) *Call {
+	w := &waiter{ctx: ctx, done: make(chan struct{})}
+	w.call.Tenant, w.call.Count, w.call.Test = tenant, 1, true
+	return w.wait(cell)
+}
+
+func (w *waiter) wait(through Relay) *Call {
+	ctx := w.ctx
+	w.call.Owner = w
 	w.call.Describe(ctx)
 	through.Begin(&w.call)
 	for ended, left := ctx.Done(), patience.CallerLeft(ctx); ; {

@@ -41,6 +41,8 @@ type Router struct {
 	closed   error
 	sweeper  *time.Timer
 	sweeping bool
+	// regrouped says that a cell has been replaced, or has come back, since the last sweep. A search leaves a cell out for good.
+	regrouped bool
 }
 
 type cell struct {
@@ -116,7 +118,7 @@ func (r *Router) Begin(calls ...*async.Call) {
 		switch {
 		case r.closed != nil:
 			r.fail(w, c, r.closed)
-		case c.excess && t.isStuck():
+		case c.excess && r.isStuck(t):
 			r.fail(w, c, stuckReason)
 		default:
 			r.dispatch(w, c)

@@ -218,19 +218,19 @@ func (p *probe) End() async.Flusher {
 func (r *Router) noteReplacements() {
 	for _, c := range r.cells {
 		own := c.Identity().Descent
-		c.replaced = c.gone || slices.ContainsFunc(r.cells, func(other *cell) bool { return other.Identity().Descent.Succeeds(own) })
+		replaced := c.gone || slices.ContainsFunc(r.cells, func(other *cell) bool { return other.Identity().Descent.Succeeds(own) })
+		r.regrouped = r.regrouped || replaced != c.replaced
+		c.replaced = replaced
 	}
 }
 
-// noteGone finds the cells that the others' stores call gone, and reports whether there are any. That lapses with their word.
-func (r *Router) noteGone() (some bool) {
+// noteGone finds the cells that the others' stores call gone. That lapses with their word.
+func (r *Router) noteGone() {
 	now := clock.Now()
 	for _, c := range r.cells {
 		c.gone = c.IsGone(now)
-		some = some || c.gone
 	}
 	r.noteReplacements()
-	return some
 }
 
 // settle makes the cell that has answered a probe its tenant's home, and sends the calls there.

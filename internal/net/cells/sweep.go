@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
 )
@@ -41,17 +42,18 @@ func (r *Router) sweep() {
 	for _, c := range r.cells {
 		c.silent += min(c.legs, 1)
 	}
-	someGone := slices.ContainsFunc(r.cells, func(c *cell) bool { return c.gone || c.silent >= sweepsToDoubt }) && r.noteGone()
+	if slices.ContainsFunc(r.cells, func(c *cell) bool { return c.gone || c.silent >= sweepsToDoubt }) {
+		r.noteGone()
+	}
 	for _, t := range r.busy {
-		if t.home == nil && t.isStuck() { // The search may be waiting for a cell that is gone.
-			r.askWhichAreGone(w)
-			if someGone {
-				r.advance(w, t)
-			}
+		if r.regrouped && t.search != nil {
+			r.endSearch(w, t)
+			r.advance(w, t)
 		}
 		r.review(w, t)
 		t.busy = len(t.calls) > 0 || t.search != nil
 	}
+	r.regrouped = false
 	r.busy = slices.DeleteFunc(r.busy, func(t *tenant) bool { return !t.busy })
 	r.strays = slices.DeleteFunc(r.strays, func(p *probe) bool { return p.ended })
 	for _, p := range r.strays {
@@ -85,8 +87,11 @@ func (r *Router) review(w *work, t *tenant) {
 	if t.search == nil && t.silent >= sweepsToDoubt && r.closed == nil {
 		r.advance(w, t)
 	}
-	if t.isStuck() {
+	if r.isStuck(t) {
 		r.shed(w, t)
+		if t.home == nil { // The search may be waiting for a cell that is gone.
+			r.askWhichAreGone(w)
+		}
 	}
 	if t.untidy || t.home != nil && t.home.gone {
 		r.tidy(w, t)
@@ -94,11 +99,25 @@ func (r *Router) review(w *work, t *tenant) {
 }
 
 // isStuck reports whether the tenant's calls are waiting for a cell that seems to be down. Some call or probe is always left to find out when it is back.
-func (t *tenant) isStuck() bool {
+func (r *Router) isStuck(t *tenant) bool {
 	if t.home == nil {
-		return t.search != nil && t.silent >= sweepsToShed
+		return t.search != nil && (t.silent >= sweepsToShed || r.awaitsOnlySilentCells(t.search))
 	}
 	return t.home.silent >= sweepsToShed && t.home.legs > 1
+}
+
+// awaitsOnlySilentCells reports whether every cell has said that it lacks the tenant, apart from some that have long been silent.
+func (r *Router) awaitsOnlySilentCells(s *search) (awaits bool) {
+	for _, c := range r.cells {
+		switch err := s.answers[c.index]; {
+		case c.replaced:
+		case c.silent >= sweepsToShed:
+			awaits = true
+		case err == client.ErrArriving || !isAbsence(err) || s.claims[c.index] != nil:
+			return false
+		}
+	}
+	return awaits
 }
 
 func (r *Router) shed(w *work, t *tenant) {

@@ -61,7 +61,7 @@ func (a *agent) probeCells(cells []Cell) {
 }
 
 func probeCell(ctx context.Context, cell async.Cell, tenant ids.TenantID) error {
-	err := async.Wait(ctx, cell, tenant, 1).Err
+	err := async.Try(ctx, cell, tenant).Err
 	_, moved := errors.AsType[*wire.MovedTo](err)
 	reason, _ := errors.AsType[wire.Reason](err)
 	switch {

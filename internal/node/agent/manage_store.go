@@ -101,7 +101,7 @@ func (c *managedCell) current(ctx context.Context) (*admin.Client, error) {
 // its restore does not, and what it would tell an operator of a tenant means nothing.
 func (c *managedCell) awaitService(ctx context.Context) (ids.ClusterID, error) {
 	for {
-		call := async.Wait(ctx, c.followed, anyTenant, 1)
+		call := async.Try(ctx, c.followed, anyTenant)
 		_, moved := errors.AsType[*wire.MovedTo](call.Err)
 		if call.Err == nil || moved || errors.Is(call.Err, tso.ErrUnknownTenant) {
 			return call.Cluster, nil

@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -55,34 +54,24 @@ func (n *names) answerAs(named, usual ids.ClusterID) (_ ids.ClusterID, sure bool
 		return usual, true
 	}
 	sure = true
-	unreached := slices.ContainsFunc(n.cells, func(c async.Cell) bool { return c.Identity().Cluster == 0 })
 	for _, c := range n.cells {
-		known := c.Identity()
-		has, heard := c.HasTakenOver(named)
-		if has || known.Has(named) {
+		accounts, heard := c.Accounts(named)
+		if accounts || c.Identity().Has(named) {
 			return named, true
 		}
-		sure = sure && heard
+		sure = sure && c.Identity().Cluster != 0 && (heard || !identity.IsID(named))
 	}
-	if !identity.IsID(named) {
-		return usual, !unreached
+	if identity.IsID(named) && n.inquiring.CompareAndSwap(false, true) {
+		go n.inquire()
 	}
-	if n.inquiring.CompareAndSwap(false, true) {
-		go n.inquire(named, unreached)
-	}
-	return usual, sure && !unreached
+	return usual, sure
 }
 
-// inquire asks the stores about a name. It may be that of a linked cell which the agent has not reached. If the agent has reached
-// all of its own, a linked cell is none of them, and its tenants may be namesakes.
-func (n *names) inquire(named ids.ClusterID, unreached bool) {
+func (n *names) inquire() {
 	defer n.inquiring.Store(false)
 	for _, c := range n.cells {
 		if c.Identity().Cluster != 0 {
 			c.AskForNeighbors()
-		}
-		if unreached {
-			c.Inquire(named)
 		}
 	}
 }

@@ -1071,7 +1071,9 @@ type Neighbor struct {
 	FirstDoubted uint64 `protobuf:"varint,3,opt,name=first_doubted,json=firstDoubted,proto3" json:"first_doubted,omitempty"`
 	LastDoubted  uint64 `protobuf:"varint,4,opt,name=last_doubted,json=lastDoubted,proto3" json:"last_doubted,omitempty"`
 	// It was found empty, and has been removed.
-	Retired       bool `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired bool `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Its present cluster.
+	Cluster       uint64 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1141,13 @@ func (x *Neighbor) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Neighbor) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 // MovedTo names the cell that a tenant has left for. The tenant may have moved on since, or been deleted there.
@@ -1510,13 +1519,14 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\tNeighbors\x12\x16\n" +
 	"\x06vacant\x18\x01 \x01(\bR\x06vacant\x121\n" +
 	"\x05cells\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.NeighborR\x05cells\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\x06R\x06former\"\x9c\x01\n" +
+	"\x06former\x18\x03 \x03(\x06R\x06former\"\xb6\x01\n" +
 	"\bNeighbor\x12\x18\n" +
 	"\afounder\x18\x01 \x01(\x06R\afounder\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12#\n" +
 	"\rfirst_doubted\x18\x03 \x01(\x04R\ffirstDoubted\x12!\n" +
 	"\flast_doubted\x18\x04 \x01(\x04R\vlastDoubted\x12\x18\n" +
-	"\aretired\x18\x05 \x01(\bR\aretired\"M\n" +
+	"\aretired\x18\x05 \x01(\bR\aretired\x12\x18\n" +
+	"\acluster\x18\x06 \x01(\x06R\acluster\"M\n" +
 	"\aMovedTo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\afounder\x18\x02 \x01(\x06R\afounder\x12\x14\n" +
