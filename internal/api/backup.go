@@ -160,6 +160,7 @@ func (s *adminService) finishRestore(stream tsov1.Admin_RestoreServer, op catalo
 		}
 		op.Waited = stamp.Span(restoreWait - restoreWait/20)
 	}
+	op.GoAheadAsked = clock.Now()
 	op.GoAheadUntil, err = s.awaitGoAhead(stream)
 	if err != nil {
 		return err

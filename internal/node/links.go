@@ -16,7 +16,7 @@ const linksPerTurn = 128
 
 // everyServerSends reports whether a message is of a kind that a whole fleet may keep sending. Without TLS no role is known.
 func everyServerSends(m *msg.Message) bool {
-	return m.Proposal != nil || m.Load != nil || m.Requests != nil || m.Mark != nil || m.Recollection != nil
+	return m.Proposal != nil || m.Load != nil || m.Requests != nil || m.Mark != nil || m.Recollection != nil || m.Files != nil
 }
 
 // linkQueue is the line of servers' links that have messages for a member's core. A link reads no more while it waits.

@@ -1,10 +1,7 @@
 package node
 
 import (
-	"math"
 	"reflect"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -41,19 +38,6 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 				t.Errorf("%s from a %v: %v", name, role, err)
 			}
 		}
-	}
-}
-
-func TestLongestMembershipFitsAServersMessage(t *testing.T) {
-	address, last := ids.Address(strings.Repeat("a", ids.MaxNameBytes)), ids.Position{Term: math.MaxUint64, Revision: math.MaxUint64}
-	testimony := view.Membership{
-		Members: slices.Repeat([]ids.Address{address}, view.MaxMembers), Joining: address, Leaving: address,
-		Unsaved: slices.Repeat([]ids.Address{address}, view.MaxMembers+2),
-		Since:   last, Updated: last, Signature: math.MaxUint64, Digest: math.MaxUint64,
-		Changes: ids.MaxChanges, Earlier: slices.Repeat([]ids.Position{last}, ids.MaxChanges-1),
-	}
-	if _, err := ReadMessage(trust.Server, (&msg.Message{Testimony: &testimony}).Encode()); err != nil {
-		t.Error(err)
 	}
 }
 

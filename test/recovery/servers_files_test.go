@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -99,6 +101,23 @@ func TestASecondInitIsHeldToItsServersFiles(t *testing.T) {
 	formAgain(r, r.Servers()...)
 	rig.Rejects(t, r.Cluster, "init --groups 3 --tenants 9 --dry-run", "would send those timestamps back")
 	rig.Rejects(t, r.Cluster, "init --groups 3 --tenants 9", "would send those timestamps back")
+	r.Operate("init --groups 3 --tenants 9 --overrule")
+	r.Get(3)
+}
+
+func TestADamagedFileHoldsUpAnInitAndARestoreUntilItIsOverruled(t *testing.T) {
+	t.Parallel()
+	r, file, last := loseStoreAfterAnAdvance(t)
+	server := r.Servers()[0]
+	r.Must(filepath.WalkDir(rig.StateDirOf(server), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Truncate(path, 20)
+	}))
+	formAgain(r, server)
+	rig.Rejects(t, r.Cluster, "init --groups 3 --tenants 9", "it is damaged")
+	rig.Rejects(t, r.Cluster, fmt.Sprintf(rig.RestoreCommand, file, fmt.Sprint("1=", last+rig.Hour)), "tso member overrule --files "+server.Address)
 	r.Operate("init --groups 3 --tenants 9 --overrule")
 	r.Get(3)
 }

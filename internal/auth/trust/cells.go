@@ -41,12 +41,13 @@ func (c *Credentials) AcceptCells(authorities []*x509.Certificate) {
 	}
 }
 
-// ForCell returns credentials that show the present certificate, and trust only another cell's authorities.
+// ForCell returns credentials that show the present certificate, and trust only another cell's authorities. They refuse the
+// keys that c refuses, also on a connection that is older than the revocation.
 func (c *Credentials) ForCell(authorities []*x509.Certificate) *Credentials {
 	files := *c.reload()
 	files.config = files.config.Clone()
 	files.config.RootCAs = withAuthorities(x509.NewCertPool(), authorities)
-	foreign := new(Credentials)
+	foreign := &Credentials{home: c}
 	foreign.current.Store(&files)
 	return foreign
 }

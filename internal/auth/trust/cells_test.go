@@ -1,11 +1,16 @@
 package trust
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 func TestAnotherCellsAuthorityVouchesOnlyForItsMembersAndOnlyAsACell(t *testing.T) {
@@ -37,5 +42,23 @@ func TestAnotherCellsAuthorityVouchesOnlyForItsMembersAndOnlyAsACell(t *testing.
 	member.AcceptCells(nil)
 	if role := roleOf(namesake); role != 0 {
 		t.Errorf("after the trust has ended, another cell's member has the role %v", role)
+	}
+}
+
+func TestCallsToAnotherCellRefuseTheKeysThatAreRevokedHere(t *testing.T) {
+	own := issue(assert.Must(OpenAuthority(t.TempDir())), Identity{Role: Store, Name: memberAt})
+	other := issue(assert.Must(OpenAuthority(t.TempDir())), Identity{Role: Store, Name: memberAt})
+	other.AcceptCells(assert.Must(ParseAuthorities(assert.Must(os.ReadFile(filepath.Join(own.Dir(), AuthorityFile))))))
+	calling := own.ForCell(assert.Must(ParseAuthorities(assert.Must(os.ReadFile(filepath.Join(other.Dir(), AuthorityFile))))))
+	if _, err := meet(t, calling.Dialing(memberAt, Store), other); err != nil {
+		t.Fatal(err)
+	}
+	own.Revoked.Add(time.Now(), []ids.RevokedKey{{Key: assert.Must(other.Self()).Key, Until: time.Now().Add(time.Hour).UnixMilli()}})
+	if _, err := meet(t, calling.Dialing(memberAt, Store), other); err == nil {
+		t.Error("a new connection has believed the revoked key")
+	}
+	earlier := tls.ConnectionState{PeerCertificates: []*x509.Certificate{other.config().Certificates[0].Leaf}}
+	if _, err := calling.Dialed(earlier); !errors.Is(err, ErrRevoked) {
+		t.Errorf("an answer on an earlier connection got %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -45,6 +46,7 @@ type Credentials struct {
 	current atomic.Pointer[contents]
 	callers callers
 	cells   atomic.Pointer[[]*x509.Certificate] // See cells.go. Nil until there has been one.
+	home    *Credentials                        // Those of this cell, if these are for calls to another.
 
 	revokedFile revokedFile
 
@@ -222,7 +224,7 @@ func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
 
 func (c *Credentials) trusted(chain []*x509.Certificate) (Identity, error) {
 	id, err := verify(chain, c.reload().config.RootCAs, x509.ExtKeyUsageServerAuth)
-	if err == nil && c.Revoked.Covers(id) {
+	if err == nil && cmp.Or(c.home, c).Revoked.Covers(id) {
 		return Identity{}, fmt.Errorf("%v: %w", id, errDialedRevoked)
 	}
 	return id, err

@@ -2,6 +2,7 @@
 package statedir
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/user"
@@ -29,6 +30,9 @@ func Defaults() []string {
 	return []string{filepath.Join(home, ".local", "state", "tso"), fallback}
 }
 
+// ErrAnotherUsers is the refusal of CheckOwner.
+var ErrAnotherUsers = errors.New("belongs to another user, and anyone could have made it")
+
 // CheckOwner refuses a directory or file that another user has put where anyone may write. It could revoke any key.
 func CheckOwner(path string) error {
 	path = filepath.Clean(path)
@@ -41,7 +45,7 @@ func CheckOwner(path string) error {
 		return err
 	}
 	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != 0 && owner != os.Geteuid() {
-		return fmt.Errorf("%s belongs to another user, and anyone could have made it", path)
+		return fmt.Errorf("%s %w", path, ErrAnotherUsers)
 	}
 	return nil
 }

@@ -15,20 +15,22 @@ type Descent struct {
 	Ancestry Ancestry        `cbor:"2,keyasint,omitempty"`
 	Restored stamp.Timestamp `cbor:"3,keyasint,omitempty"` // When the cluster was restored, by its own clocks.
 	Partial  bool            `cbor:"4,keyasint,omitempty"` // See FounderUnknown.
+	// Unsure says that the member's catalog has no groups, and may only lag. It is sent at any cluster version, and never saved.
+	Unsure bool `cbor:"5,keyasint,omitempty" since:"6"`
 
 	// Cells are some of the other cells, and Line is this one's ID. They tell a restore whom to ask, if its backup is older than the link.
 	Cells []cells.Contact `cbor:"170,keyasint,omitempty" since:"5"`
 	Line  ids.ClusterID   `cbor:"171,keyasint,omitempty" since:"5"`
 }
 
-// cellsInDescent keeps a Descent to a small datagram. Each of those cells names the rest.
-const cellsInDescent = 3
+// CellsInDescent keeps a Descent to a small datagram. Each of those cells names the rest.
+const CellsInDescent = 3
 
 // Descent returns the cluster's.
 func (c *Catalog) Descent() Descent {
 	d := Descent{Live: len(c.Groups) > 0 && !c.IsDrill(), Ancestry: c.Ancestry(), Restored: c.Horizon.RestoredAt, Partial: c.FounderUnknown()}
 	if others := c.Cells.Others(); d.Live && len(others) > 0 {
-		d.Cells, d.Line = others[:min(len(others), cellsInDescent)], c.Line()
+		d.Cells, d.Line = others[:min(len(others), CellsInDescent)], c.Line()
 	}
 	return d
 }

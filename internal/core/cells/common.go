@@ -110,7 +110,7 @@ func (h Header) linkTo(id ids.ClusterID) Listing {
 }
 
 // maxSeenAt bounds Cell.SeenAt.
-const maxSeenAt = 2 * maxAddresses
+const maxSeenAt = 2 * MaxAddresses
 
 // WasAt reports whether an address is among the cell's latest.
 func (c *Cell) WasAt(address ids.Address) bool { return slices.Contains(c.SeenAt, address) }

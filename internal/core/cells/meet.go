@@ -242,7 +242,7 @@ func (s *State) CheckAdd(h Host, name string, members []ids.Address, header Head
 // Add links the cell that has answered at some addresses with a header. After an error the state is of no use: call CheckAdd first.
 func (s *State) Add(h Host, name string, members []ids.Address, header Header) error {
 	if !header.valid() || len(members) == 0 || !validAddresses(members) {
-		return fmt.Errorf("a cell has 1 to %d addresses", maxAddresses)
+		return fmt.Errorf("a cell has 1 to %d addresses", MaxAddresses)
 	}
 	if err := CheckName(name); err != nil {
 		return err

@@ -137,9 +137,9 @@ func (r Refusal) String() string {
 const (
 	// pageRecords is how many moves a page holds. An answer may add as many.
 	pageRecords = 2048
-	// MaxNameBytes bounds a cell's name, and maxAddresses its list of members.
+	// MaxNameBytes bounds a cell's name, and MaxAddresses its list of members.
 	MaxNameBytes = 63
-	maxAddresses = 16
+	MaxAddresses = 16
 
 	// A move's number is a rank, and below it a count of movesPerRank. It leaves room for an Index in 64 bits.
 	movesPerRank  = 1 << 20
@@ -181,7 +181,7 @@ func (h Header) valid() bool {
 }
 
 func validAddresses(members []ids.Address) bool {
-	return len(members) <= maxAddresses && !slices.ContainsFunc(members, func(a ids.Address) bool { return a == "" || !ids.ValidName(a) })
+	return len(members) <= MaxAddresses && !slices.ContainsFunc(members, func(a ids.Address) bool { return a == "" || !ids.ValidName(a) })
 }
 
 func (h Header) coversPage(p *Page) bool {

@@ -5,6 +5,9 @@ import "github.com/ledgerline/tso/internal/base/ids"
 // MaxStrays is about how many strays all servers together report at once.
 const MaxStrays = 4096
 
+// MaxZoneRates is how many ZoneRates fit a Load beside every possible group.
+const MaxZoneRates = 1 << 14
+
 // ZoneLoad is the part of a Load that says where requests came from. Zones are given as their wire.ZoneTag.
 type ZoneLoad struct {
 	// Local and Crossing are the requests a second from the server's own zone, and from others. They leave out the

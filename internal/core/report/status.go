@@ -101,6 +101,8 @@ type Store struct {
 	FounderUnknown bool `json:"founder_unknown,omitempty"`
 	// Recollections are listed only while the store has no groups.
 	Recollections []Recollection `json:"recollections,omitempty"`
+	// UnreadFiles maps each server whose files such a store has yet to read whole to the reason.
+	UnreadFiles map[ids.Address]string `json:"unread_files,omitempty"`
 
 	ClusterVersion version.Cluster `json:"cluster_version"`
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,6 +28,8 @@ const maxMemories = 64
 type refusal struct {
 	why        error
 	at, logged clock.Instant
+	// descents are those that members have told of clusters with tenants. A member of release 0.4.0 that lags does not say so.
+	descents map[ids.ClusterID]*catalog.Descent
 }
 
 // memories returns what the server remembers of each cluster, the latest first.
@@ -96,10 +99,11 @@ func hasMost(have, of []ids.Address) bool {
 	return 2*len(lacking) < len(of)
 }
 
-// descentOf returns what is known of a cluster's descent, or nil. A member that has yet to catch up may tell less than the file has.
+// descentOf returns what is known of a cluster's descent, or nil. That is fixed once the cluster has tenants. Until then a file may
+// be out of date, and a member that has yet to catch up may tell less than the file has.
 func (s *Server) descentOf(cluster ids.ClusterID, told *catalog.Descent) *catalog.Descent {
 	all := s.memories()
-	if at := indexOf(all, cluster); at >= 0 && (told == nil || all[at].wasRestored()) {
+	if at := indexOf(all, cluster); at >= 0 && all[at].Descent != nil && all[at].Descent.Live {
 		return all[at].Descent
 	}
 	return told
@@ -107,45 +111,69 @@ func (s *Server) descentOf(cluster ids.ClusterID, told *catalog.Descent) *catalo
 
 // mayJoinUnasked reports whether the files alone show that the server may join a cluster.
 func (s *Server) mayJoinUnasked(cluster ids.ClusterID) bool {
-	return s.whyNotJoin(cluster, nil) == nil && (s.descentOf(cluster, nil) != nil || len(s.successions(cluster)) == 0)
+	return s.whyNotJoin(cluster, &catalog.Descent{Unsure: true}) == nil
 }
+
+var errDescentUnknown = errors.New("this server's files are of another cluster, so it joins the one at --store only once a member " +
+	"that is up to date has said where its tenants came from; see `tso status`")
 
 // whyNotJoin returns nil if the server may join a cluster. Told is that cluster's descent, if a member has said.
 func (s *Server) whyNotJoin(cluster ids.ClusterID, told *catalog.Descent) error {
-	descent := cmp.Or(s.descentOf(cluster, told), &catalog.Descent{})
-	for _, call := range s.successions(cluster) {
+	descent, calls := cmp.Or(s.descentOf(cluster, told), &catalog.Descent{}), s.successions(cluster)
+	for _, call := range calls {
 		if call.Replaces(cluster, *descent) {
 			return fmt.Errorf("this server does not join cluster %s, because its file shows that cluster %s has replaced that one; "+
 				"start the later cluster's members on their own disks, or see `tso status`", cluster.Hex(), call.Successor.Hex())
 		}
 	}
-	if s.config.Cluster != 0 || indexOf(s.memories(), cluster) >= 0 || told == nil || !told.Live || told.Partial {
+	own := s.clustersOfItsList(cluster)
+	if descent.Unsure && len(calls)+len(own) > 0 {
+		return errDescentUnknown
+	}
+	if len(own) == 0 || !descent.Live || descent.Partial || slices.ContainsFunc(own, func(m Memory) bool { return descent.Includes(m.Cluster, m.Descent) }) {
 		return nil
 	}
-	return s.refuseStranger(cluster, told)
-}
-
-// refuseStranger refuses a live cluster that the server has never been in, if its list of members has stood for another, whose
-// tenants that one lacks. The stranger may have done nothing wrong, so the server is no witness against it.
-func (s *Server) refuseStranger(cluster ids.ClusterID, told *catalog.Descent) error {
-	own := slices.DeleteFunc(s.memories(), func(m Memory) bool {
-		return !m.wasLive() || !hasMost(slices.Concat(m.Membership.Members, m.Store), s.config.Store)
-	})
-	if len(own) == 0 || slices.ContainsFunc(own, func(m Memory) bool { return told.Includes(m.Cluster, m.Descent) }) {
-		return nil
-	}
+	// The stranger may have done nothing wrong, so the server is no witness against it.
 	return fmt.Errorf("this server does not join cluster %[1]s, which answers at --store, because its file is of cluster %[2]s, and %[1]s was not "+
 		"restored from that; correct --store, or start the server with --cluster %[1]s if it should join", cluster.Hex(), own[0].Cluster.Hex())
 }
 
+// clustersOfItsList returns the live clusters that the server's list of members has stood for, unless it has been in a given cluster
+// or is told to join it. A file that cannot be read may be of such a cluster.
+func (s *Server) clustersOfItsList(given ids.ClusterID) []Memory {
+	all := s.memories()
+	if s.config.Cluster != 0 || indexOf(all, given) >= 0 {
+		return nil
+	}
+	own := slices.DeleteFunc(slices.Clone(all), func(m Memory) bool {
+		return !m.wasLive() || !hasMost(slices.Concat(m.Membership.Members, m.Store), s.config.Store)
+	})
+	for _, file := range s.config.Unread {
+		if file.Cluster == given {
+			return nil
+		}
+		if file.Cluster != 0 && indexOf(all, file.Cluster) < 0 {
+			own = append(own, Memory{Cluster: file.Cluster})
+		}
+	}
+	return own
+}
+
 // refuses reports whether the server declines the cluster of a member that has answered it. If so, it tells the member and the log.
 func (s *Server) refuses(member ids.Address, cluster ids.ClusterID, told *catalog.Descent) bool {
-	why := s.whyNotJoin(cluster, told)
+	r := &s.refusal
+	if told != nil && told.Live && (len(r.descents) < maxMemories || r.descents[cluster] != nil) {
+		r.descents[cluster] = told
+	}
+	why := s.whyNotJoin(cluster, cmp.Or(r.descents[cluster], told))
 	if why == nil {
 		return false
 	}
-	s.refusal.why, s.refusal.at = why, s.now
-	if s.refusal.logged.TryReset(10*time.Second, s.now) {
+	r.why, r.at = why, s.now
+	if why == errDescentUnknown && s.choice.began.Within(refusalTime, s.now) {
+		return true // A better answer usually follows at once.
+	}
+	if r.logged.TryReset(10*time.Second, s.now) {
 		s.config.Log.Error("joining no cluster yet", "why", why)
 	}
 	s.testifyAgainst(member, cluster)

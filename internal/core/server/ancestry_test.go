@@ -131,3 +131,46 @@ func TestFileFromTheFutureReplacesNoClusterThatWasRestoredFromIt(t *testing.T) {
 		}
 	}
 }
+
+// answerChoice has a member of cluster 1 answer all of the server's questions.
+func (s *fixture) answerChoice(told *catalog.Descent) {
+	var replies []wire.Reply
+	for i := range members {
+		replies = append(replies, wire.Reply{ID: s.choice.firstID + wire.RequestID(i), Cluster: 1, Verdict: wire.Redirected})
+	}
+	s.Step(s.at, "a", &msg.Message{Cluster: 1, Descent: told, Replies: replies})
+}
+
+func TestServerJoinsNoClusterThatItCannotTellFromOneThatItWouldRefuse(t *testing.T) {
+	own := Memory{Cluster: founder, Membership: view.Membership{Members: members}, Descent: &catalog.Descent{Live: true}}
+	unsure, empty, stranger := &catalog.Descent{Unsure: true}, &catalog.Descent{}, &catalog.Descent{Live: true}
+	for name, c := range map[string]struct {
+		given  ids.ClusterID
+		files  []Memory
+		unread []UnreadFile
+		told   []*catalog.Descent
+		joins  bool
+	}{
+		"a member may lag":                     {files: []Memory{own}, told: []*catalog.Descent{unsure}},
+		"and its cluster may be a sibling":     {given: 1, files: []Memory{laterRestore("x")}, told: []*catalog.Descent{unsure}},
+		"which the server knew only as empty":  {given: 1, files: []Memory{laterRestore("x"), {Cluster: 1, Descent: empty}}},
+		"a released member lags, and is last":  {files: []Memory{own}, told: []*catalog.Descent{stranger, empty}},
+		"a released member lags, and is first": {files: []Memory{own}, told: []*catalog.Descent{empty, stranger, empty}},
+		"its file is damaged":                  {unread: []UnreadFile{{Cluster: founder}}, told: []*catalog.Descent{stranger}},
+
+		"but it joins a store that is surely empty": {files: []Memory{own}, told: []*catalog.Descent{unsure, empty}, joins: true},
+		"and any, if it has no file":                {told: []*catalog.Descent{unsure}, joins: true},
+		"and the cluster of its damaged file":       {unread: []UnreadFile{{Cluster: 1}, {Cluster: founder}}, told: []*catalog.Descent{stranger}, joins: true},
+		"and one that was restored from that":       {unread: []UnreadFile{{Cluster: founder}}, told: []*catalog.Descent{restoredAt(9, founder)}, joins: true},
+	} {
+		s := begin(t)
+		s.config.Cluster, s.config.Unread = c.given, c.unread
+		s.restartWith(c.files...)
+		for _, told := range c.told {
+			s.answerChoice(told)
+		}
+		if joins := s.choice.cluster == 1; joins != c.joins {
+			t.Errorf("%s: it joins: %t; want %t", name, joins, c.joins)
+		}
+	}
+}

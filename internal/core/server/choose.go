@@ -81,10 +81,15 @@ func (s *Server) tickChoice() {
 // stepChoice takes in the answers to those questions. A member that calls this server is asked too, since every
 // configured address may be gone.
 func (s *Server) stepChoice(from ids.Address, message *msg.Message) {
+	c := &s.choice
+	if c.chooser != nil && c.cluster != 0 && message.Cluster == c.cluster && message.Replies != nil && message.Descent != nil && message.Descent.Live &&
+		s.refuses(from, message.Cluster, message.Descent) {
+		s.join(s.firstChoice()) // It went by a member that lags.
+		return
+	}
 	if !s.choosing() {
 		return
 	}
-	c := &s.choice
 	addresses := c.chooser.Addresses()
 	if message.Membership != nil && !slices.Contains(c.asked, from) && len(c.asked) < len(addresses)+maxSeeds {
 		c.asked = append(c.asked, from)
@@ -118,11 +123,13 @@ func (s *Server) stepChoice(from ids.Address, message *msg.Message) {
 	s.join(*c)
 }
 
-// join begins to follow the cluster of a choice.
+// join begins to follow the cluster of a choice, if it has one.
 func (s *Server) join(chosen choice) {
 	s.choice = chosen
 	s.store.setMembers(s.config.Store)
 	s.recollect()
-	s.showMark()
-	s.renew()
+	if chosen.cluster != 0 {
+		s.showMark()
+		s.renew()
+	}
 }

@@ -96,7 +96,9 @@ func (c *zoneCounts) add(zone uint16) {
 func (z *clientZones) report(to *msg.ZoneLoad, group ids.GroupID, counts zoneCounts, during time.Duration) {
 	for _, c := range counts {
 		rate := perSecond(c.requests, during)
-		to.Groups = append(to.Groups, msg.ZoneRate{Group: group, Zone: c.zone, Rate: rate})
+		if len(to.Groups) < msg.MaxZoneRates {
+			to.Groups = append(to.Groups, msg.ZoneRate{Group: group, Zone: c.zone, Rate: rate})
+		}
 		if c.zone == z.tenants.Zone {
 			z.local, to.Local = z.local+c.requests, to.Local+rate
 		} else {

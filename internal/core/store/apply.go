@@ -15,6 +15,9 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	m := s.m
 	m.duties.applied(command)
 	m.noteCommand(command, &result)
+	if d := result.Delta; d != nil && d.ChangesFiles() {
+		m.kept = d.Position
+	}
 	if command.Proposal != nil {
 		m.servers().NoteClaimant(command.Proposal)
 	}
@@ -55,7 +58,7 @@ func (s stateMachine) CatalogReplaced(c *catalog.Catalog) {
 		m.forgetContacts(func(*detector.Server) bool { return true })
 	}
 	m.logMissedOffsets(c)
-	m.catalog, m.feed, m.bounds = c, feed.Feed{}, bounds{}
+	m.catalog, m.feed, m.bounds, m.kept = c, feed.Feed{}, bounds{}, c.Changed
 	for _, server := range c.ServersWhere(nil) {
 		m.expectRenewals(server)
 	}

@@ -80,8 +80,8 @@ func (m *Member) withRecollectedCells(op catalog.Operation) catalog.Operation {
 	}
 	var named []cells.Contact
 	ancestry := op.Backup.Ancestry()
-	for _, address := range slices.Sorted(maps.Keys(m.recollections)) {
-		said := m.recollections[address].said
+	for _, address := range slices.Sorted(maps.Keys(m.recollections.servers)) {
+		said := m.recollections.servers[address].said
 		for _, cluster := range slices.Sorted(maps.Keys(said)) {
 			r := said[cluster]
 			if !ancestry.HasAny(cluster, r.Line) {

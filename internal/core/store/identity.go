@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/store/reads"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -27,17 +28,36 @@ func (m *Member) answersTo(name ids.ClusterID) bool {
 }
 
 // askForServer handles a server's requests. A server that is choosing its cluster names it by an address, and is told its descent too.
+// A descent is fixed once there are groups. That there are none is sure only after a read, and the server is then answered again.
 func (m *Member) askForServer(from ids.Address, requests []wire.Request) {
+	unsure := len(m.catalog.Groups) == 0
+	m.answerServer(from, requests, unsure)
+	if unsure && isChoosing(requests) && m.replica.MayRead(reads.WholeCatalog) && !m.replica.ReadsAreFull() {
+		m.replica.Read(reads.WholeCatalog, func(current bool) {
+			if current {
+				m.answerServer(from, requests, false)
+			}
+		})
+	}
+}
+
+func isChoosing(requests []wire.Request) bool {
+	return len(requests) > 0 && !slices.ContainsFunc(requests, func(r wire.Request) bool { return !identity.IsName(r.Cluster) || r.Mode != wire.Locate })
+}
+
+func (m *Member) answerServer(from ids.Address, requests []wire.Request, unsure bool) {
 	first := max(len(m.Outbox.Messages)-1, 0) // Replies may join the last message.
 	for _, request := range requests {
 		m.ask(request, msg.Peer(from))
 	}
-	if len(requests) == 0 || !identity.IsName(requests[0].Cluster) {
+	if !isChoosing(requests) {
 		return
 	}
+	descent := m.catalog.Descent()
+	descent.Unsure = unsure
 	for _, out := range m.Outbox.Messages[first:] {
 		if out.To == from && out.Message.Replies != nil {
-			out.Message.Descent = new(m.catalog.Descent())
+			out.Message.Descent = &descent
 		}
 	}
 }

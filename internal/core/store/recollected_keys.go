@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -20,40 +18,75 @@ const serversToRevoke = 2
 // recollectedKey is a key that some servers remember as revoked.
 type recollectedKey struct {
 	ids.RevokedKey
-	servers []ids.Address
+	servers []ids.Address // The first serversToRevoke.
 }
 
-func (r recollections) revokedKeys() map[ids.KeyID]recollectedKey {
-	keys := map[ids.KeyID]recollectedKey{}
-	for _, address := range slices.Sorted(maps.Keys(r)) {
-		for _, said := range r[address].said {
-			for _, k := range said.RevokedKeys {
-				known := keys[k.Key]
-				keys[k.Key] = recollectedKey{k.Union(known.RevokedKey), slices.Compact(append(known.servers, address))}
+// addRecollectedKeys takes in the keys of a server's files, and reports whether they all had room.
+func (m *Member) addRecollectedKeys(from ids.Address, server *recollector, keys []ids.RevokedKey) (whole bool) {
+	for _, k := range keys {
+		known := m.recollections.keys[k.Key]
+		if known.servers == nil {
+			if server.keys >= 2*ids.KeptRevokedKeys {
+				return false
+			}
+			server.keys++
+		}
+		if len(known.servers) < serversToRevoke && !slices.Contains(known.servers, from) {
+			known.servers = append(known.servers, from)
+		}
+		m.recollections.keys[k.Key] = recollectedKey{k.Union(known.RevokedKey), known.servers}
+	}
+	return true
+}
+
+// keysToRevoke returns the keys that enough servers remember, and that the catalog lacks.
+func (m *Member) keysToRevoke() (keys []ids.RevokedKey) {
+	for _, k := range m.recollections.keys {
+		if len(k.servers) >= serversToRevoke && !m.catalog.RevokedKeys.Has(k.RevokedKey) {
+			keys = append(keys, k.RevokedKey)
+		}
+	}
+	slices.SortFunc(keys, ids.LastToExpireFirst)
+	return keys
+}
+
+func (m *Member) roomForKeys() int { return ids.MaxRevokedKeys - len(m.catalog.RevokedKeys.Keys) }
+
+// awaitRecollectedKeys holds up an init or a restore that would leave such keys valid, since a store with groups takes over none.
+func (m *Member) awaitRecollectedKeys(op catalog.Operation) *catalog.Error {
+	keys := m.keysToRevoke()
+	if len(keys) == 0 || !m.Leading() {
+		return nil
+	}
+	if m.roomForKeys() > 0 {
+		m.revokeRecollectedKeys()
+		return &catalog.Error{Problem: "the store is revoking the keys that an earlier cluster had revoked", Next: "repeat the command in a moment", Busy: true}
+	}
+	brought, now := map[ids.KeyID]bool{}, m.bestTime().Time().UnixMilli()
+	if op.Backup != nil {
+		for _, k := range op.Backup.RevokedKeys {
+			brought[k.Key] = true
+		}
+	}
+	for _, k := range keys {
+		servers := m.recollections.keys[k.Key].servers
+		if k.Until > now && !brought[k.Key] && m.recollections.servers[servers[0]].counts(m.now) {
+			return &catalog.Error{
+				Problem: fmt.Sprintf("the files of %s have more revoked keys than a cluster can list", report.Abridge(servers)),
+				Next:    "replace the authority, so that none of them works; then run `tso member overrule --files ADDRESS...`",
 			}
 		}
 	}
-	return keys
+	return nil
 }
 
 // revokeRecollectedKeys has the leader revoke the keys that enough servers remember, as far as the list has room.
 func (m *Member) revokeRecollectedKeys() {
-	room := ids.MaxRevokedKeys - len(m.catalog.RevokedKeys.Keys)
-	if !m.caughtUp() || m.duties.rebalance || room <= 0 {
+	if !m.caughtUp() || m.duties.rebalance || m.roomForKeys() <= 0 {
 		return
 	}
-	recollected := m.recollections.revokedKeys()
-	for _, k := range m.catalog.RevokedKeys.Keys {
-		delete(recollected, k.Key)
-	}
-	var keys []ids.RevokedKey
-	for _, k := range recollected {
-		if len(k.servers) >= serversToRevoke {
-			keys = append(keys, k.RevokedKey)
-		}
-	}
-	slices.SortFunc(keys, func(a, b ids.RevokedKey) int { return cmp.Or(cmp.Compare(b.Until, a.Until), cmp.Compare(a.Key, b.Key)) })
-	keys = keys[:min(len(keys), room)]
+	keys := m.keysToRevoke()
+	keys = keys[:min(len(keys), m.roomForKeys())]
 	if len(keys) == 0 {
 		return
 	}
@@ -64,10 +97,10 @@ func (m *Member) revokeRecollectedKeys() {
 
 // refuseRecollectedKey refuses a command to a store that has no groups, if any server remembers its sender's key as revoked.
 func (m *Member) refuseRecollectedKey(op catalog.Operation) *catalog.Error {
-	if op.Event == nil || op.Event.Key == 0 || len(m.catalog.Groups) > 0 {
+	if op.Event == nil || op.Event.Key == 0 {
 		return nil
 	}
-	k, listed := m.recollections.revokedKeys()[op.Event.Key]
+	k, listed := m.recollections.keys[op.Event.Key]
 	if !listed {
 		return nil
 	}

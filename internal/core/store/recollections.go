@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -17,78 +19,87 @@ import (
 // A new store cannot check what a server says of an earlier cluster. So that never raises a timestamp, and never touches a
 // store that has groups. It only refuses an init, and is shown to `tso restore`. spec/recollections.pml models this.
 
-// maxRecollections is how many clusters one server may speak of.
-const maxRecollections = 32
+// recollections holds what servers have said, until the store has groups. A server's silence takes nothing back.
+type recollections struct {
+	servers map[ids.Address]*recollector
+	keys    map[ids.KeyID]recollectedKey // See recollected_keys.go.
+	news    clock.Instant                // When a server last said something new.
+	ticked  clock.Instant
+}
 
-// recollections holds what each server has said, until the store has groups.
-type recollections map[ids.Address]*recollector
-
+// recollector is one server.
 type recollector struct {
-	said      map[ids.ClusterID]heardRecollection
+	said      map[ids.ClusterID]*msg.Recollection
+	keys      int // How many it has been the first to name.
 	overruled clock.Instant
+	reading   reading // See unread_files.go.
 }
 
-type heardRecollection struct {
-	*msg.Recollection
-	heard clock.Instant
+// recollectorAt returns the record of a server, or nil if the store has groups or has heard of more servers than it can have.
+func (m *Member) recollectorAt(address ids.Address) *recollector {
+	all := &m.recollections
+	if len(m.catalog.Groups) > 0 {
+		return nil
+	}
+	if all.servers == nil {
+		all.servers, all.keys = map[ids.Address]*recollector{}, map[ids.KeyID]recollectedKey{}
+	}
+	if all.servers[address] == nil && len(all.servers) < ids.MaxServers {
+		all.servers[address] = &recollector{said: map[ids.ClusterID]*msg.Recollection{}}
+	}
+	return all.servers[address]
 }
 
-func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
-	if len(m.catalog.Groups) > 0 || len(r.Advanced) > msg.MaxAdvanced || len(r.RevokedKeys) > ids.KeptRevokedKeys {
-		return
+// addRecollection takes in what one of a server's files says, and reports whether all of that had room.
+func (m *Member) addRecollection(server *recollector, r msg.Recollection) (whole bool) {
+	old := server.said[r.Cluster]
+	if len(r.Advanced) > msg.MaxAdvanced || old == nil && len(server.said) >= 2*msg.MaxRecollections {
+		return false
 	}
-	if m.recollections == nil {
-		m.recollections = recollections{}
-	}
-	if m.recollections[from] == nil && len(m.recollections) < ids.MaxServers {
-		m.recollections[from] = &recollector{said: map[ids.ClusterID]heardRecollection{}}
-	}
-	server := m.recollections[from]
-	if server == nil {
-		return
-	}
-	maps.DeleteFunc(server.said, func(_ ids.ClusterID, old heardRecollection) bool { return !old.heard.Within(contactTimeout, m.now) })
+	r.RevokedKeys = nil
 	// A server may have a stale file of the same cluster in another directory.
-	if old, known := server.said[r.Cluster]; known && old.Limit+old.Offset <= r.Limit+r.Offset || !known && len(server.said) < maxRecollections {
-		server.said[r.Cluster] = heardRecollection{r, m.now}
+	if old == nil || old.Limit+old.Offset <= r.Limit+r.Offset && !reflect.DeepEqual(old, &r) {
+		server.said[r.Cluster], m.recollections.news = &r, m.now
 	}
-	if len(r.RevokedKeys) > 0 {
-		m.revokeRecollectedKeys()
-	}
+	return true
 }
 
-// OverruleFiles sets aside what some servers say of earlier clusters, for a while. They remain witnesses.
+// OverruleFiles sets aside what some servers say of earlier clusters, or have yet to say, for a while. They remain witnesses.
 func (m *Member) OverruleFiles(now clock.Instant, servers []ids.Address) {
 	for _, address := range servers {
-		if server := m.recollections[address]; server != nil {
+		if server := m.recollectorAt(address); server != nil {
 			server.overruled = now
 		}
 	}
 }
 
-// recollected sums up what servers have lately said of each earlier cluster whose tenants were ahead of the clock.
+func (r *recollector) counts(now clock.Instant) bool {
+	return !r.overruled.Within(witness.OverruleTime, now)
+}
+
+// recollected sums up what servers have said of each earlier cluster whose tenants were ahead of the clock.
 func (m *Member) recollected() []report.Recollection {
 	if len(m.catalog.Groups) > 0 {
 		return nil
 	}
 	sums := map[ids.ClusterID]*report.Recollection{}
-	for _, address := range slices.Sorted(maps.Keys(m.recollections)) {
-		server := m.recollections[address]
+	for _, address := range slices.Sorted(maps.Keys(m.recollections.servers)) {
+		server := m.recollections.servers[address]
 		for cluster, r := range server.said {
 			lead := catalog.LeadOfLimit(r.Limit, m.bestTime())
-			if server.overruled.Within(witness.OverruleTime, m.now) || !r.heard.Within(contactTimeout, m.now) || lead == 0 && r.Offset == 0 {
+			if !server.counts(m.now) || lead == 0 && r.Offset == 0 {
 				continue
 			}
 			if sums[cluster] == nil {
 				sums[cluster] = &report.Recollection{Cluster: cluster.Hex(), OffsetsMS: map[ids.TenantID]uint64{}}
 			}
-			r.addTo(sums[cluster], address, lead)
+			addTo(sums[cluster], r, address, lead)
 		}
 	}
 	return report.List(slices.Sorted(maps.Keys(sums)), func(id ids.ClusterID) report.Recollection { return *sums[id] })
 }
 
-func (r heardRecollection) addTo(sum *report.Recollection, server ids.Address, groupsLead stamp.Timestamp) {
+func addTo(sum *report.Recollection, r *msg.Recollection, server ids.Address, groupsLead stamp.Timestamp) {
 	ms := func(t stamp.Timestamp) uint64 { return uint64(min(t, stamp.Max+1) / stamp.Millisecond) }
 	sum.Servers, sum.GroupsLeadMS = append(sum.Servers, server), max(sum.GroupsLeadMS, ms(groupsLead))
 	sum.LeastOffsetMS, sum.MostOffsetMS = max(sum.LeastOffsetMS, ms(r.LeastOffset)), max(sum.MostOffsetMS, ms(r.Offset))
@@ -97,25 +108,48 @@ func (r heardRecollection) addTo(sum *report.Recollection, server ids.Address, g
 	}
 }
 
-// refuseIfRecollected refuses an init that would start tenants below where servers remember them, and any command by a
-// key that they remember as revoked.
+// refuseIfRecollected refuses an init or a restore that servers' files may stand against, and any command by a key that they
+// remember as revoked.
 func (m *Member) refuseIfRecollected(op catalog.Operation) *catalog.Error {
+	if len(m.catalog.Groups) > 0 {
+		return nil
+	}
 	if refusal := m.refuseRecollectedKey(op); refusal != nil {
 		return refusal
 	}
-	if op.Kind != catalog.Init {
-		return nil
+	isDrill := op.Backup != nil && len(op.Backup.Peers) == 0
+	switch {
+	case op.Kind == catalog.Init:
+		refusal := cmp.Or(m.refuseInitBelowFiles(), m.awaitFiles(op), m.awaitRecollectedKeys(op))
+		if refusal == nil {
+			return nil
+		}
+		if _, err := m.catalog.Plan(catalog.Operation{Kind: catalog.Init, Initial: op.Initial}, ""); err != nil && !err.Busy {
+			return err // Or the files would be overruled for an init that then fails.
+		}
+		return refusal
+	case op.Kind == catalog.Restore && !isDrill:
+		return cmp.Or(m.awaitFiles(op), m.awaitRecollectedKeys(op), m.refuseOutdatedGoAhead(op))
 	}
+	return nil
+}
+
+func (m *Member) refuseInitBelowFiles() *catalog.Error {
 	earlier := m.recollected()
 	if len(earlier) == 0 {
 		return nil
 	}
-	if _, err := m.catalog.Plan(catalog.Operation{Kind: catalog.Init, Initial: op.Initial}, ""); err != nil && !err.Busy {
-		return err // Or the files would be overruled for an init that then fails.
-	}
 	return &catalog.Error{
 		Problem: fmt.Sprintf("this store is new, but %s", report.Abridge(earlier)),
 		Next: "use `tso restore`, since " + report.InitGoesBack + ". If no database of that cluster will use this one, give --overrule, " +
-			"or run `tso member overrule --files ADDRESS...`; either needs tso 0.3.0 or later",
+			"or run `tso member overrule --files ADDRESS...`",
 	}
+}
+
+// refuseOutdatedGoAhead holds a restore up until its go-ahead expires, if `tso restore` may have given that without seeing some file.
+func (m *Member) refuseOutdatedGoAhead(op catalog.Operation) *catalog.Error {
+	if op.GoAheadAsked == 0 || m.recollections.news < op.GoAheadAsked || m.now >= op.GoAheadUntil {
+		return nil
+	}
+	return &catalog.Error{Problem: "a server's files have only just been read", Next: "repeat the command", Busy: true}
 }

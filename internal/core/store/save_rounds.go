@@ -88,7 +88,7 @@ func (m *Member) askForSaves(r *saveRounds, callers int) {
 		request := &msg.Message{SaveMark: &entry}
 		// If the server still holds the mark that it last saved, this spares it the round trip in which it would show that.
 		if last.Position.Revision != 0 && m.catalog.Admits(last) {
-			request.NextMark, request.Descent = &msg.NextMark{Shown: last, Mark: next}, &descent
+			request.NextMark, request.Descent, request.Kept = &msg.NextMark{Shown: last, Mark: next}, &descent, new(m.kept)
 		}
 		m.replica.Send(server, request)
 	}

@@ -21,6 +21,11 @@ func (d *Delta) HasOnlyGroupsAndOwners() bool {
 	return others == 0 && d.Membership == nil && d.RevokedKeys == nil && d.Table == nil
 }
 
+// ChangesFiles reports whether d may change what a server keeps in its file. An Init or a Restore has a Table, and may set LeastOffset.
+func (d *Delta) ChangesFiles() bool {
+	return d.Whole || d.Table != nil || d.Membership != nil || d.RevokedKeys != nil || len(d.Offsets) > 0
+}
+
 // Brief returns one delta that takes a server's view through some consecutive Local ones.
 func Brief(run []*Delta, server ids.Address) *Delta {
 	brief := *run[len(run)-1]

@@ -28,8 +28,11 @@ func (m *Machine) saveMemory(s *server.Server) {
 		m.file.saved = s.Memory()
 	}
 	m.file.written = now
-	s.NoteSave(s.Memory().Mark, true)
+	s.NoteSave(s.Memory(), true)
 }
+
+// SavedMemory returns what a server's file holds.
+func (m *Machine) SavedMemory() server.Memory { return m.file.saved }
 
 // SavedMark returns the mark in a server's file.
 func (m *Machine) SavedMark() trail.Mark { return m.file.saved.Mark }

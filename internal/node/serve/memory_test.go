@@ -20,7 +20,8 @@ var quiet = slog.New(slog.DiscardHandler)
 func expectClusters(t *testing.T, f memoryFiles, want ...ids.ClusterID) {
 	t.Helper()
 	var got []ids.ClusterID
-	for _, memory := range f.load() {
+	loaded, _ := f.load()
+	for _, memory := range loaded {
 		got = append(got, memory.Cluster)
 	}
 	slices.Sort(got)
@@ -60,8 +61,9 @@ func TestMemoriesTakeBoundedRoom(t *testing.T) {
 		path := assert.Must(f.save(server.Memory{Cluster: cluster}))
 		assert.NoError(os.WriteFile(path+".UNFINISHED", nil, 0o600))
 	}
-	if loaded := f.load(); len(loaded) != maxMemories || len(f.list()) != maxMemories {
-		t.Errorf("%d are loaded, and %d files are left; want %d", len(loaded), len(f.list()), maxMemories)
+	loaded, _ := f.load()
+	if left := assert.Must(f.list()); len(loaded) != maxMemories || len(left) != maxMemories {
+		t.Errorf("%d are loaded, and %d files are left; want %d", len(loaded), len(left), maxMemories)
 	}
 }
 
@@ -109,7 +111,7 @@ func TestMemoryIsSavedAgainAfterAFailureAndAfterItsFileIsDeleted(t *testing.T) {
 	turns, ended := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(ended)
-		f.keep(t.Context(), func(trail.Mark, bool) server.Memory {
+		f.keep(t.Context(), func(server.Memory, bool) server.Memory {
 			<-turns
 			return server.Memory{Cluster: 1, Mark: trail.Mark{Digest: 7}}
 		})

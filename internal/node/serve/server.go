@@ -54,7 +54,7 @@ func Run(ctx context.Context, network node.Network, config server.Config, dirs [
 	config.Rand, config.BuildName, config.ObserveWait = entropy.NewRand(), version.Name(), waits.observe
 	files := memoryFiles{dirs, config.Self, config.Log}
 	//plant:mark-file-ignored instead files.load()
-	config.Memories = files.load()
+	config.Memories, config.Unread = files.load()
 	core, err := server.New(config)
 	if err != nil {
 		return err
@@ -82,8 +82,8 @@ func (n *Node) ownCluster() (cluster ids.ClusterID) {
 	return cluster
 }
 
-func (n *Node) nextMemory(tried trail.Mark, inFile bool) server.Memory {
-	if tried != (trail.Mark{}) {
+func (n *Node) nextMemory(tried server.Memory, inFile bool) server.Memory {
+	if tried.Mark != (trail.Mark{}) {
 		n.Do(func(clock.Instant) { n.server.NoteSave(tried, inFile) })
 	}
 	earliest := time.Now().Add(server.SaveInterval)

@@ -77,14 +77,15 @@ func (r *Replica) tickHalt() {
 }
 
 // HandleMark answers a server's mark with a later one, if this member's history has it. Otherwise it keeps the mark as a proof.
-func (r *Replica) HandleMark(from ids.Address, mark trail.Mark) {
+// Kept is as in msg.Message.
+func (r *Replica) HandleMark(from ids.Address, mark trail.Mark, kept ids.Position) {
 	r.countMarkForCopies(from, mark)
 	switch {
 	case !r.catalog.Admits(mark):
 		r.hearsay.NoteMark(r.now, from, mark)
 		r.checkProofs()
 	case r.Serving():
-		r.Send(from, &msg.Message{NextMark: &msg.NextMark{Shown: mark, Mark: r.catalog.Mark()}, Descent: new(r.catalog.Descent())})
+		r.Send(from, &msg.Message{NextMark: &msg.NextMark{Shown: mark, Mark: r.catalog.Mark()}, Descent: new(r.catalog.Descent()), Kept: &kept})
 	}
 }
 
