@@ -36,7 +36,8 @@ paths:
                 force:
                   description: |
                     Allow an `above` that is over a day ahead or over ten years old, or `must_be_new` for a tenant that
-                    was deleted.
+                    was deleted. If it allows neither, it lets the call go ahead while a linked cell cannot be asked
+                    whether it has the ID.
                   type: boolean
       responses:
         "200":
@@ -208,7 +209,9 @@ components:
                   founder: {type: string, description: The ID of that cell's first cluster.}
                   store: {type: array, items: {type: string}, description: "Its members' addresses, if the agent knows them."}
     Unavailable:
-      description: The store did not answer. A change may have taken effect, or still do so. Repeat the call.
+      description: |
+        The store did not answer, awaits its restore, or could not ask a linked cell. A change may have taken effect, or
+        still do so. Repeat the call.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}

@@ -90,3 +90,16 @@ func TestThiefsHugeTimestampStopsNoClientBeyondItsRevocation(t *testing.T) {
 		t.Errorf("the client counts %d steps back; want the one from the thief's value", steps)
 	}
 }
+
+func TestIdleClientRepeatsNoThiefsValueAfterItsRevocation(t *testing.T) {
+	rig.LongTest(t)
+	s := rig.StealServer(t, cluster.Config{})
+	s.Client = s.DialDormant(tso.WithCertificates(s.Credentials().Dir()))
+	s.ExpectServed(1)
+	s.MisleadOnce(func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Issued, First: math.MaxInt64} })
+	s.Revoke()
+	time.Sleep(rig.Promise)
+	if got, err := s.Client.Recent(rig.Deadline(t, rig.Promise), 1, time.Hour); err != nil || got == math.MaxInt64 {
+		t.Errorf("Recent gave %d, %v", got, err)
+	}
+}

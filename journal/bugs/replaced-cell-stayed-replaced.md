@@ -1,0 +1,10 @@
+# Callers noticed a cell's replacement only while looking for a tenant
+
+Date: 2027-01-10. Found by the second test of clients.
+
+- **How it showed.** After a restore into the spare cell, a caller of bounds alone got none. After a second restore,
+  back into the first region, known tenants were not served.
+- **Cause.** Only the end of a probe worked out which cells were replaced, and a search left such a cell out for good.
+- **Fix.** The sweep and the bounds work it out too, and every search begins again when it changes.
+- **Cost.** None while no cell is silent.
+- **Tests.** `TestClientReturnsToACellThatWasReplacedOnceItHasTheSuccessor`.
