@@ -38,16 +38,16 @@ type Neighbors struct {
 	Vacant bool // The store has no groups yet.
 	Cells  []Neighbor
 	// Former are the clusters whose tenants this one has taken over. Programs that have outlived them still go by their IDs.
-	Former []ids.ClusterID
+	Former []ids.ClusterID `cbor:"-" since:"6"`
 }
 
 // Neighbor is a cell that has no tenant with the ID of one of the member's own, outside Doubted.
 type Neighbor struct {
 	Founder ids.ClusterID
-	Cluster ids.ClusterID // Its present one. Release 0.4.0 leaves it out.
+	Cluster ids.ClusterID `cbor:"-" since:"6"` // Its present one. Release 0.4.0 leaves it out.
 	Store   []ids.Address // Its members, past and present.
 	Doubted ids.Span
-	Retired bool // It was found empty, and has been removed.
+	Retired bool `cbor:"-" since:"6"` // It was found empty, and has been removed.
 }
 
 // MovedTo names the cell that a tenant has left for. The tenant may have moved on, or been deleted there.

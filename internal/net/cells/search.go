@@ -33,6 +33,7 @@ type search struct {
 	probes  []*probe // By cell. The latest.
 	claims  []*probe // By cell. The last to have been answered, if that showed the cell to serve the ID.
 	answers []error  // By cell. That of the last probe to have ended.
+	lacking []bool   // By cell. Its last probe found no such tenant, if only at a server.
 	began   clock.Instant
 	timer   *time.Timer
 	life    context.Context
@@ -75,7 +76,7 @@ func (r *Router) advance(w *work, t *tenant) {
 	now := clock.Now()
 	if t.search == nil {
 		t.search = &search{Search: cellsearch.New(now, len(r.cells)), began: now, probes: make([]*probe, len(r.cells)), answers: make([]error, len(r.cells))}
-		t.search.claims = make([]*probe, len(r.cells))
+		t.search.claims, t.search.lacking = make([]*probe, len(r.cells)), make([]bool, len(r.cells))
 		t.search.life, t.search.end = context.WithCancel(context.Background())
 	}
 	s := t.search
@@ -210,6 +211,12 @@ func (p *probe) End() async.Flusher {
 		t.search.answers[p.cell.index], t.search.claims[p.cell.index] = err, nil
 		t.search.Hear(clock.Now(), p.cell.index, answer)
 		r.advance(w, t)
+	}
+	if t.search == p.search {
+		t.search.lacking[p.cell.index] = isAbsence(err) && err != client.ErrArriving
+		if t.home == nil && r.awaitsOnlySilentCells(t.search) {
+			r.shed(w, t)
+		}
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
 )
@@ -109,11 +108,11 @@ func (r *Router) isStuck(t *tenant) bool {
 // awaitsOnlySilentCells reports whether every cell has said that it lacks the tenant, apart from some that have long been silent.
 func (r *Router) awaitsOnlySilentCells(s *search) (awaits bool) {
 	for _, c := range r.cells {
-		switch err := s.answers[c.index]; {
+		switch {
 		case c.replaced:
 		case c.silent >= sweepsToShed:
 			awaits = true
-		case err == client.ErrArriving || !isAbsence(err) || s.claims[c.index] != nil:
+		case !s.lacking[c.index]:
 			return false
 		}
 	}

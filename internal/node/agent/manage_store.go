@@ -75,7 +75,8 @@ func (c *managedCell) current(ctx context.Context) (*admin.Client, error) {
 	cluster, members := c.followed.Store()
 	for cluster == 0 || cluster != served {
 		var err error
-		if served, err = c.awaitService(ctx); err != nil {
+		served, err = c.awaitService(ctx)
+		if err != nil {
 			return nil, err
 		}
 		cluster, members = c.followed.Store()
