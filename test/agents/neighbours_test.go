@@ -2,14 +2,18 @@ package agents
 
 import (
 	"bufio"
+	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/net/frame"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/test/rig"
 )
 
@@ -109,5 +113,29 @@ func TestTenantThatIsLimitedOrDeletedDelaysNoOtherOnItsConnection(t *testing.T) 
 		r.Operate(command, noisy)
 		time.Sleep(4 * time.Second)
 		load.expectPrompt(t, load.rate/quietEvery/2)
+	}
+}
+
+func TestOneTenantsWaitsShutNoOtherOutOfNextAbove(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartBare(t, cluster.Config{})
+	agent := r.RunAgent()
+	snapshots := tsov1.NewSnapshotsClient(r.DialGRPC(agent))
+	above := func(ctx context.Context, tenant uint64, by time.Duration) error {
+		_, err := snapshots.NextAbove(ctx, &tsov1.NextAboveRequest{Tenant: tenant, Value: uint64(stamp.At(time.Now().Add(by)))})
+		return err
+	}
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	waiting, leave := context.WithTimeout(t.Context(), time.Minute)
+	defer leave()
+	for full := new(atomic.Bool); !full.Load(); time.Sleep(time.Millisecond) {
+		crowd.Go(func() {
+			above(waiting, 1, 50*time.Second)
+			full.Store(true)
+		})
+	}
+	if err := above(rig.Deadline(t, rig.Patience), 2, 8*time.Second); err != nil { // A new group is up to 7.5 s ahead.
+		t.Errorf("another tenant got %v", err)
 	}
 }

@@ -1,28 +1,24 @@
 package agent
 
-import (
-	"sync"
+import "sync"
 
-	"google.golang.org/grpc/peer"
-)
-
-// backlogs counts the requests by HTTP, gRPC and PD that wait on each connection. A connection's requests share one Peer.
-type backlogs struct {
+// backlogs counts the calls that wait, for each connection or each tenant.
+type backlogs[Key comparable] struct {
 	mu      sync.Mutex
-	waiting map[*peer.Peer]int // No count is zero.
+	waiting map[Key]int // No count is zero.
 }
 
-// add changes a connection's count, and returns the count before.
-func (b *backlogs) add(connection *peer.Peer, change int) (before int) {
+// add changes a count, and returns the count before.
+func (b *backlogs[Key]) add(key Key, change int) (before int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.waiting == nil {
-		b.waiting = map[*peer.Peer]int{}
+		b.waiting = map[Key]int{}
 	}
-	before = b.waiting[connection]
-	b.waiting[connection] += change
+	before = b.waiting[key]
+	b.waiting[key] += change
 	if before+change == 0 {
-		delete(b.waiting, connection)
+		delete(b.waiting, key)
 	}
 	return before
 }

@@ -23,9 +23,24 @@ type snapshotFunc func(context.Context, frame.Call) (stamp.Timestamp, ids.Cluste
 
 // snapshot is a snapshotFunc. A success does not show that the agent is ready, since it may have needed no round trip.
 func (a *agent) snapshot(ctx context.Context, asked frame.Call) (stamp.Timestamp, ids.ClusterID, error) {
+	if asked.Kind == frame.NextAbove {
+		ctx = spareFew(ctx, a.climbing.add(asked.Tenant, 1))
+		defer a.climbing.add(asked.Tenant, -1)
+	}
 	got, err := callClient(ctx, a.client, asked)
 	a.probeIfInDoubt(err)
 	return got, a.names.current(), err
+}
+
+// spareFew lets a call of NextAbove wait in the last places, if its tenant has few others waiting. Those that have filled the agent
+// would otherwise shut every tenant out. Half of a connection's last places stay free for calls that need not wait.
+func spareFew(ctx context.Context, waiting int) context.Context {
+	const few, lent = 8, streamPlaces / 16
+	spare, impatient := patience.IsImpatient(ctx)
+	if impatient && spare <= 0 && spare > -lent && waiting < few {
+		return patience.ImpatientBeyond(ctx, few)
+	}
+	return ctx
 }
 
 func callClient(ctx context.Context, client *tso.Client, asked frame.Call) (stamp.Timestamp, error) {
