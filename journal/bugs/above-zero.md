@@ -7,8 +7,11 @@ nothing. A script whose lookup of the old oracle's value gave 0 thus made a tena
 
 **Cause.** To the store, zero means that no value was given, so only the command can tell the two apart.
 
-**Fix.** The command refuses it, unless it has `--force`. In `admin`, zero is still the absent option, as is usual in Go.
+**Fix.** The command says on standard error that the value protects nothing, and what to do. In `admin`, zero is still the
+absent option, as is usual in Go.
 
-**Cost.** A script that passes 0 to mean "none" must leave the flag out.
+**A wrong guess.** The first fix refused the value without `--force`. That failed `TestOneOfManyCreatesWinsATenantThoughLeadersDie`,
+which passes 0 for "none", as the flag's help shows it. Users' scripts may do the same. Every timestamp does exceed 0, so no
+answer was wrong, and that does not justify a break.
 
-**Test.** `TestCreateAboveZeroIsTakenForASlip`.
+**Test.** `TestCreateAboveZeroSaysThatItProtectsNothing`.

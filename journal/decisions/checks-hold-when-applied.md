@@ -47,5 +47,5 @@ meant as they are.
 
 It had always set `Force`, which turns off the very checks that only the leader made. So it could not see this bug. It now
 draws `Force`, values that are over a day ahead or ten years old, and remembers deletions. It also runs at version 5.
-MODEL_RESULT
+With the fix left out, it finds the bug in 1 of its 32 histories, at either version. So a scenario also aims at that race.
 It still has one cell, and draws no dry run.

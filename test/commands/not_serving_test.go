@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -315,8 +316,12 @@ func TestCallGivesUpInABlackoutThoughAMemberHasAnsweredIt(t *testing.T) {
 	}
 }
 
-func TestCreateAboveZeroIsTakenForASlip(t *testing.T) {
+func TestCreateAboveZeroSaysThatItProtectsNothing(t *testing.T) {
 	r := startWithLivingTenant(t)
-	rig.Rejects(t, r.Cluster, "tenant create 500 --above 0", "would protect nothing")
-	r.Prints("tenant create 500 --above 0 --force", "created tenant 500")
+	for command, warns := range map[string]bool{"tenant create 500 --above 0": true, "tenant create 501": false} {
+		said, err := exec.Command(rig.Binary, rig.Words("%s --store %s", command, r.StoreFlag())...).CombinedOutput()
+		if err != nil || strings.Contains(string(said), "protects nothing") != warns {
+			t.Errorf("tso %s said %q, with error %v", command, said, err)
+		}
+	}
 }
