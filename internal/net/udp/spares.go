@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/tso/internal/core/flow"
 )
@@ -21,7 +22,11 @@ type Spares struct {
 
 	mu     sync.Mutex
 	closed bool
+	failed time.Time // When a socket last could not be opened.
 }
+
+// reopenGap is the time between tries. To look for a free port on a machine that has none costs more than many datagrams.
+const reopenGap = time.Second
 
 // At returns the socket of a spare port. It is nil for the usual port, and if none can be opened.
 func (s *Spares) At(port flow.Port) *Polled {
@@ -33,13 +38,20 @@ func (s *Spares) At(port flow.Port) *Polled {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.closed && s.open[port-1].Load() == nil {
-		if socket, err := OpenPolledAt(s.IP); err == nil {
-			s.open[port-1].Store(socket)
-			s.reading.Go(func() { s.Read(socket) })
-		}
+	if !s.closed && s.open[port-1].Load() == nil && time.Since(s.failed) >= reopenGap {
+		s.tryOpen(port)
 	}
 	return s.open[port-1].Load()
+}
+
+func (s *Spares) tryOpen(port flow.Port) {
+	socket, err := OpenPolledAt(s.IP)
+	if err != nil {
+		s.failed = time.Now()
+		return
+	}
+	s.open[port-1].Store(socket)
+	s.reading.Go(func() { s.Read(socket) })
 }
 
 // All yields the sockets that have been opened.
