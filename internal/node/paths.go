@@ -18,8 +18,19 @@ import (
 
 // paths is a fallback.Paths with a lock of its own, so that a grant can be sent without the core's lock.
 type paths struct {
-	mu    spin.Mutex
-	state fallback.Paths
+	mu       spin.Mutex
+	state    fallback.Paths
+	measured clock.Instant // When state was last given the backlog.
+}
+
+// lockPaths locks s.Paths, and brings its backlog up to date. So whichever goroutine runs first after a stall finds that the process is behind.
+func (s *Shell) lockPaths(now clock.Instant) *paths {
+	p := &s.Paths
+	p.mu.Lock()
+	if p.measured.TryReset(fallback.BacklogLife, now) {
+		p.state.NoteBacklog(now, s.Endpoint.PeerBacklog())
+	}
+	return p
 }
 
 // postAll sends messages to peers as datagrams, in one system call.
@@ -65,7 +76,7 @@ func (s *Shell) hedges(m *msg.Message) bool {
 func (s *Shell) postInParts(now clock.Instant, batch *transport.Batch, to ids.Address, message *msg.Message) {
 	payload, half := message.Encode(), len(message.Replies)/2
 	if len(payload) <= transport.MaxPostBytes || half == 0 {
-		s.Post(now, batch, to, payload, false)
+		s.post(now, batch, to, payload, false, fallback.EndsExchange(message))
 		if needsCopy(message, len(payload)) {
 			s.Endpoint.Send(string(to), payload)
 		}
@@ -88,10 +99,14 @@ func needsCopy(m *msg.Message, bytes int) bool {
 // Post adds a datagram for a peer to a batch. If the peer has reported that our datagrams do not arrive, a copy goes on
 // the TCP link. If the peer's datagrams do not arrive here, the peer is told so.
 func (s *Shell) Post(now clock.Instant, batch *transport.Batch, to ids.Address, payload []byte, express bool) {
-	s.Paths.mu.Lock()
-	copied, notice := s.Paths.state.NoteSent(now, to)
-	port := s.Paths.state.Port(to)
-	s.Paths.mu.Unlock()
+	s.post(now, batch, to, payload, express, false)
+}
+
+func (s *Shell) post(now clock.Instant, batch *transport.Batch, to ids.Address, payload []byte, express, endsExchange bool) {
+	p := s.lockPaths(now)
+	copied, notice := p.state.NoteSent(now, to, endsExchange)
+	port := p.state.Port(to)
+	p.mu.Unlock()
 	batch.PostFrom(port, string(to), payload, express)
 	if notice != nil {
 		s.Endpoint.Doubt(string(to))
@@ -103,8 +118,8 @@ func (s *Shell) Post(now clock.Instant, batch *transport.Batch, to ids.Address, 
 }
 
 // NoteArrival records by which way a peer has been heard.
-func (p *paths) NoteArrival(now clock.Instant, a *transport.Arrival) {
-	p.mu.Lock()
+func (s *Shell) NoteArrival(now clock.Instant, a *transport.Arrival) {
+	p := s.lockPaths(now)
 	defer p.mu.Unlock()
 	if a.Datagram {
 		p.state.NoteReceived(now, ids.Address(a.From), a.Serial)
@@ -123,8 +138,8 @@ func (p *paths) NoteExchange(now clock.Instant, peer ids.Address, m *msg.Message
 	p.state.NoteExchange(now, peer, m)
 }
 
-func (p *paths) handleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
-	p.mu.Lock()
+func (s *Shell) handleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
+	p := s.lockPaths(now)
 	defer p.mu.Unlock()
 	return p.state.HandleNotice(now, from, notice)
 }

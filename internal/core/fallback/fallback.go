@@ -6,6 +6,10 @@
 // receives no datagrams from this process. A notice expires unless repeated, and the peer stops repeating it once a
 // fresh datagram arrives: one that was sent after all the others that have arrived, and that the link has not
 // overtaken by much.
+//
+// A process that is behind with its own sockets is another matter. Datagrams are then late, or lost, though they have arrived, and its
+// own answers are late too. Copies would keep it behind for good, since a link costs more to read than a datagram. So it counts every
+// datagram that it reads, however late, and it neither sends nor heeds a notice until the silence has lasted for behindSilence.
 package fallback
 
 import (
@@ -26,6 +30,12 @@ const (
 	// notice.
 	copyTime = 4 * noticeInterval
 
+	// A process is behind for copyTime after a datagram has waited in its socket for behindWait, or been dropped there.
+	behindWait = noticeInterval / 4
+	// behindSilence spans so many datagrams that a full socket seldom drops them all. It is no longer than copyTime, so that
+	// the copies hardly pause if one datagram gets through a flood.
+	behindSilence = copyTime
+
 	forgetTime = time.Minute
 	maxPaths   = 4 * ids.MaxServers
 )
@@ -33,6 +43,36 @@ const (
 // Paths is what one process knows of the datagrams between it and its peers. The zero value is ready.
 type Paths struct {
 	peers map[ids.Address]*path
+
+	backlog  Backlog
+	behindAt clock.Instant // When the backlog last showed that the process is behind.
+}
+
+// Backlog is the state of the sockets on which a process receives its peers' datagrams.
+type Backlog struct {
+	Wait      time.Duration // Of the oldest datagram that is still unread.
+	Overflows uint32        // Changes when a full socket drops a datagram.
+}
+
+// BacklogLife is how long a Backlog counts as current.
+const BacklogLife = behindWait / 2
+
+// NoteBacklog records the state of the process's own sockets. The other methods expect one that is current.
+func (ps *Paths) NoteBacklog(now clock.Instant, b Backlog) {
+	if b.Wait >= behindWait || b.Overflows != ps.backlog.Overflows {
+		ps.behindAt = now
+	}
+	ps.backlog = b
+}
+
+func (ps *Paths) behind(now clock.Instant) bool { return ps.behindAt.Within(copyTime, now) }
+
+// silenceLimit is how long a peer may go unheard before it is told so.
+func (ps *Paths) silenceLimit(now clock.Instant) time.Duration {
+	if ps.behind(now) {
+		return behindSilence + ps.backlog.Wait
+	}
+	return noticeInterval
 }
 
 type path struct {
@@ -41,20 +81,25 @@ type path struct {
 	received       clock.Instant // When that datagram arrived.
 	awaitedSince   clock.Instant // When the first datagram after that was sent to the peer. Zero if none was.
 	noticeSent     clock.Instant // When the peer was last sent a notice.
-	noticeReceived clock.Instant // When the peer's last notice arrived.
+	noticeReceived clock.Instant // When the last notice arrived that was heeded.
+	noticesBegan   clock.Instant // When the peer's latest unbroken run of notices began,
+	noticesEnded   clock.Instant // and when it last went on.
 	rest           time.Duration // That the last renewal between the two announced.
 	flow           flow.Flow
 }
 
 // NoteSent records a datagram to a peer. The results say whether to copy the datagram to the link, and give a notice
-// to send on the link, or nil.
-func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notice *msg.Message) {
+// to send on the link, or nil. Silence means nothing after a datagram that ends an exchange: see EndsExchange.
+func (ps *Paths) NoteSent(now clock.Instant, to ids.Address, endsExchange bool) (copied bool, notice *msg.Message) {
 	p := ps.getOrCreatePath(to)
+	copied = p.noticeReceived.Within(copyTime, now)
+	if endsExchange {
+		return copied, nil
+	}
 	if p.awaitedSince == 0 {
 		p.awaitedSince = now
 	}
-	copied = p.noticeReceived.Within(copyTime, now)
-	if p.awaitedSince.Within(noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
+	if p.awaitedSince.Within(ps.silenceLimit(now), now) || p.noticeSent.Within(noticeInterval, now) {
 		return copied, nil
 	}
 	// A peer that only answers notices gives them no more often than it is sent a datagram, which may be seldom.
@@ -69,7 +114,7 @@ func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notic
 // A serial is also the time of sending, in nanoseconds. UDP that is far slower than the link counts as blocked.
 func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address, serial uint64) {
 	p := ps.getOrCreatePath(from)
-	if serial+uint64(noticeInterval) < p.linkSerial {
+	if serial+uint64(noticeInterval) < p.linkSerial && !ps.behind(now) {
 		return
 	}
 	if serial > p.serial || !p.received.Within(forgetTime, now) {
@@ -87,9 +132,16 @@ func (ps *Paths) NoteReceivedOnLink(from ids.Address, serial uint64) {
 // too slow to answer them must not have it send copies.
 func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
 	p := ps.getOrCreatePath(from)
+	if !p.noticesEnded.Within(p.rest+2*noticeInterval, now) && !p.noticeReceived.Within(copyTime, now) {
+		p.noticesBegan = now
+	}
+	p.noticesEnded = now
+	if ps.behind(now) && p.noticesBegan.Within(behindSilence, now) {
+		return nil
+	}
 	p.noticeReceived = now
 	p.flow.Note(now, now, true)
-	if notice.Either || p.received.Within(p.rest+noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
+	if notice.Either || p.received.Within(p.rest+ps.silenceLimit(now), now) || p.noticeSent.Within(noticeInterval, now) {
 		return nil
 	}
 	p.noticeSent = now

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 const renewalInterval = 40 * time.Millisecond
@@ -51,7 +52,7 @@ func (p *pair) renewFor(d time.Duration) (sent, answered int) {
 }
 
 func (p *pair) post(from *end) (arrived bool) {
-	copied, notice := from.NoteSent(p.now, other)
+	copied, notice := from.NoteSent(p.now, other, false)
 	p.tell(from, notice)
 	if copied {
 		from.copies++
@@ -135,5 +136,20 @@ func TestRestingServerSendsNoCopiesToAMemberThatHearsItButIsSlowToAnswer(t *test
 	}
 	if p.server.copies > 0 {
 		t.Errorf("it sent %d copies", p.server.copies)
+	}
+}
+
+func TestServersThatSeldomForwardToEachOtherSendNoNotices(t *testing.T) {
+	request, reply := &msg.Message{Requests: make([]wire.Request, 1)}, &msg.Message{Replies: make([]wire.Reply, 1)}
+	asker, primary := new(Paths), new(Paths)
+	for now := clock.Instant(1); now < clock.Instant(time.Minute); now = now.Add(time.Second) {
+		_, first := asker.NoteSent(now, other, EndsExchange(request))
+		primary.NoteReceived(now, other, uint64(now))
+		_, second := primary.NoteSent(now, other, EndsExchange(reply))
+		asker.NoteReceived(now, other, uint64(now))
+		if first != nil || second != nil {
+			t.Fatalf("a notice was sent after %v, though every request was answered at once", now.Sub(1))
+		}
+		asker, primary = primary, asker
 	}
 }

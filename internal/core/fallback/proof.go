@@ -8,3 +8,7 @@ func ProvesPathToMember(m *msg.Message) bool {
 	hedge := m.Raft != nil || m.Forward != nil || m.Reserve != nil || m.Reserved != nil || m.Read != 0 || m.ReadReply != nil
 	return !hedge && m.Bundle == nil && m.Receipts == nil && m.Membership == nil && m.Detour == nil
 }
+
+// EndsExchange reports whether a message may be the last between two processes for a long time, though all is well. If replies to
+// forwarded requests are lost, it is for the forwarder to say so.
+func EndsExchange(m *msg.Message) bool { return m.Replies != nil }

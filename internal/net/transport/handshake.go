@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"time"
 
@@ -60,14 +59,15 @@ type handshakeSlots struct {
 	// and can serve none of it until it has heard the other members.
 	members, newMembers *share.Slots
 
-	known knownIPs
+	clientSlots int // How many the others have.
+	known       knownIPs
 }
 
-func clientSlots() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSlots) }
-
-func newHandshakeSlots() *handshakeSlots {
+func newHandshakeSlots(cores int) *handshakeSlots {
+	clientSlots := min((cores+1)/2, maxClientSlots)
 	return &handshakeSlots{
-		processes: share.NewSlots(1), newcomers: share.NewSlots(1), others: share.NewSlots(clientSlots()),
+		clientSlots: clientSlots,
+		processes:   share.NewSlots(1), newcomers: share.NewSlots(1), others: share.NewSlots(clientSlots),
 		members: share.NewSlots(1), newMembers: share.NewSlots(1),
 	}
 }
@@ -90,7 +90,11 @@ func (e *Endpoint) chooseSlots(hello *tls.ClientHelloInfo, from netip.Addr) *sha
 func (e *Endpoint) acceptTLS(c *port.Conn) error {
 	h := &handshake{Conn: new(c.Opened), socket: c.Socket, source: c.Party, life: c.Open}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := h.begin(e.chooseSlots(hello, remoteIP(c.Socket))); err != nil {
+		slots := e.chooseSlots(hello, remoteIP(c.Socket))
+		if slots == e.handshakes.others {
+			h.yieldsTo = e
+		}
+		if err := h.begin(slots); err != nil {
 			return nil, err
 		}
 		config := e.credentials.Accepting()
@@ -144,6 +148,8 @@ type handshake struct {
 
 	slots         *share.Slots // Nil until the ClientHello has been read.
 	releaseSlot   func()       // Nil unless the handshake holds a slot now.
+	tookSlot      time.Time
+	yieldsTo      *Endpoint // Whose datagrams go first. Nil unless this is a client's handshake.
 	receivedBytes int
 	finished      bool
 }
@@ -167,7 +173,7 @@ func (h *handshake) begin(slots *share.Slots) error {
 	if err != nil {
 		return errHandshakeBacklog
 	}
-	h.slots, h.releaseSlot = slots, release
+	h.slots, h.releaseSlot, h.tookSlot = slots, release, time.Now()
 	if hasEnded(h.socket) {
 		return errAbandoned
 	}
@@ -175,9 +181,17 @@ func (h *handshake) begin(slots *share.Slots) error {
 }
 
 func (h *handshake) release() {
-	if h.releaseSlot != nil {
-		h.releaseSlot()
-		h.releaseSlot = nil
+	release := h.releaseSlot
+	h.releaseSlot = nil
+	switch {
+	case release == nil:
+	case h.yieldsTo != nil && h.yieldsTo.clientsWait() >= behindWait:
+		go func(worked time.Duration) {
+			defer release()
+			h.yieldsTo.yieldToDatagrams(worked)
+		}(time.Since(h.tookSlot))
+	default:
+		release()
 	}
 }
 
@@ -195,6 +209,7 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	h.tookSlot = time.Now()
 	return n, nil
 }
 

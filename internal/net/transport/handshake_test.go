@@ -19,8 +19,11 @@ import (
 const promise = 10 * time.Second
 
 // slowMember returns a running store member that calls compute in the costly part of each handshake.
-func slowMember(t *testing.T, by *trust.Authority, compute func(*tls.ClientHelloInfo)) *peer {
+func slowMember(t *testing.T, by *trust.Authority, compute func(*tls.ClientHelloInfo), changes ...func(*Endpoint)) *peer {
 	p := listen(t, anyPort)
+	for _, change := range changes {
+		change(p.Endpoint)
+	}
 	dir := assert.Must(by.Issue(trust.Identity{Role: trust.Store, Name: p.Address(), Expires: time.Now().Add(time.Hour)}))
 	own := assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler))).Accepting()
 	p.secure(trust.Store, assert.Must(trust.FromConfig(&tls.Config{

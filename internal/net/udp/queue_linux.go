@@ -8,7 +8,7 @@ import (
 )
 
 // Sojourn returns how long ago the packet that was last read had arrived, or zero if that is not known. The kernel
-// stamps packets by the wall clock, so a step of that clock falsifies the result. Only the socket's reader may call it.
+// stamps packets by the wall clock, so a step of that clock falsifies the result.
 func (s *Socket) Sojourn() time.Duration {
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
@@ -21,6 +21,26 @@ func (s *Socket) Sojourn() time.Duration {
 		return 0
 	}
 	return max(time.Since(time.Unix(arrived.Unix())), 0)
+}
+
+// OldestWait returns how long the oldest packet in the socket has waited, or zero if there is none. Any goroutine may call it.
+// Like Sojourn it goes by the wall clock.
+func (s *Socket) OldestWait() time.Duration {
+	if !s.peek() {
+		return 0
+	}
+	return s.Sojourn()
+}
+
+// peek reports whether a packet is waiting. That packet stays in the socket, but is now the last that was read.
+func (s *Socket) peek() (found bool) {
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	if s.closed.Load() {
+		return false
+	}
+	_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.owner), 0, 0, unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
+	return errno == 0
 }
 
 // Overflows returns how many packets the kernel has dropped instead of queueing them in this socket. The count wraps.

@@ -63,7 +63,7 @@ func (g *gathering) take(a *transport.Arrival) bool {
 		return false
 	}
 	if fallback.ProvesPathToMember(&message) {
-		g.node.Paths.NoteArrival(g.now, a)
+		g.node.NoteArrival(g.now, a)
 	}
 	g.node.member.Grants.Gather(g.now, ids.Address(a.From), &message, g.send)
 	return true

@@ -44,7 +44,7 @@ func (n *Node) answerRenewal(now clock.Instant, batch *transport.Batch, a *trans
 		return false
 	}
 	from := ids.Address(a.From)
-	n.Paths.NoteArrival(now, a)
+	n.NoteArrival(now, a)
 	n.Paths.NoteExchange(now, from, &msg.Message{Renew: &renew})
 	//plant:grant-takes-core-lock before n.Lock(); n.Unlock()
 	response := n.member.Grants.Answer(now, from, cluster, &renew)
