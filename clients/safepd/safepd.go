@@ -4,6 +4,8 @@
 // pool though it is still queued, and a later call, whoever makes it, returns timestamp 0 or an old one with no error
 // (https://github.com/tikv/pd/issues/11274). No server can prevent that. The client that Wrap returns passes on no
 // context that can end, and keeps each caller's deadline by itself.
+//
+// The oracle refuses a client that does not say that it is wrapped, so give its constructor [Announce].
 package safepd
 
 import (
@@ -13,7 +15,10 @@ import (
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
+	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -29,6 +34,20 @@ type client struct {
 	life   context.Context
 	closed atomic.Bool
 	places chan struct{}
+}
+
+// Announce returns the option with which a client tells the oracle that it will be used only through [Wrap].
+func Announce() opt.ClientOption {
+	announced := func(ctx context.Context) context.Context {
+		return metadata.AppendToOutgoingContext(ctx, "tso-safepd", "1")
+	}
+	unary := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		return invoke(announced(ctx), method, request, reply, conn, options...)
+	}
+	stream := func(ctx context.Context, kind *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		return open(announced(ctx), kind, conn, method, options...)
+	}
+	return opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(unary), grpc.WithChainStreamInterceptor(stream))
 }
 
 // Wrap returns a client to use in place of bare, for every call and for Close. Give it the context that bare was made with.

@@ -17,9 +17,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -118,7 +120,7 @@ func overUnary(ctx context.Context, c *client, conn *grpc.ClientConn) error {
 }
 
 func overPD(ctx context.Context, c *client, conn *grpc.ClientConn) error {
-	s, err := tsopb.NewTSOClient(conn).Tso(ctx)
+	s, err := tsopb.NewTSOClient(conn).Tso(metadata.AppendToOutgoingContext(ctx, pd.WrappedKey, "1"))
 	for err == nil {
 		err = s.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: uint32(c.tenant)}, Count: 1})
 		if err == nil {

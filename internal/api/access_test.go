@@ -10,7 +10,7 @@ import (
 
 func TestEveryGRPCMethodHasItsRoles(t *testing.T) {
 	everything := Config{Store: struct{ Store }{}, Member: struct{ Member }{}}
-	for service, info := range newGRPCServer(everything, new(plainCalls), nil, nil, maxRequestBytes).GetServiceInfo() {
+	for service, info := range newGRPCServer(everything, new(plainCalls), nil, nil, nil, maxRequestBytes).GetServiceInfo() {
 		for _, method := range info.Methods {
 			if call := "/" + service + "/" + method.Name; access[call] == 0 {
 				t.Errorf("under TLS nobody could call %s; give it a line in access", call)

@@ -20,6 +20,7 @@ type Network struct {
 	Hosts     []string // Further names by which HTTP clients may reach the process without TLS.
 
 	ClientMemoryMiB uint32 // What clients' connections may hold in all. Zero chooses a default.
+	AdmitUnwrapped  bool   // Serve TiKV's client though it does not announce its wrapper.
 
 	Credentials *trust.Credentials
 	TicketLife  time.Duration // How long the tickets that a store member issues are valid.

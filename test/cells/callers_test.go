@@ -73,7 +73,7 @@ func byPD(r *rig.Rig, p *cluster.Process) rig.PlainCall {
 	}
 	named := members(rig.Deadline(r.T, rig.Patience))
 	return func(ctx context.Context, tenant uint64) (uint64, error) {
-		stream, err := tsopb.NewTSOClient(conn).Tso(ctx)
+		stream, err := rig.OpenPD(ctx, conn)
 		if err != nil {
 			return 0, err
 		}

@@ -203,7 +203,7 @@ func TestLimitedTenantIsToldWhyInEveryProtocolAndStatusNamesIt(t *testing.T) {
 				return fmt.Sprint(err)
 			},
 			"PD": func() string {
-				stream, err := tsopb.NewTSOClient(r.DialGRPC(p)).Tso(ctx)
+				stream, err := rig.OpenPD(ctx, r.DialGRPC(p))
 				r.Must(err)
 				stream.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 1}, Count: 1}) // If it fails, so does Recv.
 				_, err = stream.Recv()

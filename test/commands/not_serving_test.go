@@ -103,7 +103,7 @@ func questionsAt(r *rig.Rig, p *cluster.Process) map[string]question {
 			return unlessUnavailable(oracle.Bounds(ctx, &tsov1.BoundsRequest{}))
 		},
 		"PD": func(ctx context.Context) string {
-			stream, err := tsopb.NewTSOClient(conn).Tso(ctx)
+			stream, err := rig.OpenPD(ctx, conn)
 			if err != nil {
 				return unlessUnavailable(nil, err)
 			}

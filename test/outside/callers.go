@@ -161,7 +161,7 @@ func dialPD(ctx context.Context, tenant uint64, addresses []string, certificates
 		in := func(name string) string { return filepath.Join(certificates, name) }
 		security = pd.SecurityOption{CAPath: in("ca.crt"), CertPath: in("tls.crt"), KeyPath: in("tls.key")}
 	}
-	return safepd.Wrap(ctx, must(pd.NewClientWithKeyspace(ctx, uint32(tenant), slices.Clone(addresses), security)))
+	return safepd.Wrap(ctx, must(pd.NewClientWithKeyspace(ctx, uint32(tenant), slices.Clone(addresses), security, safepd.Announce())))
 }
 
 // pdClient is TiKV's client with its default options. It is wrapped, and its caller repeats a failed call at once, as api.md asks.

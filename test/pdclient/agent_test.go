@@ -8,6 +8,7 @@ import (
 
 	pd "github.com/tikv/pd/client"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -48,7 +49,7 @@ func TestAnAgentIsTheWholePD(t *testing.T) {
 	}
 	r.failsAllBut(t, client, answerable...)
 
-	byName := r.wrap(pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenants)), r.agent, pd.SecurityOption{}))
+	byName := r.wrap(pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenants)), r.agent, pd.SecurityOption{}, safepd.Announce()))
 	defer byName.Close()
 	r.must(r.ask(r.within(promise), byName, 0, tenants))
 

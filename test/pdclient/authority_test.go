@@ -9,6 +9,7 @@ import (
 
 	pd "github.com/tikv/pd/client"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -19,7 +20,7 @@ import (
 func replaceAuthority(t *testing.T, newClient bool) {
 	r := startIdle(t, cluster.Config{Secure: true, Lease: 3 * time.Second})
 	dial := func() pd.Client {
-		client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir())))
+		client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir()), safepd.Announce()))
 		t.Cleanup(client.Close)
 		return client
 	}

@@ -104,11 +104,11 @@ func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 	r.run("tenant create %d", math.MaxUint32) // A client without a keyspace sends this ID.
 	byID := func(id uint32) constructor {
 		return func(ctx context.Context) (pd.Client, error) {
-			return pd.NewClientWithKeyspace(ctx, id, r.Store(), pd.SecurityOption{})
+			return pd.NewClientWithKeyspace(ctx, id, r.Store(), pd.SecurityOption{}, safepd.Announce())
 		}
 	}
 	withNone := func(ctx context.Context) (pd.Client, error) {
-		return pd.NewClientWithContext(ctx, r.Store(), pd.SecurityOption{})
+		return pd.NewClientWithContext(ctx, r.Store(), pd.SecurityOption{}, safepd.Announce())
 	}
 	for name, c := range map[string]struct {
 		construct constructor
@@ -147,7 +147,7 @@ func TestAClientWithAnUnknownNameIsToldWhyAtOnce(t *testing.T) {
 		"": "needs a keyspace", "billing": "needs a keyspace", "4294967297": "needs a keyspace", "99": "there is no tenant 99",
 	} {
 		ctx := r.within(promise)
-		_, err := pd.NewClientWithAPIContext(ctx, pd.NewAPIContextV2(name), r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(2))
+		_, err := pd.NewClientWithAPIContext(ctx, pd.NewAPIContextV2(name), r.Store(), pd.SecurityOption{}, safepd.Announce(), opt.WithMaxErrorRetry(2))
 		if err == nil || !strings.Contains(err.Error(), reason) || ctx.Err() != nil {
 			t.Errorf("for %q the constructor returned %v, and its context %v; want an error that says %q", name, err, ctx.Err(), reason)
 		}

@@ -2,6 +2,7 @@ package pdclient
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	pd "github.com/tikv/pd/client"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // fleeting is a context that ends just as it is consulted for the nth time, so that a test meets every moment of a call.
@@ -85,13 +85,21 @@ func TestAContextThatEndsGivesNobodyAWrongTimestamp(t *testing.T) {
 	}
 }
 
-// The race detector sees the same fault as a request that has two owners.
-func TestBareClientGivesNoWrongTimestampWhenAContextEnds(t *testing.T) {
-	if knownbug.Expect(t, `a call got \d+ after \d+, and no error|DATA RACE`) {
-		return
+// The bare client can return timestamp 0, or an old one, once a call's context has ended. It also races with itself then, so this
+// test lets no context end.
+func TestBareClientIsRefusedUnlessAnOperatorAdmitsIt(t *testing.T) {
+	for _, flags := range [][]string{nil, {"--admit-unwrapped-pd"}} {
+		r := startIdle(t, cluster.Config{MemberFlags: flags, ServerFlags: flags})
+		agent, err := r.AddAgent(r.within(patience), flags...)
+		r.must(err)
+		for _, addresses := range [][]string{r.Store(), {agent.Address}} {
+			bare, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, addresses, pd.SecurityOption{})
+			r.must(err)
+			_, _, err = bare.GetTS(r.within(time.Hour))
+			if refused := err != nil && strings.Contains(err.Error(), "safepd.Announce"); flags == nil && !refused || flags != nil && err != nil {
+				t.Errorf("at %v with the flags %v, the bare client got %v", addresses, flags, err)
+			}
+			bare.Close()
+		}
 	}
-	r := startIdle(t, cluster.Config{})
-	bare, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{})
-	r.must(err)
-	askBesideEndingContexts(t, func(ctx context.Context) (uint64, error) { return composed(bare.GetTS(ctx)) })
 }

@@ -9,6 +9,7 @@ import (
 
 	pd "github.com/tikv/pd/client"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
@@ -127,7 +128,7 @@ func TestTiKVsClientIsServedThoughItsMemberAndTwoServersAreHiddenFromIt(t *testi
 // list would have lost the store for good once that member had been replaced too.
 func TestTiKVsClientLearnsOfEveryChangeOfMembers(t *testing.T) {
 	r := startIdle(t, cluster.Config{Secure: true})
-	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir())))
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir()), safepd.Announce()))
 	defer client.Close()
 	newcomer, err := r.NewMember()
 	r.must(err)
@@ -149,7 +150,7 @@ func TestAKeyspacesNameIsItsTenantsID(t *testing.T) {
 	r := start(t)
 	const tenant = 2
 	r.pushAhead(tenant)
-	client := r.wrap(pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenant)), r.Store(), pd.SecurityOption{}))
+	client := r.wrap(pd.NewClientWithAPIContext(r.within(patience), pd.NewAPIContextV2(strconv.Itoa(tenant)), r.Store(), pd.SecurityOption{}, safepd.Announce()))
 	defer client.Close()
 
 	r.must(r.ask(r.within(promise), client, 0, tenant))
@@ -183,7 +184,7 @@ func securityIn(dir string) pd.SecurityOption {
 
 // askOnce makes a client for one call.
 func (r *rig) askOnce(tenant uint32, security pd.SecurityOption) error {
-	client := r.wrap(pd.NewClientWithKeyspace(r.within(patience), tenant, r.Store(), security))
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(patience), tenant, r.Store(), security, safepd.Announce()))
 	defer client.Close()
 	return r.ask(r.within(promise), client, 0, tenant)
 }

@@ -17,6 +17,7 @@ import (
 
 	pd "github.com/tikv/pd/client"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -83,7 +84,7 @@ type databaseNode struct {
 func (n *databaseNode) Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
 	client, found := n.clients.Load(tenant)
 	if !found { // The benchmark makes each tenant's first call alone.
-		dialed, err := pd.NewClientWithKeyspace(context.Background(), uint32(tenant), n.pd, pd.SecurityOption{})
+		dialed, err := pd.NewClientWithKeyspace(context.Background(), uint32(tenant), n.pd, pd.SecurityOption{}, safepd.Announce())
 		if err != nil {
 			return 0, history.Failed, err
 		}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/ledgerline/tso/clients/safepd"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/faulty"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
@@ -70,7 +71,7 @@ func (c longCut) run(t *testing.T) {
 		options = append(options, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Second, Multiplier: 1, MaxDelay: time.Second}}))
 	}
-	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithGRPCDialOptions(options...)))
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, safepd.Announce(), opt.WithGRPCDialOptions(options...)))
 	defer client.Close()
 
 	const warm = 2 * time.Second

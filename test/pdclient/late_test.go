@@ -56,7 +56,7 @@ func (r *rig) keepDialling(addresses []string) <-chan pd.Client {
 	made, ctx := make(chan pd.Client, 1), r.within(10*time.Minute)
 	go func() {
 		for ctx.Err() == nil {
-			if client, err := pd.NewClientWithKeyspace(ctx, 1, addresses, pd.SecurityOption{}, opt.WithMaxErrorRetry(3)); err == nil {
+			if client, err := pd.NewClientWithKeyspace(ctx, 1, addresses, pd.SecurityOption{}, safepd.Announce(), opt.WithMaxErrorRetry(3)); err == nil {
 				made <- safepd.Wrap(ctx, client)
 				return
 			}

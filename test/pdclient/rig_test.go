@@ -146,7 +146,7 @@ func (r *rig) dial(tenant uint32) pd.Client {
 	if r.agent == nil && r.Credentials() != nil {
 		security = securityIn(r.Credentials().Dir())
 	}
-	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), tenant, addresses, security))
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), tenant, addresses, security, safepd.Announce()))
 	r.t.Cleanup(client.Close)
 	return client
 }

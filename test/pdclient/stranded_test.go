@@ -38,7 +38,7 @@ func TestClientOutlivesAnOutageInTheMiddleOfItsConstructor(t *testing.T) {
 		}
 		return err
 	}
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{},
+	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, safepd.Announce(),
 		opt.WithMaxErrorRetry(3), opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(stop)))
 	if err == nil {
 		r.restart(r.Processes()...)
@@ -68,7 +68,7 @@ func TestClientOutlivesItsMemberInTheMiddleOfItsConstructor(t *testing.T) {
 		return
 	}
 	r := startIdle(t, cluster.Config{})
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(3), r.killOwnMember())
+	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, safepd.Announce(), opt.WithMaxErrorRetry(3), r.killOwnMember())
 	if err == nil {
 		r.owes(r.wrap(client, nil), "its constructor returned")
 	}
@@ -84,7 +84,7 @@ func TestClientThatIsMadeByTheBookIsServedThoughItsMemberDiesMeanwhile(t *testin
 func (r *rig) makeClientByTheBook(options ...opt.ClientOption) {
 	for began := time.Now(); ; {
 		ctx, cancel := context.WithCancel(r.t.Context())
-		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, append(options, opt.WithMaxErrorRetry(2))...)
+		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, append(options, safepd.Announce(), opt.WithMaxErrorRetry(2))...)
 		if err == nil {
 			_, _, err = safepd.Wrap(ctx, client).GetTS(ctx)
 		}
@@ -106,7 +106,7 @@ func TestRemovedMemberSendsNoNewClientToADeadMember(t *testing.T) {
 	dead.Kill()
 	time.Sleep(2 * time.Second)
 	for range 30 {
-		client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, []string{removed.Address}, pd.SecurityOption{}, opt.WithMaxErrorRetry(3)))
+		client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, []string{removed.Address}, pd.SecurityOption{}, safepd.Announce(), opt.WithMaxErrorRetry(3)))
 		r.must(r.ask(r.within(promise), client, 0, 1))
 		client.Close()
 	}
@@ -125,7 +125,7 @@ func TestClientOutlivesEveryMemberThatItKnew(t *testing.T) {
 		}
 		return invoke(ctx, method, request, reply, conn, options...)
 	}
-	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hold))))
+	client := r.wrap(pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, safepd.Announce(), opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hold))))
 	defer client.Close()
 	r.owes(client, "it started")
 	held.Store(true)

@@ -47,7 +47,7 @@ func TestMemberThatIsCutOffForwardsNothingForARevokedClient(t *testing.T) {
 			InsecureSkipVerify: true, GetClientCertificate: thief.Dialing(member, trust.Store).GetClientCertificate,
 		}))))
 		defer conn.Close()
-		call, err := tsopb.NewTSOClient(conn).Tso(rig.Deadline(t, 2*time.Second))
+		call, err := rig.OpenPD(rig.Deadline(t, 2*time.Second), conn)
 		if err == nil {
 			call.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 1}, Count: 1}) // Recv says why, if it fails.
 			_, err = call.Recv()

@@ -15,7 +15,9 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -25,6 +27,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/lacking"
 	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
 
 // A plain client asks one server once, and has no routes and no retries. These tests give each one an ID in the
@@ -128,6 +131,11 @@ func (r *Rig) DialGRPC(p *cluster.Process) *grpc.ClientConn {
 	r.Must(err)
 	r.T.Cleanup(func() { conn.Close() })
 	return conn
+}
+
+// OpenPD opens a stream of PD's protocol, as TiKV's client does when it is wrapped.
+func OpenPD(ctx context.Context, conn grpc.ClientConnInterface) (tsopb.TSO_TsoClient, error) {
+	return tsopb.NewTSOClient(conn).Tso(metadata.AppendToOutgoingContext(ctx, pd.WrappedKey, "1"))
 }
 
 func (r *Rig) OpenStream(p *cluster.Process) tsov1.Oracle_ReserveStreamClient {

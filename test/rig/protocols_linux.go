@@ -125,9 +125,9 @@ func ByHTTP(p *cluster.Process) Probe {
 
 // ByPD speaks as TiKV's client does.
 func (r *Rig) ByPD(p *cluster.Process) Probe {
-	client := tsopb.NewTSOClient(r.DialGRPC(p))
+	conn := r.DialGRPC(p)
 	return func(ctx context.Context) uint64 {
-		stream, err := client.Tso(ctx)
+		stream, err := OpenPD(ctx, conn)
 		if err != nil {
 			return 0
 		}

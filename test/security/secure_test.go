@@ -145,7 +145,7 @@ func TestALimitedClientReachesNoOtherTenantByAnyProtocol(t *testing.T) {
 				t.Errorf("%v answered a stream's request in %v with {%v}, %v", p, tsov1.Mode(mode), reply, err)
 			}
 		}
-		batches := assert.Must(tsopb.NewTSOClient(conn).Tso(rig.Deadline(t, rig.Promise)))
+		batches := assert.Must(rig.OpenPD(rig.Deadline(t, rig.Promise), conn))
 		r.Must(batches.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 4}, Count: 1}))
 		if _, err := batches.Recv(); status.Code(err) != codes.PermissionDenied {
 			t.Errorf("%v answered a batch of PD's client with %v", p, err)

@@ -18,7 +18,7 @@ import (
 
 // The older build of these tests is the last release, which runs olderVersion at most.
 const (
-	olderName    = "v0.3.0"
+	olderName    = "v0.4.0"
 	olderVersion = version.Newest - 1
 )
 

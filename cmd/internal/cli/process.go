@@ -19,6 +19,15 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	hostsFlag(cmd.Flags(), &network.Hosts, "http-host", "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
 	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", port.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
+	admitUnwrappedFlag(cmd, &network.AdmitUnwrapped)
+}
+
+// admitUnwrappedFlag adds the flag that serves TiKV's client though it does not announce its wrapper.
+//
+// It keeps programs working that cannot be rebuilt; there is nothing to measure. It is off because the bare client can return a
+// wrong timestamp. Turn it on while programs use the wrapper of release 0.4.0. See journal/bugs/bare-pd-client.md.
+func admitUnwrappedFlag(cmd *cobra.Command, admit *bool) {
+	cmd.Flags().BoolVar(admit, "admit-unwrapped-pd", false, "serve TiKV's client without safepd.Announce; unless it is wrapped, it can return wrong timestamps")
 }
 
 // clusterFlag adds the flag that names the cluster by its ID.

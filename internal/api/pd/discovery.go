@@ -25,17 +25,26 @@ type discovery struct {
 
 var errAiling = notPrimary("this member is unhealthy")
 
-func (d *discovery) header() (Membership, *pdpb.ResponseHeader, error) {
+func (d *discovery) header(ctx context.Context) (Membership, *pdpb.ResponseHeader, error) {
 	m, err := d.Member.Membership()
 	if err != nil {
 		return m, nil, notPrimary(err.Error())
+	}
+	switch named, err := d.Named(ctx, 0); {
+	case err != nil:
+		return m, nil, err
+	case !wire.Foreign(named, m.Cluster):
+	case d.Forward == nil: // An agent goes by several IDs, and checks this one at each request for timestamps.
+		m.Cluster = named
+	default:
+		return m, nil, notPrimary("this member belongs to cluster " + m.Cluster.Hex())
 	}
 	return m, &pdpb.ResponseHeader{ClusterId: uint64(m.Cluster)}, nil
 }
 
 // GetMembers decides the client's member, since the client asks the listed URLs in sorted order and takes the first answer.
 func (d *discovery) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
-	m, header, err := d.header()
+	m, header, err := d.header(ctx)
 	if err != nil {
 		return nil, err
 	} else if m.Ailing {
@@ -63,6 +72,7 @@ func (d *discovery) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (
 // minute. So the first call after a change of members fails, or every member on the client's list could be replaced
 // unnoticed. Only the first may fail: the client may list the members on another connection, where this one cannot see it.
 func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
+	_ = d.Unwrapped.check(ctx) // Only to note an idle client. An error reaches the caller only from the stream.
 	conn := d.Connection(ctx)
 	hold, detour := conn.polls.note(ctx, time.Now(), !conn.Started.Swap(true))
 	var earlier Membership
@@ -74,7 +84,7 @@ func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRe
 		case <-d.Closing:
 		}
 	}
-	m, header, err := d.header()
+	m, header, err := d.header(ctx)
 	if err != nil {
 		return nil, err
 	} else if earlier.Ailing && m.Ailing { // At both ends of the hold, so no mere pause. The client would stay while polls get through.
@@ -106,7 +116,7 @@ func (d *discovery) GetMinTS(ctx context.Context, p *pdpb.GetMinTSRequest) (*pdp
 //
 // An unknown name is an error, as it is with PD. The client's constructor retries that for as long as its options allow.
 func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspaceRequest) (*keyspacepb.LoadKeyspaceResponse, error) {
-	_, header, err := d.header()
+	_, header, err := d.header(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +132,8 @@ func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspace
 
 // Get always returns an empty result. Newer clients call Get at startup to look for PD's other services, and would
 // keep retrying an error.
-func (d *discovery) Get(context.Context, *meta_storagepb.GetRequest) (*meta_storagepb.GetResponse, error) {
-	_, header, err := d.header()
+func (d *discovery) Get(ctx context.Context, _ *meta_storagepb.GetRequest) (*meta_storagepb.GetResponse, error) {
+	_, header, err := d.header(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -64,6 +64,10 @@ type Config struct {
 	Busy    func() bool
 	Scheme  string // "http" or "https".
 	Closing <-chan struct{}
+
+	Unwrapped *Unwrapped
+	// Named returns the cluster that a call names, in a field or in its metadata.
+	Named func(_ context.Context, field ids.ClusterID) (ids.ClusterID, error)
 }
 
 // Connection is what this process remembers about one PD client's connection. The zero value is ready to use.
@@ -78,6 +82,7 @@ type Connection struct {
 
 // Register adds PD's services to a process's gRPC server.
 func Register(server grpc.ServiceRegistrar, c Config) {
+	c.Ask = c.asNamed(c.Ask)
 	tsopb.RegisterTSOServer(server, &timestamps{Config: c})
 	if c.Member != nil {
 		d := &discovery{Config: c}
@@ -85,6 +90,17 @@ func Register(server grpc.ServiceRegistrar, c Config) {
 		pdpb.RegisterPDServer(server, d)
 		keyspacepb.RegisterKeyspaceServer(server, d)
 		meta_storagepb.RegisterMetaStorageServer(server, d)
+	}
+}
+
+// asNamed returns an Ask whose requests name the cluster in their call's metadata.
+func (c Config) asNamed(ask Ask) Ask {
+	return func(ctx context.Context, req wire.Request) (_ wire.Reply, err error) {
+		req.Cluster, err = c.Named(ctx, req.Cluster)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		return ask(ctx, req)
 	}
 }
 

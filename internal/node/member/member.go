@@ -128,12 +128,18 @@ func Run(ctx context.Context, network node.Network, dir string, config store.Con
 	n.Log.Info("store member started", "address", config.Self, "data", dir)
 	services := api.Config{Oracle: n, Cluster: n.ownCluster, Store: n, Member: n, Forward: n.whileCurrent(forwarder.Forward), Tickets: n.Keyring, Page: page.New(n)}
 	services.Supersede, services.Cells = n.hearSuccessor, n
+	services.AdmitUnwrapped, services.RefusesUnwrapped = network.AdmitUnwrapped, api.RefusesUnwrapped(n.clusterVersion)
 	return n.Serve(ctx, services, n.resign, started)
 }
 
 func (n *Node) ownCluster() ids.ClusterID {
 	cluster, _ := n.Identify(nil)
 	return cluster
+}
+
+func (n *Node) clusterVersion() (v version.Cluster) {
+	n.Do(func(clock.Instant) { v = n.member.Catalog().Version })
+	return v
 }
 
 func (n *Node) resign() {

@@ -74,7 +74,14 @@ func Run(ctx context.Context, network node.Network, config server.Config, dirs [
 	go files.keep(n.Running, n.nextMemory)
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	n.Log.Info("timestamp server started", "address", config.Self)
-	return n.Serve(ctx, api.Config{Oracle: n, Cluster: n.ownCluster, Passes: n.Keyring}, n.handOver, started)
+	services := api.Config{Oracle: n, Cluster: n.ownCluster, Passes: n.Keyring}
+	services.AdmitUnwrapped, services.RefusesUnwrapped = n.Network.AdmitUnwrapped, api.RefusesUnwrapped(n.clusterVersion)
+	return n.Serve(ctx, services, n.handOver, started)
+}
+
+func (n *Node) clusterVersion() (v version.Cluster) {
+	n.Do(func(clock.Instant) { v = n.server.View().Version })
+	return v
 }
 
 func (n *Node) ownCluster() (cluster ids.ClusterID) {

@@ -866,6 +866,105 @@ func (x *PositionResponse) GetClockNs() uint64 {
 	return 0
 }
 
+type UnwrappedCallersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller is an agent that has such a caller.
+	BehindCaller  bool `protobuf:"varint,1,opt,name=behind_caller,json=behindCaller,proto3" json:"behind_caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnwrappedCallersRequest) Reset() {
+	*x = UnwrappedCallersRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnwrappedCallersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnwrappedCallersRequest) ProtoMessage() {}
+
+func (x *UnwrappedCallersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnwrappedCallersRequest.ProtoReflect.Descriptor instead.
+func (*UnwrappedCallersRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UnwrappedCallersRequest) GetBehindCaller() bool {
+	if x != nil {
+		return x.BehindCaller
+	}
+	return false
+}
+
+type UnwrappedCallersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster is at a version that refuses them.
+	Refused bool `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Those that have called in the last seconds, and that such a version would refuse. Only an operator is told.
+	Callers       []string `protobuf:"bytes,2,rep,name=callers,proto3" json:"callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnwrappedCallersResponse) Reset() {
+	*x = UnwrappedCallersResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnwrappedCallersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnwrappedCallersResponse) ProtoMessage() {}
+
+func (x *UnwrappedCallersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnwrappedCallersResponse.ProtoReflect.Descriptor instead.
+func (*UnwrappedCallersResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *UnwrappedCallersResponse) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+func (x *UnwrappedCallersResponse) GetCallers() []string {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
 type RevokedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -874,7 +973,7 @@ type RevokedRequest struct {
 
 func (x *RevokedRequest) Reset() {
 	*x = RevokedRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +985,7 @@ func (x *RevokedRequest) String() string {
 func (*RevokedRequest) ProtoMessage() {}
 
 func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +998,7 @@ func (x *RevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedRequest.ProtoReflect.Descriptor instead.
 func (*RevokedRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type RevokedResponse struct {
@@ -911,7 +1010,7 @@ type RevokedResponse struct {
 
 func (x *RevokedResponse) Reset() {
 	*x = RevokedResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1022,7 @@ func (x *RevokedResponse) String() string {
 func (*RevokedResponse) ProtoMessage() {}
 
 func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1035,7 @@ func (x *RevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedResponse.ProtoReflect.Descriptor instead.
 func (*RevokedResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokedResponse) GetRevocations() *Revocations {
@@ -999,7 +1098,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1110,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1123,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeRequest) GetDryRun() bool {
@@ -1531,7 +1630,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1642,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1655,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeResponse) GetGroup() uint64 {
@@ -1620,7 +1719,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1731,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1744,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Init) GetGroups() uint64 {
@@ -1678,7 +1777,7 @@ type CreateTenants struct {
 
 func (x *CreateTenants) Reset() {
 	*x = CreateTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1789,7 @@ func (x *CreateTenants) String() string {
 func (*CreateTenants) ProtoMessage() {}
 
 func (x *CreateTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1802,7 @@ func (x *CreateTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenants.ProtoReflect.Descriptor instead.
 func (*CreateTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateTenants) GetTenants() []uint64 {
@@ -1744,7 +1843,7 @@ type DeleteTenants struct {
 
 func (x *DeleteTenants) Reset() {
 	*x = DeleteTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1855,7 @@ func (x *DeleteTenants) String() string {
 func (*DeleteTenants) ProtoMessage() {}
 
 func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1868,7 @@ func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenants.ProtoReflect.Descriptor instead.
 func (*DeleteTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteTenants) GetTenants() []uint64 {
@@ -1790,7 +1889,7 @@ type MoveTenants struct {
 
 func (x *MoveTenants) Reset() {
 	*x = MoveTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1901,7 @@ func (x *MoveTenants) String() string {
 func (*MoveTenants) ProtoMessage() {}
 
 func (x *MoveTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1914,7 @@ func (x *MoveTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTenants.ProtoReflect.Descriptor instead.
 func (*MoveTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveTenants) GetTenants() []uint64 {
@@ -1846,7 +1945,7 @@ type AdvanceTenant struct {
 
 func (x *AdvanceTenant) Reset() {
 	*x = AdvanceTenant{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1957,7 @@ func (x *AdvanceTenant) String() string {
 func (*AdvanceTenant) ProtoMessage() {}
 
 func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1970,7 @@ func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceTenant.ProtoReflect.Descriptor instead.
 func (*AdvanceTenant) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdvanceTenant) GetTenant() uint64 {
@@ -1908,7 +2007,7 @@ type LimitTenants struct {
 
 func (x *LimitTenants) Reset() {
 	*x = LimitTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2019,7 @@ func (x *LimitTenants) String() string {
 func (*LimitTenants) ProtoMessage() {}
 
 func (x *LimitTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2032,7 @@ func (x *LimitTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTenants.ProtoReflect.Descriptor instead.
 func (*LimitTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LimitTenants) GetTenants() []uint64 {
@@ -1968,7 +2067,7 @@ type MergeGroups struct {
 
 func (x *MergeGroups) Reset() {
 	*x = MergeGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2079,7 @@ func (x *MergeGroups) String() string {
 func (*MergeGroups) ProtoMessage() {}
 
 func (x *MergeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2092,7 @@ func (x *MergeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeGroups.ProtoReflect.Descriptor instead.
 func (*MergeGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MergeGroups) GetSources() []uint64 {
@@ -2021,7 +2120,7 @@ type SplitGroup struct {
 
 func (x *SplitGroup) Reset() {
 	*x = SplitGroup{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2132,7 @@ func (x *SplitGroup) String() string {
 func (*SplitGroup) ProtoMessage() {}
 
 func (x *SplitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2145,7 @@ func (x *SplitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitGroup.ProtoReflect.Descriptor instead.
 func (*SplitGroup) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SplitGroup) GetGroup() uint64 {
@@ -2075,7 +2174,7 @@ type HandOverGroups struct {
 
 func (x *HandOverGroups) Reset() {
 	*x = HandOverGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2186,7 @@ func (x *HandOverGroups) String() string {
 func (*HandOverGroups) ProtoMessage() {}
 
 func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2199,7 @@ func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverGroups.ProtoReflect.Descriptor instead.
 func (*HandOverGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HandOverGroups) GetGroups() []uint64 {
@@ -2128,7 +2227,7 @@ type RevokeCertificate struct {
 
 func (x *RevokeCertificate) Reset() {
 	*x = RevokeCertificate{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2239,7 @@ func (x *RevokeCertificate) String() string {
 func (*RevokeCertificate) ProtoMessage() {}
 
 func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2252,7 @@ func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificate.ProtoReflect.Descriptor instead.
 func (*RevokeCertificate) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeCertificate) GetDer() []byte {
@@ -2173,7 +2272,7 @@ type PinGroups struct {
 
 func (x *PinGroups) Reset() {
 	*x = PinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2284,7 @@ func (x *PinGroups) String() string {
 func (*PinGroups) ProtoMessage() {}
 
 func (x *PinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2297,7 @@ func (x *PinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinGroups.ProtoReflect.Descriptor instead.
 func (*PinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PinGroups) GetGroups() []uint64 {
@@ -2218,7 +2317,7 @@ type UnpinGroups struct {
 
 func (x *UnpinGroups) Reset() {
 	*x = UnpinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2329,7 @@ func (x *UnpinGroups) String() string {
 func (*UnpinGroups) ProtoMessage() {}
 
 func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2342,7 @@ func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinGroups.ProtoReflect.Descriptor instead.
 func (*UnpinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UnpinGroups) GetGroups() []uint64 {
@@ -2263,7 +2362,7 @@ type DrainServer struct {
 
 func (x *DrainServer) Reset() {
 	*x = DrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2374,7 @@ func (x *DrainServer) String() string {
 func (*DrainServer) ProtoMessage() {}
 
 func (x *DrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2387,7 @@ func (x *DrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServer.ProtoReflect.Descriptor instead.
 func (*DrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrainServer) GetAddress() string {
@@ -2308,7 +2407,7 @@ type UndrainServer struct {
 
 func (x *UndrainServer) Reset() {
 	*x = UndrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2419,7 @@ func (x *UndrainServer) String() string {
 func (*UndrainServer) ProtoMessage() {}
 
 func (x *UndrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2432,7 @@ func (x *UndrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainServer.ProtoReflect.Descriptor instead.
 func (*UndrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UndrainServer) GetAddress() string {
@@ -2352,7 +2451,7 @@ type PauseBalancer struct {
 
 func (x *PauseBalancer) Reset() {
 	*x = PauseBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2463,7 @@ func (x *PauseBalancer) String() string {
 func (*PauseBalancer) ProtoMessage() {}
 
 func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2476,7 @@ func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseBalancer.ProtoReflect.Descriptor instead.
 func (*PauseBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 // ResumeBalancer starts automatic placement again.
@@ -2389,7 +2488,7 @@ type ResumeBalancer struct {
 
 func (x *ResumeBalancer) Reset() {
 	*x = ResumeBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2500,7 @@ func (x *ResumeBalancer) String() string {
 func (*ResumeBalancer) ProtoMessage() {}
 
 func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2513,7 @@ func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeBalancer.ProtoReflect.Descriptor instead.
 func (*ResumeBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 // Rebalance runs the balancer until it has nothing left to do, even while it is paused,
@@ -2427,7 +2526,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2538,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2551,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 // FinalizeUpgrade raises the cluster's version to the newest that its processes can run. It fails if some cannot, or if a
@@ -2465,7 +2564,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2576,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2589,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type StatusRequest struct {
@@ -2511,7 +2610,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2622,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2635,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -2602,7 +2701,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2713,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2726,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Outline) GetTenant() uint64 {
@@ -2663,7 +2762,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2774,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2787,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Summary) GetServer() string {
@@ -2708,7 +2807,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2819,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2832,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusResponse) GetJson() string {
@@ -2758,7 +2857,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2869,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2882,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListRequest) GetLeaderOnly() bool {
@@ -2827,7 +2926,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2938,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2951,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListResponse) GetJson() []byte {
@@ -2877,7 +2976,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2988,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3001,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type BackupResponse struct {
@@ -2914,7 +3013,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3025,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3038,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2973,7 +3072,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3084,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3097,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -3051,7 +3150,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3162,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3175,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type ActivityRequest struct {
@@ -3099,7 +3198,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3210,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3223,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ActivityRequest) GetLeaderOnly() bool {
@@ -3187,7 +3286,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3298,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3311,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ActivityResponse) GetJson() string {
@@ -3234,7 +3333,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[50]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3345,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[50]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3358,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AddMember) GetAddress() string {
@@ -3291,7 +3390,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[51]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3402,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[51]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3415,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RemoveMember) GetAddress() string {
@@ -3350,7 +3449,7 @@ type RemoveServer struct {
 
 func (x *RemoveServer) Reset() {
 	*x = RemoveServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[52]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3461,7 @@ func (x *RemoveServer) String() string {
 func (*RemoveServer) ProtoMessage() {}
 
 func (x *RemoveServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[52]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3474,7 @@ func (x *RemoveServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
 func (*RemoveServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RemoveServer) GetAddress() string {
@@ -3436,7 +3535,12 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x10PositionResponse\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\bposition\x12\x14\n" +
 	"\x05leads\x18\x02 \x01(\bR\x05leads\x12\x19\n" +
-	"\bclock_ns\x18\x03 \x01(\x04R\aclockNs\"\x10\n" +
+	"\bclock_ns\x18\x03 \x01(\x04R\aclockNs\">\n" +
+	"\x17UnwrappedCallersRequest\x12#\n" +
+	"\rbehind_caller\x18\x01 \x01(\bR\fbehindCaller\"N\n" +
+	"\x18UnwrappedCallersResponse\x12\x18\n" +
+	"\arefused\x18\x01 \x01(\bR\arefused\x12\x18\n" +
+	"\acallers\x18\x02 \x03(\tR\acallers\"\x10\n" +
 	"\x0eRevokedRequest\"S\n" +
 	"\x0fRevokedResponse\x12@\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\"\xf0\x11\n" +
@@ -3588,7 +3692,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\x12 \n" +
 	"\vreplacement\x18\x03 \x01(\tR\vreplacement\"(\n" +
 	"\fRemoveServer\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress2\xf5\a\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress2\xe2\b\n" +
 	"\x05Admin\x12M\n" +
 	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12I\n" +
 	"\x04List\x12\x1e.ledgerline.tso.v1.ListRequest\x1a\x1f.ledgerline.tso.v1.ListResponse0\x01\x12S\n" +
@@ -3601,7 +3705,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\bOverrule\x12\".ledgerline.tso.v1.OverruleRequest\x1a#.ledgerline.tso.v1.OverruleResponse\x12V\n" +
 	"\tSupersede\x12#.ledgerline.tso.v1.SupersedeRequest\x1a$.ledgerline.tso.v1.SupersedeResponse\x12b\n" +
 	"\rAwaitTransfer\x12'.ledgerline.tso.v1.AwaitTransferRequest\x1a(.ledgerline.tso.v1.AwaitTransferResponse\x12S\n" +
-	"\bExchange\x12\".ledgerline.tso.v1.ExchangeRequest\x1a#.ledgerline.tso.v1.ExchangeResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
+	"\bExchange\x12\".ledgerline.tso.v1.ExchangeRequest\x1a#.ledgerline.tso.v1.ExchangeResponse\x12k\n" +
+	"\x10UnwrappedCallers\x12*.ledgerline.tso.v1.UnwrappedCallersRequest\x1a+.ledgerline.tso.v1.UnwrappedCallersResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
 
 var (
 	file_ledgerline_tso_v1_admin_proto_rawDescOnce sync.Once
@@ -3615,126 +3720,130 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
-	(*ExchangeRequest)(nil),       // 0: ledgerline.tso.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),      // 1: ledgerline.tso.v1.ExchangeResponse
-	(*AddCell)(nil),               // 2: ledgerline.tso.v1.AddCell
-	(*RemoveCell)(nil),            // 3: ledgerline.tso.v1.RemoveCell
-	(*TransferTenants)(nil),       // 4: ledgerline.tso.v1.TransferTenants
-	(*AwaitTransferRequest)(nil),  // 5: ledgerline.tso.v1.AwaitTransferRequest
-	(*AwaitTransferResponse)(nil), // 6: ledgerline.tso.v1.AwaitTransferResponse
-	(*SupersedeRequest)(nil),      // 7: ledgerline.tso.v1.SupersedeRequest
-	(*SupersedeResponse)(nil),     // 8: ledgerline.tso.v1.SupersedeResponse
-	(*ForgetReplaced)(nil),        // 9: ledgerline.tso.v1.ForgetReplaced
-	(*OverruleRequest)(nil),       // 10: ledgerline.tso.v1.OverruleRequest
-	(*OverruleResponse)(nil),      // 11: ledgerline.tso.v1.OverruleResponse
-	(*NotLeader)(nil),             // 12: ledgerline.tso.v1.NotLeader
-	(*Unconfirmed)(nil),           // 13: ledgerline.tso.v1.Unconfirmed
-	(*PositionRequest)(nil),       // 14: ledgerline.tso.v1.PositionRequest
-	(*PositionResponse)(nil),      // 15: ledgerline.tso.v1.PositionResponse
-	(*RevokedRequest)(nil),        // 16: ledgerline.tso.v1.RevokedRequest
-	(*RevokedResponse)(nil),       // 17: ledgerline.tso.v1.RevokedResponse
-	(*ChangeRequest)(nil),         // 18: ledgerline.tso.v1.ChangeRequest
-	(*ChangeResponse)(nil),        // 19: ledgerline.tso.v1.ChangeResponse
-	(*Init)(nil),                  // 20: ledgerline.tso.v1.Init
-	(*CreateTenants)(nil),         // 21: ledgerline.tso.v1.CreateTenants
-	(*DeleteTenants)(nil),         // 22: ledgerline.tso.v1.DeleteTenants
-	(*MoveTenants)(nil),           // 23: ledgerline.tso.v1.MoveTenants
-	(*AdvanceTenant)(nil),         // 24: ledgerline.tso.v1.AdvanceTenant
-	(*LimitTenants)(nil),          // 25: ledgerline.tso.v1.LimitTenants
-	(*MergeGroups)(nil),           // 26: ledgerline.tso.v1.MergeGroups
-	(*SplitGroup)(nil),            // 27: ledgerline.tso.v1.SplitGroup
-	(*HandOverGroups)(nil),        // 28: ledgerline.tso.v1.HandOverGroups
-	(*RevokeCertificate)(nil),     // 29: ledgerline.tso.v1.RevokeCertificate
-	(*PinGroups)(nil),             // 30: ledgerline.tso.v1.PinGroups
-	(*UnpinGroups)(nil),           // 31: ledgerline.tso.v1.UnpinGroups
-	(*DrainServer)(nil),           // 32: ledgerline.tso.v1.DrainServer
-	(*UndrainServer)(nil),         // 33: ledgerline.tso.v1.UndrainServer
-	(*PauseBalancer)(nil),         // 34: ledgerline.tso.v1.PauseBalancer
-	(*ResumeBalancer)(nil),        // 35: ledgerline.tso.v1.ResumeBalancer
-	(*Rebalance)(nil),             // 36: ledgerline.tso.v1.Rebalance
-	(*FinalizeUpgrade)(nil),       // 37: ledgerline.tso.v1.FinalizeUpgrade
-	(*StatusRequest)(nil),         // 38: ledgerline.tso.v1.StatusRequest
-	(*Outline)(nil),               // 39: ledgerline.tso.v1.Outline
-	(*Summary)(nil),               // 40: ledgerline.tso.v1.Summary
-	(*StatusResponse)(nil),        // 41: ledgerline.tso.v1.StatusResponse
-	(*ListRequest)(nil),           // 42: ledgerline.tso.v1.ListRequest
-	(*ListResponse)(nil),          // 43: ledgerline.tso.v1.ListResponse
-	(*BackupRequest)(nil),         // 44: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),        // 45: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),        // 46: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),       // 47: ledgerline.tso.v1.RestoreResponse
-	(*ActivityRequest)(nil),       // 48: ledgerline.tso.v1.ActivityRequest
-	(*ActivityResponse)(nil),      // 49: ledgerline.tso.v1.ActivityResponse
-	(*AddMember)(nil),             // 50: ledgerline.tso.v1.AddMember
-	(*RemoveMember)(nil),          // 51: ledgerline.tso.v1.RemoveMember
-	(*RemoveServer)(nil),          // 52: ledgerline.tso.v1.RemoveServer
-	(*Position)(nil),              // 53: ledgerline.tso.v1.Position
-	(*Revocations)(nil),           // 54: ledgerline.tso.v1.Revocations
+	(*ExchangeRequest)(nil),          // 0: ledgerline.tso.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),         // 1: ledgerline.tso.v1.ExchangeResponse
+	(*AddCell)(nil),                  // 2: ledgerline.tso.v1.AddCell
+	(*RemoveCell)(nil),               // 3: ledgerline.tso.v1.RemoveCell
+	(*TransferTenants)(nil),          // 4: ledgerline.tso.v1.TransferTenants
+	(*AwaitTransferRequest)(nil),     // 5: ledgerline.tso.v1.AwaitTransferRequest
+	(*AwaitTransferResponse)(nil),    // 6: ledgerline.tso.v1.AwaitTransferResponse
+	(*SupersedeRequest)(nil),         // 7: ledgerline.tso.v1.SupersedeRequest
+	(*SupersedeResponse)(nil),        // 8: ledgerline.tso.v1.SupersedeResponse
+	(*ForgetReplaced)(nil),           // 9: ledgerline.tso.v1.ForgetReplaced
+	(*OverruleRequest)(nil),          // 10: ledgerline.tso.v1.OverruleRequest
+	(*OverruleResponse)(nil),         // 11: ledgerline.tso.v1.OverruleResponse
+	(*NotLeader)(nil),                // 12: ledgerline.tso.v1.NotLeader
+	(*Unconfirmed)(nil),              // 13: ledgerline.tso.v1.Unconfirmed
+	(*PositionRequest)(nil),          // 14: ledgerline.tso.v1.PositionRequest
+	(*PositionResponse)(nil),         // 15: ledgerline.tso.v1.PositionResponse
+	(*UnwrappedCallersRequest)(nil),  // 16: ledgerline.tso.v1.UnwrappedCallersRequest
+	(*UnwrappedCallersResponse)(nil), // 17: ledgerline.tso.v1.UnwrappedCallersResponse
+	(*RevokedRequest)(nil),           // 18: ledgerline.tso.v1.RevokedRequest
+	(*RevokedResponse)(nil),          // 19: ledgerline.tso.v1.RevokedResponse
+	(*ChangeRequest)(nil),            // 20: ledgerline.tso.v1.ChangeRequest
+	(*ChangeResponse)(nil),           // 21: ledgerline.tso.v1.ChangeResponse
+	(*Init)(nil),                     // 22: ledgerline.tso.v1.Init
+	(*CreateTenants)(nil),            // 23: ledgerline.tso.v1.CreateTenants
+	(*DeleteTenants)(nil),            // 24: ledgerline.tso.v1.DeleteTenants
+	(*MoveTenants)(nil),              // 25: ledgerline.tso.v1.MoveTenants
+	(*AdvanceTenant)(nil),            // 26: ledgerline.tso.v1.AdvanceTenant
+	(*LimitTenants)(nil),             // 27: ledgerline.tso.v1.LimitTenants
+	(*MergeGroups)(nil),              // 28: ledgerline.tso.v1.MergeGroups
+	(*SplitGroup)(nil),               // 29: ledgerline.tso.v1.SplitGroup
+	(*HandOverGroups)(nil),           // 30: ledgerline.tso.v1.HandOverGroups
+	(*RevokeCertificate)(nil),        // 31: ledgerline.tso.v1.RevokeCertificate
+	(*PinGroups)(nil),                // 32: ledgerline.tso.v1.PinGroups
+	(*UnpinGroups)(nil),              // 33: ledgerline.tso.v1.UnpinGroups
+	(*DrainServer)(nil),              // 34: ledgerline.tso.v1.DrainServer
+	(*UndrainServer)(nil),            // 35: ledgerline.tso.v1.UndrainServer
+	(*PauseBalancer)(nil),            // 36: ledgerline.tso.v1.PauseBalancer
+	(*ResumeBalancer)(nil),           // 37: ledgerline.tso.v1.ResumeBalancer
+	(*Rebalance)(nil),                // 38: ledgerline.tso.v1.Rebalance
+	(*FinalizeUpgrade)(nil),          // 39: ledgerline.tso.v1.FinalizeUpgrade
+	(*StatusRequest)(nil),            // 40: ledgerline.tso.v1.StatusRequest
+	(*Outline)(nil),                  // 41: ledgerline.tso.v1.Outline
+	(*Summary)(nil),                  // 42: ledgerline.tso.v1.Summary
+	(*StatusResponse)(nil),           // 43: ledgerline.tso.v1.StatusResponse
+	(*ListRequest)(nil),              // 44: ledgerline.tso.v1.ListRequest
+	(*ListResponse)(nil),             // 45: ledgerline.tso.v1.ListResponse
+	(*BackupRequest)(nil),            // 46: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),           // 47: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),           // 48: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),          // 49: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),          // 50: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),         // 51: ledgerline.tso.v1.ActivityResponse
+	(*AddMember)(nil),                // 52: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),             // 53: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),             // 54: ledgerline.tso.v1.RemoveServer
+	(*Position)(nil),                 // 55: ledgerline.tso.v1.Position
+	(*Revocations)(nil),              // 56: ledgerline.tso.v1.Revocations
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
-	53, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
-	54, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	53, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
-	53, // 3: ledgerline.tso.v1.ChangeRequest.began:type_name -> ledgerline.tso.v1.Position
-	20, // 4: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
-	21, // 5: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	22, // 6: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	21, // 7: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	22, // 8: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	21, // 9: ledgerline.tso.v1.ChangeRequest.create_tenants_above:type_name -> ledgerline.tso.v1.CreateTenants
-	23, // 10: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
-	24, // 11: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
-	25, // 12: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
-	26, // 13: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
-	27, // 14: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
-	28, // 15: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
-	30, // 16: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
-	31, // 17: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
-	32, // 18: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
-	33, // 19: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
-	34, // 20: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
-	35, // 21: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	36, // 22: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	37, // 23: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	50, // 24: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	51, // 25: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	51, // 26: ledgerline.tso.v1.ChangeRequest.replace_member:type_name -> ledgerline.tso.v1.RemoveMember
-	52, // 27: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	55, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
+	56, // 1: ledgerline.tso.v1.RevokedResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	55, // 2: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
+	55, // 3: ledgerline.tso.v1.ChangeRequest.began:type_name -> ledgerline.tso.v1.Position
+	22, // 4: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
+	23, // 5: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	24, // 6: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	23, // 7: ledgerline.tso.v1.ChangeRequest.create_new_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	24, // 8: ledgerline.tso.v1.ChangeRequest.delete_existing_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	23, // 9: ledgerline.tso.v1.ChangeRequest.create_tenants_above:type_name -> ledgerline.tso.v1.CreateTenants
+	25, // 10: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
+	26, // 11: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
+	27, // 12: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
+	28, // 13: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
+	29, // 14: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
+	30, // 15: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
+	32, // 16: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
+	33, // 17: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
+	34, // 18: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
+	35, // 19: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
+	36, // 20: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
+	37, // 21: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
+	38, // 22: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	39, // 23: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	52, // 24: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	53, // 25: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	53, // 26: ledgerline.tso.v1.ChangeRequest.replace_member:type_name -> ledgerline.tso.v1.RemoveMember
+	54, // 27: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
 	9,  // 28: ledgerline.tso.v1.ChangeRequest.forget_replaced:type_name -> ledgerline.tso.v1.ForgetReplaced
-	29, // 29: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	31, // 29: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
 	2,  // 30: ledgerline.tso.v1.ChangeRequest.add_cell:type_name -> ledgerline.tso.v1.AddCell
 	3,  // 31: ledgerline.tso.v1.ChangeRequest.remove_cell:type_name -> ledgerline.tso.v1.RemoveCell
 	4,  // 32: ledgerline.tso.v1.ChangeRequest.transfer_tenants:type_name -> ledgerline.tso.v1.TransferTenants
-	39, // 33: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
-	40, // 34: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
-	38, // 35: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	42, // 36: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
-	48, // 37: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	41, // 33: ledgerline.tso.v1.StatusRequest.outline:type_name -> ledgerline.tso.v1.Outline
+	42, // 34: ledgerline.tso.v1.StatusRequest.summary:type_name -> ledgerline.tso.v1.Summary
+	40, // 35: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	44, // 36: ledgerline.tso.v1.Admin.List:input_type -> ledgerline.tso.v1.ListRequest
+	50, // 37: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
 	14, // 38: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	16, // 39: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
-	18, // 40: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	44, // 41: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	46, // 42: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	18, // 39: ledgerline.tso.v1.Admin.Revoked:input_type -> ledgerline.tso.v1.RevokedRequest
+	20, // 40: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	46, // 41: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	48, // 42: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
 	10, // 43: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
 	7,  // 44: ledgerline.tso.v1.Admin.Supersede:input_type -> ledgerline.tso.v1.SupersedeRequest
 	5,  // 45: ledgerline.tso.v1.Admin.AwaitTransfer:input_type -> ledgerline.tso.v1.AwaitTransferRequest
 	0,  // 46: ledgerline.tso.v1.Admin.Exchange:input_type -> ledgerline.tso.v1.ExchangeRequest
-	41, // 47: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	43, // 48: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
-	49, // 49: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	15, // 50: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	17, // 51: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
-	19, // 52: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	45, // 53: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	47, // 54: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	11, // 55: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
-	8,  // 56: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
-	6,  // 57: ledgerline.tso.v1.Admin.AwaitTransfer:output_type -> ledgerline.tso.v1.AwaitTransferResponse
-	1,  // 58: ledgerline.tso.v1.Admin.Exchange:output_type -> ledgerline.tso.v1.ExchangeResponse
-	47, // [47:59] is the sub-list for method output_type
-	35, // [35:47] is the sub-list for method input_type
+	16, // 47: ledgerline.tso.v1.Admin.UnwrappedCallers:input_type -> ledgerline.tso.v1.UnwrappedCallersRequest
+	43, // 48: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	45, // 49: ledgerline.tso.v1.Admin.List:output_type -> ledgerline.tso.v1.ListResponse
+	51, // 50: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	15, // 51: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
+	19, // 52: ledgerline.tso.v1.Admin.Revoked:output_type -> ledgerline.tso.v1.RevokedResponse
+	21, // 53: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	47, // 54: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	49, // 55: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	11, // 56: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
+	8,  // 57: ledgerline.tso.v1.Admin.Supersede:output_type -> ledgerline.tso.v1.SupersedeResponse
+	6,  // 58: ledgerline.tso.v1.Admin.AwaitTransfer:output_type -> ledgerline.tso.v1.AwaitTransferResponse
+	1,  // 59: ledgerline.tso.v1.Admin.Exchange:output_type -> ledgerline.tso.v1.ExchangeResponse
+	17, // 60: ledgerline.tso.v1.Admin.UnwrappedCallers:output_type -> ledgerline.tso.v1.UnwrappedCallersResponse
+	48, // [48:61] is the sub-list for method output_type
+	35, // [35:48] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -3746,7 +3855,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		return
 	}
 	file_ledgerline_tso_v1_oracle_proto_init()
-	file_ledgerline_tso_v1_admin_proto_msgTypes[18].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[20].OneofWrappers = []any{
 		(*ChangeRequest_Init)(nil),
 		(*ChangeRequest_CreateTenants)(nil),
 		(*ChangeRequest_DeleteTenants)(nil),
@@ -3777,7 +3886,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_RemoveCell)(nil),
 		(*ChangeRequest_TransferTenants)(nil),
 	}
-	file_ledgerline_tso_v1_admin_proto_msgTypes[38].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[40].OneofWrappers = []any{
 		(*StatusRequest_Outline)(nil),
 		(*StatusRequest_Summary)(nil),
 	}
@@ -3787,7 +3896,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

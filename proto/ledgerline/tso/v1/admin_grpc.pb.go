@@ -19,18 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName        = "/ledgerline.tso.v1.Admin/Status"
-	Admin_List_FullMethodName          = "/ledgerline.tso.v1.Admin/List"
-	Admin_Activity_FullMethodName      = "/ledgerline.tso.v1.Admin/Activity"
-	Admin_Position_FullMethodName      = "/ledgerline.tso.v1.Admin/Position"
-	Admin_Revoked_FullMethodName       = "/ledgerline.tso.v1.Admin/Revoked"
-	Admin_Change_FullMethodName        = "/ledgerline.tso.v1.Admin/Change"
-	Admin_Backup_FullMethodName        = "/ledgerline.tso.v1.Admin/Backup"
-	Admin_Restore_FullMethodName       = "/ledgerline.tso.v1.Admin/Restore"
-	Admin_Overrule_FullMethodName      = "/ledgerline.tso.v1.Admin/Overrule"
-	Admin_Supersede_FullMethodName     = "/ledgerline.tso.v1.Admin/Supersede"
-	Admin_AwaitTransfer_FullMethodName = "/ledgerline.tso.v1.Admin/AwaitTransfer"
-	Admin_Exchange_FullMethodName      = "/ledgerline.tso.v1.Admin/Exchange"
+	Admin_Status_FullMethodName           = "/ledgerline.tso.v1.Admin/Status"
+	Admin_List_FullMethodName             = "/ledgerline.tso.v1.Admin/List"
+	Admin_Activity_FullMethodName         = "/ledgerline.tso.v1.Admin/Activity"
+	Admin_Position_FullMethodName         = "/ledgerline.tso.v1.Admin/Position"
+	Admin_Revoked_FullMethodName          = "/ledgerline.tso.v1.Admin/Revoked"
+	Admin_Change_FullMethodName           = "/ledgerline.tso.v1.Admin/Change"
+	Admin_Backup_FullMethodName           = "/ledgerline.tso.v1.Admin/Backup"
+	Admin_Restore_FullMethodName          = "/ledgerline.tso.v1.Admin/Restore"
+	Admin_Overrule_FullMethodName         = "/ledgerline.tso.v1.Admin/Overrule"
+	Admin_Supersede_FullMethodName        = "/ledgerline.tso.v1.Admin/Supersede"
+	Admin_AwaitTransfer_FullMethodName    = "/ledgerline.tso.v1.Admin/AwaitTransfer"
+	Admin_Exchange_FullMethodName         = "/ledgerline.tso.v1.Admin/Exchange"
+	Admin_UnwrappedCallers_FullMethodName = "/ledgerline.tso.v1.Admin/UnwrappedCallers"
 )
 
 // AdminClient is the client API for Admin service.
@@ -88,6 +89,8 @@ type AdminClient interface {
 	AwaitTransfer(ctx context.Context, in *AwaitTransferRequest, opts ...grpc.CallOption) (*AwaitTransferResponse, error)
 	// Exchange is called by the leader of another cell, to transfer tenants. Its messages are no interface.
 	Exchange(ctx context.Context, in *ExchangeRequest, opts ...grpc.CallOption) (*ExchangeResponse, error)
+	// UnwrappedCallers tells of the callers that use TiKV's client without announcing its wrapper, as far as one member knows them.
+	UnwrappedCallers(ctx context.Context, in *UnwrappedCallersRequest, opts ...grpc.CallOption) (*UnwrappedCallersResponse, error)
 }
 
 type adminClient struct {
@@ -230,6 +233,16 @@ func (c *adminClient) Exchange(ctx context.Context, in *ExchangeRequest, opts ..
 	return out, nil
 }
 
+func (c *adminClient) UnwrappedCallers(ctx context.Context, in *UnwrappedCallersRequest, opts ...grpc.CallOption) (*UnwrappedCallersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UnwrappedCallersResponse)
+	err := c.cc.Invoke(ctx, Admin_UnwrappedCallers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -285,6 +298,8 @@ type AdminServer interface {
 	AwaitTransfer(context.Context, *AwaitTransferRequest) (*AwaitTransferResponse, error)
 	// Exchange is called by the leader of another cell, to transfer tenants. Its messages are no interface.
 	Exchange(context.Context, *ExchangeRequest) (*ExchangeResponse, error)
+	// UnwrappedCallers tells of the callers that use TiKV's client without announcing its wrapper, as far as one member knows them.
+	UnwrappedCallers(context.Context, *UnwrappedCallersRequest) (*UnwrappedCallersResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -330,6 +345,9 @@ func (UnimplementedAdminServer) AwaitTransfer(context.Context, *AwaitTransferReq
 }
 func (UnimplementedAdminServer) Exchange(context.Context, *ExchangeRequest) (*ExchangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedAdminServer) UnwrappedCallers(context.Context, *UnwrappedCallersRequest) (*UnwrappedCallersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnwrappedCallers not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -550,6 +568,24 @@ func _Admin_Exchange_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_UnwrappedCallers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UnwrappedCallersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).UnwrappedCallers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_UnwrappedCallers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).UnwrappedCallers(ctx, req.(*UnwrappedCallersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -596,6 +632,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Exchange",
 			Handler:    _Admin_Exchange_Handler,
+		},
+		{
+			MethodName: "UnwrappedCallers",
+			Handler:    _Admin_UnwrappedCallers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,0 +1,20 @@
+# A forgotten advance went back, though the operator's machine had made it
+
+Date: 2027-01-10. Part of R9, which the review of the known issues showed to be no true limit.
+
+- **How it showed.** With the servers' files lost, `--advanced-to none` was believed, and an advanced tenant went back.
+- **Cause.** Only transfers left a note on the operator's machine.
+- **Fix.** Package `admin`, and so the commands and a managing agent, writes a note before it sends an advance or a creation above a value.
+  It removes the note if the store refuses. A restore on that machine is refused until it covers each note of its line of clusters.
+- **Choices.**
+  - The note is written first, since a command that dies may still take effect.
+  - It holds the target and the store's time, and not the offset. The offset is known only afterwards, and the operator's clock may be wrong.
+  - Each has a file of its own. One file for a cluster, as transfers have, loses an update when two commands run at once.
+  - The first rule demanded what `--advanced-to TENANT=TARGET` gives. But for a day after any outage a backup counts advances from before that
+    outage, so it would have refused a backup that had the advance. The rule now compares leads.
+- **Cost.** One more round trip and two syncs for each such command, and a small file that is kept for good. No file is written for a target
+  that every restore passes anyway.
+- **Left,** under R9: a restore on another machine, and an advance by bare gRPC.
+- **Tests.** `TestARestoreIsHeldToANotedAdvanceUntilItCoversIt`, `TestAnAdvanceInARestoredClusterBindsAnOlderBackup`,
+  `TestANotedAdvanceHoldsNoRestoreThatItDoesNotConcern`, and on real processes `TestTheMachineThatAdvancedTenantsHoldsARestoreToThem` and
+  `TestAProgramThatAdvancedATenantCannotRestoreWithoutIt`.

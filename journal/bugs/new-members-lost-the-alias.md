@@ -1,0 +1,9 @@
+# Members that were certified by the guide lost the store's alias
+
+Date: 2027-01-10. Found by the second test of the operator's tools (TO5).
+
+- **How it showed.** Under TLS, callers knew the store by one name. Once every member had been replaced by the guide, no new client could connect.
+- **Cause.** `tso cert` used only that run's `--aliases`.
+- **Fix.** Without the flag, a renewed member keeps its aliases, and a new one gets those that all the others have.
+- **Cost.** To drop every alias, give the member's own host as `--aliases`.
+- **Test.** `TestMembersKeepTheStoresAliasesUnlessToldOtherwise`.

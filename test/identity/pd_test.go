@@ -1,0 +1,38 @@
+package identity
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/proto/pd/pdpb"
+	"github.com/ledgerline/tso/proto/pd/tsopb"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+// TiKV's client takes whatever ID it is first told, so only a load balancer or an interceptor can name its cluster.
+func TestPDsServicesServeNoCallerWhoseMetadataNamesAnotherCluster(t *testing.T) {
+	r := rig.Start(t, rig.Shape{Idle: true})
+	own := r.OwnCluster()
+	for _, p := range []*cluster.Process{r.Members()[0], r.Servers()[0], r.StartAgent()} {
+		conn := r.DialGRPC(p)
+		ask := func(cluster string) error {
+			ctx := metadata.AppendToOutgoingContext(rig.Deadline(t, rig.Patience), admin.ClusterKey, cluster)
+			stream := assert.Must(rig.OpenPD(ctx, conn))
+			_ = stream.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 1}, Count: 1}) // If it fails, so does Recv.
+			_, err := stream.Recv()
+			return err
+		}
+		rig.Eventually(t, p.Name+" serves its own cluster's caller", func() bool { return ask(own.Hex()) == nil })
+		if ask((own + 1).Hex()) == nil {
+			t.Errorf("%v gave a timestamp to another cluster's caller", p)
+		}
+		ctx := metadata.AppendToOutgoingContext(rig.Deadline(t, rig.Patience), admin.ClusterKey, (own + 1).Hex())
+		if found, _ := pdpb.NewPDClient(conn).GetMembers(ctx, &pdpb.GetMembersRequest{}); found.GetHeader().GetClusterId() == uint64(own) {
+			t.Errorf("%v gave its ID to another cluster's caller, which would keep to it", p)
+		}
+	}
+}
