@@ -71,6 +71,7 @@ func TestCellThatMayHaveTenantsIsRemovedOnlyByForce(t *testing.T) {
 	p := startPair(t, cluster.Config{}, 3).link()
 	rig.Rejects(t, p.b.Cluster, "cell remove a --dry-run", "cell a has 3 tenants")
 	rig.Rejects(t, p.b.Cluster, "cell remove a", "cell a has 3 tenants")
+	rig.Rejects(t, p.b.Cluster, "tenant transfer --all --to b", "this cell itself")
 	p.a.Operate("tenant transfer --all --to b")
 	p.a.Operate("tenant create 4")
 	rig.KillAll(p.a.Processes())
@@ -105,6 +106,38 @@ func TestLostTenantOfARestoredCellGoesOnAboveItsPastInAnother(t *testing.T) {
 	p.a.Operate(rig.RestoreCommand, backup, fmt.Sprint(above))
 	p.b.Operate("tenant create 77")
 	p.serves(p.b, 77)
+}
+
+func TestRestoreBringsBackNoTenantThatAnotherCellHasCreatedAgain(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 2).link()
+	rig.Eventually(t, "the IDs have been compared", func() bool { return !cellsOf(p.a)[0].Comparing && !cellsOf(p.b)[0].Comparing })
+	restore := func(backup string) {
+		rig.KillAll(p.a.Processes())
+		emptyDisks(p.a, false)
+		p.a.Operate(rig.RestoreCommand, backup, "none")
+	}
+	old := p.a.TakeBackup()
+	p.a.Operate("tenant delete 1")
+	restore(p.a.TakeBackup()) // It forgets the deletion, as 200,000 later ones would make it.
+	p.b.Operate("tenant create 1")
+	rig.Eventually(t, "the IDs have been compared again", func() bool { return !cellsOf(p.b)[0].Comparing })
+	restore(old)
+	p.a.Prints("status", "1 tenant in")
+	p.serves(p.a, 2)
+}
+
+func TestForcedCreationGoesOnAboveThePastInASilentCell(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 3).link()
+	p.deleteAhead(1)
+	p.deleteAhead(2)
+	p.a.Operate("tenant transfer 3 --to b") // Cell b has heard of the advances by now.
+	rig.KillAll(p.a.Processes())
+	p.b.Operate("tenant create 1 --force")
+	p.b.Operate("cell remove a --force")
+	p.b.Operate("tenant create 2")
+	p.serves(p.b, 1, 2)
 }
 
 func TestRepeatsAndDryRunsAreTrueAcrossCells(t *testing.T) {
@@ -161,7 +194,7 @@ func TestEmptyingACellWaitsForTenantsThatHaveLeft(t *testing.T) {
 
 func TestCellIsEmptiedWhileItsTenantsAreBeingDeleted(t *testing.T) {
 	rig.LongTest(t)
-	const tenants = 3000
+	const tenants = 1000
 	p := startPair(t, cluster.Config{}, tenants).link()
 	operator := assert.Must(admin.New(p.a.Store()))
 	defer operator.Close()

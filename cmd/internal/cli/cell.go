@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -173,6 +174,9 @@ how many have been created meanwhile.`,
 			return "kept " + report.Some("tenant", tenants), req.CancelTransfer(req.ctx, tenants...)
 		}
 		status, _ := req.before() // The transfer itself says what is wrong.
+		if all && status.CellID != "" && (strings.EqualFold(to, status.CellName) || strings.EqualFold(to, status.CellID)) {
+			return "", fmt.Errorf("nothing was transferred: %s is this cell itself; give the --store of the cell to empty", to)
+		}
 		if cell, found := linkedCell(status, to); found && !req.dryRun {
 			noteCell(status, to, true)
 			noteSentLeads(req, status, cell, tenants)

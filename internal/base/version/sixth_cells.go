@@ -7,4 +7,10 @@ const (
 
 	// OffersSkipDeleted lets the other tenants of a transfer go, though one has been deleted.
 	OffersSkipDeleted = Sixth
+
+	// OrderedLinks keeps a late `cell add` or `cell remove` from undoing a later one.
+	OrderedLinks = Sixth
+
+	// RestoresAwaitTrust has a restored cell wait for one that it trusts, and that does not trust it yet.
+	RestoresAwaitTrust = Sixth
 )

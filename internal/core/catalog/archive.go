@@ -38,6 +38,14 @@ func (a archive) encoded() *owners.Encoded {
 	return a.Encoded()
 }
 
+// span reads every row.
+func (a archive) span() (s ids.Span) {
+	for tenant := range a.All() {
+		s = s.With(tenant)
+	}
+	return s
+}
+
 // highest reads every row.
 func (a archive) highest() stamp.Timestamp {
 	var highest ids.GroupID
@@ -152,7 +160,7 @@ func (c *Catalog) restoreArchive(b *Backup, advancedTo stamp.Timestamp) {
 		c.archive.Table = owners.Table{}.With(rows)
 	}
 	c.HighestArchived = c.archive.highest()
-	c.highestOffset = max(c.highestOffset, c.HighestArchived)
+	c.highestOffset, c.advancedIDs = max(c.highestOffset, c.HighestArchived), c.advancedIDs.Join(c.archive.span())
 }
 
 func (b *Backup) archive() archive { return archive{b.Archive.Table()} }

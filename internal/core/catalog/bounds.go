@@ -25,7 +25,7 @@ func (c *Catalog) Bounds() (low, high stamp.Timestamp) {
 	for tenant := range c.announced { // A suspended tenant may have been served with it, by an entry that a restart lost.
 		offset = max(offset, c.Offsets[tenant].Announced)
 	}
-	return low + c.LeastOffset, max(high+offset, c.Cells.Forgotten)
+	return low + c.LeastOffset, max(high+offset, c.Cells.Forgotten, highestOf(c.lostPasts(), nil))
 }
 
 // notePassed takes in the word of g's primary that it will issue nothing up to a value. That primary's key may have been stolen,

@@ -30,6 +30,7 @@ type Catalog struct {
 	lull      lull                                        // See advanceTransfers.
 
 	highestOffset stamp.Timestamp // Of those that are in use.
+	advancedIDs   ids.Span        // Holds every tenant in Offsets or the archive.
 }
 
 // Ledger is the part of the catalog that servers have no need of.

@@ -49,8 +49,11 @@ type CellOperands struct {
 	// replaces that cell's.
 	Pasts     *cells.Pasts `cbor:"10,keyasint,omitempty" since:"6"`
 	EmptiedAt uint64       `cbor:"11,keyasint,omitempty" since:"6"`
-	// RunsOn is as in cells.Cell, for a RemoveCell. The leader adds it.
+	// Replaced are withheld tenants that an Exchange deletes, since their IDs have passed to another cell.
+	Replaced []ids.TenantID `cbor:"13,keyasint,omitempty" since:"6"`
+	// The leader says of the cell of a RemoveCell whether it has answered that it has tenants, or could not be asked.
 	RunsOn bool `cbor:"12,keyasint,omitempty" since:"6"`
+	Lost   bool `cbor:"14,keyasint,omitempty" since:"6"`
 }
 
 // host is the catalog as package cells sees it.
@@ -149,7 +152,7 @@ func (c *Catalog) checkCellCommand(op Operation) *Error {
 	}
 	at, err := c.CellNamed(operands.Name)
 	switch {
-	case c.Cells.Awaits(operands.Name) && op.Kind == RemoveCell:
+	case c.Cells.Awaits(operands.Name) && op.Kind == RemoveCell && (op.Force || !c.awaitsTrust()):
 	case c.Cells.Awaits(operands.Name):
 		return refuse("run `tso cell add` there, with this cell's ca.crt as --authority", "cell %s does not trust this one yet", operands.Name)
 	case err != nil:
@@ -239,8 +242,8 @@ func (c *Catalog) startCellCommand(op Operation) {
 	case RemoveCell:
 		c.Cells.Distrust(operands.Name, 0)
 		if at != cells.Here {
+			c.noteFate(&c.Cells.Cells[at], operands)
 			c.Cells.Remove(c.host(), at)
-			c.Cells.Cells[at].RunsOn = operands.RunsOn
 		}
 		c.settleMoves()
 	case Offer:
@@ -327,6 +330,8 @@ func (c *Catalog) exchange(request RequestID, operands *CellOperands, outcome *O
 		return
 	case operands.Pasts != nil:
 		c.takePasts(operands)
+	case operands.Replaced != nil:
+		c.dropReplaced(operands.Replaced)
 	case operands.Compared != nil:
 		c.Cells.TakeComparison(operands.Compared)
 	case operands.Answer != nil:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/view"
@@ -55,6 +56,10 @@ func (c *Catalog) bringOffset(tenant ids.TenantID, offset stamp.Timestamp) (inUs
 // settleMoves ends the withholding of a restored cell's tenants if it can, and then creates and deletes the next of those tenants
 // that disagree with their moves. What must wait is left for a later Exchange, which the leader sees to.
 func (c *Catalog) settleMoves() {
+	//plant:cells-trusted-unasked cond = false
+	if c.awaitsTrust() {
+		return
+	}
 	if tenants, released := c.Cells.Release(); released {
 		lists := tenants.Lists(MaxGroups)
 		c.populate(tenants, func(id ids.GroupID) owners.List { return lists[id] })
@@ -81,6 +86,11 @@ func (c *Catalog) settleMoves() {
 	c.queueDepartures(0, cells.Here, going)
 	c.forgetTenants(gone)
 	c.Cells.Settled(gone)
+}
+
+// awaitsTrust reports whether a restored cell has been told of one that it cannot ask yet.
+func (c *Catalog) awaitsTrust() bool {
+	return c.Version >= version.RestoresAwaitTrust && c.Cells.Withholding && len(c.Cells.Awaited()) > 0
 }
 
 // arrive creates those of some tenants that can start above their past without a longer lift of their groups than a failover's.

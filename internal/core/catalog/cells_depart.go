@@ -105,6 +105,7 @@ func (c *Catalog) depart(to cells.Index, parts []cells.Sealed) {
 func (c *Catalog) saveMoves(b *Backup) {
 	var undone []cells.Departure
 	b.Cells, undone = c.Cells.Saved()
+	c.Version.OmitLater(&b.Cells)
 	if c.Cells.Withholding {
 		b.Owners = c.Cells.Withheld.Encoded()
 	}

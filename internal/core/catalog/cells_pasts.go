@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -21,6 +22,69 @@ func (c *Catalog) forgotten() stamp.Timestamp {
 	return min(max(c.Watermark+c.LeastOffset, c.Cells.Forgotten), stamp.Max)
 }
 
+func (h host) Advances() (_ cells.Advances, kept bool) {
+	switch {
+	case h.Version < version.InheritedPasts:
+		return cells.Advances{}, false
+	case h.LeastOffset > 0:
+		return cells.Advances{IDs: ids.EveryTenant, Offset: max(h.LeastOffset, h.highestOffset)}, true
+	}
+	return cells.Advances{IDs: h.advancedIDs, Offset: h.highestOffset}, true
+}
+
+// guessedPast is a value that none of some IDs has exceeded, in a cell that cannot say more.
+type guessedPast struct {
+	ids  ids.Span
+	past stamp.Timestamp
+}
+
+func guessPast(a cells.Advances, until stamp.Timestamp) guessedPast {
+	if a.Offset == 0 {
+		return guessedPast{}
+	}
+	return guessedPast{a.IDs, min(until+usualLimit+a.Offset, stamp.Max)}
+}
+
+// lostPasts returns a guess for each cell that was removed without a word.
+func (c *Catalog) lostPasts() (all []guessedPast) {
+	for i := range c.Cells.Cells {
+		if cell := &c.Cells.Cells[i]; cell.LostAt != 0 {
+			all = append(all, guessPast(cell.Advances, cell.LostAt))
+		}
+	}
+	return all
+}
+
+// highestOf returns the highest of the guesses that concern some tenants, or with nil any.
+func highestOf(guesses []guessedPast, tenants []ids.TenantID) (highest stamp.Timestamp) {
+	for _, g := range guesses {
+		if tenants == nil || slices.ContainsFunc(tenants, g.ids.Has) {
+			highest = max(highest, g.past)
+		}
+	}
+	return highest
+}
+
+// noteFate records what is known of a cell as it is removed, perhaps not for the first time.
+func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
+	cell.RunsOn, cell.Retired = operands.RunsOn, !operands.RunsOn && (cell.Retired || cell.IsEmptied())
+	if operands.Lost && !cell.Retired {
+		cell.LostAt = cmp.Or(cell.LostAt, c.Time)
+	}
+}
+
+// dropReplaced deletes some withheld tenants again, as the cluster that they were backed up in has done.
+func (c *Catalog) dropReplaced(tenants []ids.TenantID) {
+	tenants = slices.DeleteFunc(sortedSet(slices.Clone(tenants)), func(t ids.TenantID) bool { return !c.Cells.Withheld.Has(t) })
+	if len(tenants) == 0 {
+		return
+	}
+	c.Cells.Withheld.Put(tenants, 0)
+	c.keepPast(tenants, c.Watermark)
+	c.forgetTenants(tenants)
+	c.record(Event{Kind: MoveEvent, What: fmt.Sprintf("drop %s, which another cell has created again since the backup", someTenants(tenants)), By: "cell", Tenants: tenants})
+}
+
 // PastsFrom returns a page of this cell's pasts. Its leader has undertaken so many creations.
 func (c *Catalog) PastsFrom(from cells.PastsFrom, creating int) *cells.Pasts {
 	h, s := c.host(), &c.Cells
@@ -28,7 +92,7 @@ func (c *Catalog) PastsFrom(from cells.PastsFrom, creating int) *cells.Pasts {
 	for i := range s.Cells {
 		tenants += len(s.Cells[i].Leaving)
 	}
-	p := &cells.Pasts{Bound: max(c.Watermark, c.HighestPast), Least: c.LeastOffset, Forgotten: s.Forgotten, Tenants: uint64(tenants)}
+	p := &cells.Pasts{Bound: max(c.Watermark, c.HighestPast), Least: c.LeastOffset, Forgotten: max(s.Forgotten, highestOf(c.lostPasts(), nil)), Tenants: uint64(tenants)}
 	for _, g := range c.inOrder {
 		if c.tenants[g.ID].Len() > 0 {
 			p.Bound = max(p.Bound, g.Ceiling)
@@ -151,38 +215,51 @@ func (c *Catalog) Redirections(a *cells.Answer) (records []cells.Record) {
 func RefuseRemoval(cell cells.Contact, tenants uint64, failure error) *Error {
 	if failure != nil {
 		return refuse("start it, so that this cell can take over the pasts of its tenants. Give --force only if it is gone for good; "+
-			"any tenant that it has advanced must then be created with --above, and a value that it cannot have passed",
+			"new tenants whose IDs it may have advanced then start ahead",
 			"nothing was removed: cell %s cannot be asked whether it is empty: %.200v", cell.Label(), failure)
 	}
 	return refuse("empty it with `tso tenant transfer --all`, and stop creating tenants there; or give --force if this cell is to go on without them",
 		"nothing was removed: cell %s has %s, counting those that are on their way", cell.Label(), report.Count(int(tenants), "tenant"))
 }
 
-// CoverForgotten returns the Exchanges that must precede a Create of some new tenants, since a cell may have forgotten that it had
-// those IDs, and how far ahead. It objects if they cannot help.
+// CoverForgotten returns the Exchanges that must precede a Create of some new tenants, since a cell may have had those IDs ahead, and
+// cannot say which. It objects if they cannot help. An operator who forces a value knows better than a guess.
 func (c *Catalog) CoverForgotten(p *Probed, op Operation) (exchanges []CellOperands) {
-	var lacking []cells.Offset
-	var furthest stamp.Timestamp
-	for _, tenant := range p.Tenants {
-		if !c.startsAbove(op, tenant, p.Forgotten) {
-			lacking, furthest = append(lacking, cells.Offset{Tenant: tenant}), max(furthest, c.floorFor(tenant, p.Forgotten))
+	var offsets []cells.Offset
+	var lift, highest stamp.Timestamp
+	inherits, waits := c.Version >= version.InheritedPasts, false
+	for i, tenant := range p.Tenants {
+		past := p.Forgotten
+		if !op.Force || op.To == 0 {
+			past = max(past, highestOf(p.Guessed, p.Tenants[i:i+1]))
 		}
+		switch floor := c.floorFor(tenant, past); {
+		case c.startsAbove(op, tenant, past):
+			continue
+		case floor <= c.Horizon.Time+Lead && inherits:
+			lift = max(lift, floor)
+		case floor <= c.Time+cells.MaxLift && past == p.Forgotten: // Better a short wait than an offset for good.
+			waits = true
+		default:
+			offsets = append(offsets, cells.Offset{Tenant: tenant, Offset: offsetFor(past, c.Horizon.Time)})
+		}
+		highest = max(highest, past)
 	}
-	const problem = "a cell that was restored or removed may have given these IDs timestamps up to %d"
-	inherits, reach := c.Version >= version.InheritedPasts, c.Horizon.Time+Lead
+	const problem = "a cell that is restored, removed or silent may have given these IDs timestamps up to %d"
 	switch {
-	case len(lacking) == 0 || p.Refusal != nil:
-		return nil
-	case furthest <= c.Time+cells.MaxLift && (furthest > reach || !inherits): // Better a short wait than an offset for good.
-		p.object(busy(problem, p.Forgotten))
+	case highest == 0 || p.Refusal != nil:
+	case waits:
+		p.object(busy(problem, highest))
 	case !inherits:
-		p.object(refuse(fmt.Sprintf("give --above %d, or run `tso upgrade finalize`", p.Forgotten), "nothing was created: "+problem, p.Forgotten))
-	case furthest > reach && (len(c.Offsets)+len(lacking) > MaxOffsets || c.archive.Len()+len(c.Offsets)+len(lacking) > MaxArchived):
-		p.object(refuse("create them in the restored cell, or once that time has passed",
-			"nothing was created: "+problem+", and this one has no room for more advanced tenants", p.Forgotten))
+		p.object(refuse(fmt.Sprintf("give --above %d, or run `tso upgrade finalize`", highest), "nothing was created: "+problem, highest))
+	case len(offsets) == 0:
+		return []CellOperands{{Pasts: &cells.Pasts{Bound: lift}}}
+	case len(c.Offsets)+len(offsets) > MaxOffsets || c.archive.Len()+len(c.Offsets)+len(offsets) > MaxArchived:
+		p.object(refuse("create them in the restored cell, or once that time has passed; for a cell that is gone, --above with --force overrules this",
+			"nothing was created: "+problem+", and this one has no room for more advanced tenants", highest))
 	default:
-		for page := range slices.Chunk(lacking, cells.PastsPerPage) {
-			exchanges = append(exchanges, CellOperands{Pasts: &cells.Pasts{Bound: p.Forgotten, Offsets: page}})
+		for page := range slices.Chunk(offsets, cells.PastsPerPage) {
+			exchanges = append(exchanges, CellOperands{Pasts: &cells.Pasts{Bound: max(lift, c.Horizon.Time), Offsets: page}})
 		}
 	}
 	return exchanges

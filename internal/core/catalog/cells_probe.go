@@ -22,8 +22,9 @@ func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool
 	if a.Problem == "" && call.To != 0 && call.To != c.Line() {
 		a.Problem = "its addresses now belong to another cell, " + c.Line().Hex()
 	}
+	at, known := c.Cells.WithID(call.Header[0].ID)
 	//plant:pasts-removed-cell-creates cond = false
-	if at, known := c.Cells.WithID(call.Header[0].ID); known && c.Cells.Cells[at].Standing == cells.Removed && call.Pasts == nil && !call.JustLooks {
+	if known && c.Cells.Cells[at].Standing == cells.Removed && call.Pasts == nil && !call.JustLooks {
 		a.Problem = "it has removed this cell, so a tenant that is made here would be lost; create it in another cell"
 	}
 	if a.Problem != "" {
@@ -31,8 +32,12 @@ func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool
 	}
 	h := c.host()
 	//plant:pasts-forgotten-untold drop
-	a.Forgotten = c.forgotten()
+	a.Forgotten = max(c.forgotten(), highestOf(c.lostPasts(), call.Probe))
 	for _, tenant := range call.Probe {
+		//plant:pasts-replaced-untold cond = false
+		if call.Restored && known && c.Owners.Of(tenant) != 0 && c.Cells.IsAloneWith(tenant, at) {
+			a.Replaced = append(a.Replaced, tenant)
+		}
 		move := c.Cells.Moves.Of(tenant)
 		found := cells.Finding{Tenant: tenant, Number: move.Number}
 		switch {
@@ -56,7 +61,7 @@ func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool
 // BeginProbe returns whom to ask about which tenants, for an operation that rests on what other cells have: a Create of new tenants,
 // a Delete of those that are gone already, or an Offer of those that have arrived.
 func (c *Catalog) BeginProbe(op Operation) Probed {
-	p := Probed{Cells: c.Cells.Others(), Forgotten: c.Cells.Forgotten}
+	p := Probed{Cells: c.Cells.Others(), Forgotten: c.Cells.Forgotten, Guessed: c.lostPasts()}
 	if c.Carries(op) || len(op.Tenants) > MaxCommandTenants {
 		return p
 	}
@@ -110,9 +115,9 @@ func (c *Catalog) Neighbors() (all []wire.Neighbor) {
 	}
 	for i := 1; i < len(c.Cells.Cells); i++ {
 		cell := &c.Cells.Cells[i]
-		n := wire.Neighbor{Founder: cell.ID, Cluster: cell.Cluster, Store: slices.Concat(cell.SeenAt, cell.Members)}
+		n := wire.Neighbor{Founder: cell.ID, Cluster: cell.Cluster, Store: slices.Concat(cell.SeenAt, cell.Members), Retired: cell.Retired}
 		if cell.Standing != cells.Removed { // An operator has said that such a cell is gone.
-			n.Doubted = cell.Common.Doubted()
+			n.Doubted = c.Cells.Doubted()
 		}
 		if cell.Standing != cells.Mentioned && !cell.RunsOn {
 			all = append(all, n)
@@ -134,6 +139,7 @@ type Probed struct {
 	Unasked   uint64
 	Forgotten stamp.Timestamp // The highest of any cell.
 	Past      stamp.Timestamp // The highest of any tenant that another cell has deleted.
+	Guessed   []guessedPast   // For the cells that are silent or lost.
 }
 
 // Judge adds one cell's answer, or the reason that there is none.
@@ -146,6 +152,9 @@ func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.An
 	}
 	if failure != nil {
 		p.Unasked |= 1 << at
+		if silent := &c.Cells.Cells[at]; !silent.IsEmptied() {
+			p.Guessed = append(p.Guessed, guessPast(silent.Advances, c.Time))
+		}
 		//plant:namesake-silence-trusted drop
 		p.object(c.checkSilence(op, cell, failure))
 	}

@@ -67,7 +67,7 @@ func (c *Catalog) Clone() *Catalog {
 	whole := c.Whole()
 	clone.Follow(whole)
 	clone.index(whole.Groups, c.tenants)
-	clone.deletions, clone.archive = c.deletions.clone(), c.archive
+	clone.deletions, clone.archive, clone.advancedIDs = c.deletions.clone(), c.archive, c.advancedIDs
 	return clone
 }
 
@@ -83,6 +83,7 @@ func Load(data []byte) (*Catalog, error) {
 	}
 	c.Follow(&s.View)
 	c.archive = archive{s.Archive.Table()}
+	c.advancedIDs = c.archive.span()
 	if len(s.View.Groups) != len(c.Groups) || len(s.View.RemovedGroups) > 0 {
 		return nil, errors.New("catalog snapshot: a group is listed twice, or is not in the view")
 	}
@@ -119,7 +120,7 @@ func (c *Catalog) index(groups []view.Group, lists map[ids.GroupID]owners.List) 
 	c.markDrill()
 	c.highestOffset = c.HighestArchived
 	for tenant, record := range c.Offsets {
-		c.highestOffset = max(c.highestOffset, record.InUse)
+		c.highestOffset, c.advancedIDs = max(c.highestOffset, record.InUse), c.advancedIDs.With(tenant)
 		if record.Announced != 0 {
 			c.announced[tenant] = true
 		}

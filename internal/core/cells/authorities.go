@@ -43,6 +43,16 @@ func (s *State) Awaits(name string) bool {
 	return at >= 0 && s.Authorities[at].ID == 0
 }
 
+// Awaited returns the names of all such cells.
+func (s *State) Awaited() (names []string) {
+	for _, a := range s.Authorities {
+		if a.ID == 0 {
+			names = append(names, a.Name)
+		}
+	}
+	return names
+}
+
 // HasRoomToTrust reports whether Trust may be called.
 func (s *State) HasRoomToTrust(a Authority) bool {
 	return len(a.Certificates) <= MaxAuthorityBytes && validAddresses(a.Members) && (len(s.Authorities) < MaxCells || s.authorityNamed(a.Name) >= 0)

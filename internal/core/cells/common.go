@@ -39,13 +39,18 @@ type Comparison struct {
 	Changes uint64        `cbor:"2,keyasint,omitempty"` // As in Common, when it began.
 	Found   ids.Span      `cbor:"3,keyasint,omitzero"`
 	Count   uint64        `cbor:"4,keyasint,omitempty"`
+	// MovedOn holds the IDs of that cell's tenants which have gone to a third. They are in doubt there from now on.
+	MovedOn ids.Span `cbor:"5,keyasint,omitzero" since:"6"`
 }
 
-// Add takes in that cell's answer to a probe.
-func (c *Comparison) Add(found []Finding) {
-	for _, f := range found {
-		if f.Use == InUse || f.Use == Creating {
+// Add takes in that cell's answer to a probe of the cell with an ID.
+func (c *Comparison) Add(self ids.ClusterID, a *Answer) {
+	for _, f := range a.Found {
+		switch {
+		case f.Use == InUse || f.Use == Creating:
 			c.Found, c.Count = c.Found.With(f.Tenant), c.Count+1
+		case f.Use == MovedOn && a.Header[f.To].ID != self:
+			c.MovedOn = c.MovedOn.With(f.Tenant)
 		}
 	}
 }
@@ -62,9 +67,25 @@ func (c Common) Compared(by *Comparison) Common {
 
 // TakeComparison records one.
 func (s *State) TakeComparison(by *Comparison) {
-	if at, known := s.WithID(by.With); known {
-		s.Cells[at].Common = s.Cells[at].Common.Compared(by)
+	for i := 1; i < len(s.Cells); i++ {
+		switch c := &s.Cells[i]; {
+		case c.ID == by.With:
+			c.Common = c.Common.Compared(by)
+		//plant:common-moved-on-ignored cond = false
+		case c.Standing == Linked && by.MovedOn != (ids.Span{}):
+			c.Common.Own, c.Common.Changes = c.Common.Own.Join(by.MovedOn), c.Common.Changes+1
+		}
 	}
+}
+
+// Doubted returns the IDs that this cell does not vouch for toward any other, since a namesake may move at any time.
+func (s *State) Doubted() (all ids.Span) {
+	for i := range s.Cells {
+		if s.Cells[i].Standing == Linked {
+			all = all.Join(s.Cells[i].Common.Doubted())
+		}
+	}
+	return all
 }
 
 func (c *Cell) doubtAll() {

@@ -19,7 +19,7 @@ func (c *cell) compare(other *cell) (record func()) {
 	}
 	call := c.Greeting(other.id)
 	call.Probe = slices.Collect(tenants)
-	result.Add(other.AnswerProbe(call, func(ids.TenantID) bool { return false }).Found)
+	result.Add(c.id, other.AnswerProbe(call, func(ids.TenantID) bool { return false }))
 	return func() { c.exchange(catalog.CellOperands{Compared: result}) }
 }
 

@@ -25,6 +25,8 @@ type Host interface {
 	TermsOf(ids.TenantID) Terms
 	// OffsetsFrom returns the least offset of any tenant, and in order up to so many higher ones, those of deleted tenants included.
 	OffsetsFrom(first ids.TenantID, most int) (least stamp.Timestamp, higher []Offset)
+	// Advances returns this cell's, and whether its version has them at all.
+	Advances() (_ Advances, kept bool)
 	// Inherit raises this cell's offsets to those of another, while no tenant is served.
 	Inherit(from Contact, least stamp.Timestamp, higher []Offset)
 	// Prepare judges whether there is room for an offer, and gets its offset ready. Far says that it will need one.
@@ -93,6 +95,7 @@ func (s *State) header(h Host) Header {
 		}
 	}
 	header[Here].Contact = s.self(h)
+	header[Here].Advances, _ = h.Advances()
 	return header
 }
 
@@ -155,6 +158,10 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 	//plant:common-not-told value = ids.Span{}
 	c.Common.Theirs = header.linkTo(s.Cells[Here].ID).Own
 	c.noteAddresses()
+	if _, kept := h.Advances(); kept {
+		//plant:pasts-advances-unheard drop
+		c.Advances = c.Advances.Join(sender.Advances)
+	}
 	return t, nil
 }
 
@@ -226,7 +233,7 @@ func (s *State) link(c *Cell) {
 	if c.Standing != Linked {
 		c.doubtAll()
 	}
-	c.Standing, c.RunsOn = Linked, false
+	c.Standing, c.RunsOn, c.Retired, c.LostAt = Linked, false, false, 0
 	//plant:cells-late-link-unasked cond = false
 	if s.Cells[Here].Generation > 0 && !c.Asked && c.AskFrom == 0 {
 		c.AskFrom = 1
@@ -290,6 +297,6 @@ func (s *State) IsNews(h Host, header Header) bool {
 	_, _ = trial.meet(inert{h}, header)
 	return !slices.EqualFunc(s.Cells, trial.Cells, func(a, b Cell) bool {
 		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members) &&
-			a.Common == b.Common
+			a.Common == b.Common && a.Advances == b.Advances
 	})
 }

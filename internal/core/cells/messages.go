@@ -20,6 +20,8 @@ type Listing struct {
 	// These are as in the sender's Common with the cell.
 	Own    ids.Span `cbor:"5,keyasint,omitzero"`
 	Theirs ids.Span `cbor:"6,keyasint,omitzero"`
+	// Advances are only in the sender's own listing.
+	Advances Advances `cbor:"7,keyasint,omitzero" since:"6"`
 }
 
 // Call is what one cell's leader says to another's. One with no Turn is a greeting, which only tells who and where the cells are.
@@ -44,6 +46,7 @@ type Call struct {
 	JustLooks bool           `cbor:"11,keyasint,omitempty" since:"6"` // The caller will not create the tenants of Probe.
 	Pasts     *PastsFrom     `cbor:"12,keyasint,omitempty" since:"6"`
 	Emptied   bool           `cbor:"13,keyasint,omitempty" since:"6"` // The caller asks that its pasts be taken over.
+	Restored  bool           `cbor:"14,keyasint,omitempty" since:"6"` // Probe holds tenants of the caller's backup.
 }
 
 // Page is the moves that a cell knows of the tenants from First on, up to but not including Next. A Next of zero is the end.
@@ -82,6 +85,8 @@ type Answer struct {
 	// Forgotten is a value that no ID has exceeded here, unless it is in Found.
 	Forgotten stamp.Timestamp `cbor:"14,keyasint,omitempty" since:"6"`
 	Pasts     *Pasts          `cbor:"15,keyasint,omitempty" since:"6"`
+	// Replaced are those of a restored caller's tenants whose IDs have passed to tenants of this cell.
+	Replaced []ids.TenantID `cbor:"17,keyasint,omitempty" since:"6"`
 	// Delay says why the cell has placed no offer for now.
 	Delay string `cbor:"16,keyasint,omitempty" since:"6"`
 }
@@ -160,7 +165,7 @@ func (c *Call) Check() error {
 
 // Check is Call.Check for an answer that has a header.
 func (a *Answer) Check() error {
-	if !a.Pasts.valid() || a.Forgotten > stamp.Max || len(a.Found) > ProbeTenants ||
+	if !a.Pasts.valid() || a.Forgotten > stamp.Max || max(len(a.Found), len(a.Replaced)) > ProbeTenants ||
 		slices.ContainsFunc(a.Found, func(f Finding) bool { return int(f.To) >= len(a.Header) || f.Number >= maxNumber }) {
 		return errSenseless
 	}
@@ -173,7 +178,8 @@ func (a *Answer) Check() error {
 func (h Header) valid() bool {
 	for i, l := range h {
 		repeats := slices.ContainsFunc(h[:min(i, MaxCells)], func(earlier Listing) bool { return earlier.ID == l.ID })
-		if i >= MaxCells || repeats || l.ID == 0 || l.Generation >= maxGeneration || l.Floor > stamp.Max || l.Name != "" && CheckName(l.Name) != nil || !validAddresses(l.Members) {
+		if i >= MaxCells || repeats || l.ID == 0 || l.Generation >= maxGeneration || l.Floor > stamp.Max || !validOffset(l.Advances.Offset) ||
+			l.Name != "" && CheckName(l.Name) != nil || !validAddresses(l.Members) {
 			return false
 		}
 	}

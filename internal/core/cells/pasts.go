@@ -52,6 +52,18 @@ func (c *Cell) Traffic() uint64 { return c.Sent + c.Received + 1 }
 // IsEmptied reports whether this cell has all the pasts of the other, which then had no tenant, and has had none since.
 func (c *Cell) IsEmptied() bool { return c.EmptiedAt == c.Traffic() && len(c.Reserved) == 0 }
 
+// Advances says roughly which IDs a cell has advanced, deleted ones included, and how far at most.
+type Advances struct {
+	_      struct{} `cbor:",toarray"`
+	IDs    ids.Span
+	Offset stamp.Timestamp
+}
+
+// Join returns what covers both.
+func (a Advances) Join(other Advances) Advances {
+	return Advances{IDs: a.IDs.Join(other.IDs), Offset: max(a.Offset, other.Offset)}
+}
+
 // Redirect takes in where some tenants went on to from a cell, while that is still the latest that this one knows of them.
 func (s *State) Redirect(from Index, records []Record) {
 	s.Moves.Set(slices.DeleteFunc(slices.Clone(records), func(r Record) bool {

@@ -39,9 +39,9 @@ func (c *cell) retire(other *cell) {
 }
 
 // createAsLeader takes all of a leader's steps, and waits while it must.
-func (c *cell) createAsLeader(op catalog.Operation) *catalog.Error {
+func (c *cell) createAsLeader(op catalog.Operation, failure error) *catalog.Error {
 	for range 20 {
-		probed := c.probe(op, 0, nil)
+		probed := c.probe(op, 0, failure)
 		for _, operands := range c.CoverForgotten(&probed, op) {
 			c.exchange(operands)
 		}
@@ -58,7 +58,7 @@ func (c *cell) createAsLeader(op catalog.Operation) *catalog.Error {
 
 func (c *cell) createsAgain(tenants ...ids.TenantID) {
 	c.w.t.Helper()
-	if err := c.createAsLeader(create(tenants...)); err != nil {
+	if err := c.createAsLeader(create(tenants...), nil); err != nil {
 		c.w.fail("creating in cell %s: %v", c.name, err)
 	}
 	for _, tenant := range tenants {
@@ -216,4 +216,138 @@ func TestTransferGoesOnThoughATenantHasBeenDeleted(t *testing.T) {
 	a.refuses(offer("b", 2), "it was deleted")
 	a.refuses(offer("b", 1, 3), "there is no tenant 3")
 	w.transfer(a, b, 1, 2)
+}
+
+func TestTenantOfASilentOrLostCellGoesOnAboveItsPast(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		w := newWorld(t, 3, 0, 0).linkAll()
+		a, b := w.cells[0], w.cells[1]
+		a.must(advance(2, w.now+hour))
+		a.must(deletion(1, 2, 3))
+		a.createsAgain(2)
+		a.must(deletion(2))
+		a.reload()
+		w.heal()
+		op := create(2, 3)
+		op.Force = !lost
+		if lost {
+			removal := remove("a", true)
+			removal.Cell.Lost = true
+			b.must(removal)
+			b.restore(b.backup())
+			if _, high := b.Bounds(); high < w.highest[2] {
+				t.Error("the bounds lack the lost cell's tenants")
+			}
+		}
+		if err := b.createAsLeader(op, errors.New("down")); err != nil {
+			t.Fatal(err)
+		}
+		w.expect(2, "b")
+		w.ask(2, false)
+		if offset, _ := b.OffsetOf(3); offset != 0 {
+			t.Errorf("an ID that was never advanced is %d ms ahead", offset/stamp.Millisecond)
+		}
+	}
+}
+
+// dropReplaced takes the step with which a restored cell's leader begins.
+func (c *cell) dropReplaced(other *cell) {
+	at, _ := c.Cells.WithID(other.id)
+	call := c.Greeting(other.id)
+	call.Probe, call.JustLooks, call.Restored = slices.Collect(c.Cells.MayHaveBeenReplaced(at)), true, true
+	c.exchange(catalog.CellOperands{Replaced: other.AnswerProbe(call, func(ids.TenantID) bool { return false }).Replaced})
+}
+
+func TestRestoreBringsBackNoTenantWhoseDeletionWasForgotten(t *testing.T) {
+	w := newWorld(t, 2, 0, 0).linkAll().compareAll()
+	a, b := w.cells[0], w.cells[1]
+	old := a.backup()
+	a.must(deletion(1))
+	a.restore(a.backup()) // A backup holds no deletion.
+	w.heal()
+	b.createsAgain(1)
+	a.restore(old)
+	a.restore(a.backup())
+	a.dropReplaced(b)
+	w.heal()
+	w.expect(1, "b")
+	w.expect(2, "a")
+}
+
+func TestRestoreDropsNoTenantThatHadANamesakeOrWasOnItsWay(t *testing.T) {
+	const forcedHere, forcedThere, reserved = 9, 1, 2
+	w := newWorld(t, 2, 0, 0).linkAll().compareAll()
+	a, b := w.cells[0], w.cells[1]
+	force := func(c *cell, tenant ids.TenantID) {
+		if err := c.createAsLeader(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{tenant}, Force: true}, errors.New("down")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b.createsAgain(forcedHere)
+	force(a, forcedHere)
+	old := a.backup()
+	force(b, forcedThere)
+	w.reserve(a, b, reserved)
+	a.restore(old)
+	a.dropReplaced(b)
+	w.heal()
+	w.expect(forcedHere, "ab")
+	w.expect(forcedThere, "ab")
+	w.expect(reserved, "a")
+}
+
+func TestDoubtFollowsANamesakeToAThirdCell(t *testing.T) {
+	w := newWorld(t, 3, 0, 0, 0)
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	b.must(create(2))
+	w.linkAll().compareAll().transfer(a, c, 2) // Cell b hears nothing of it.
+	for _, when := range []string{"before", "after"} {
+		if b.vouches(c, 2) || !b.vouches(c, 3) {
+			t.Errorf("%s it has compared again, the cell vouches for the namesake: %v, and for another ID: %v", when, b.vouches(c, 2), b.vouches(c, 3))
+		}
+		b.compare(a)()
+	}
+}
+
+func TestLateRemovalOfACellUndoesNoLaterLink(t *testing.T) {
+	w := newWorld(t, 0, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	late := remove("b", true)
+	late.ID, late.Basis = 1, new(a.Applied)
+	a.must(catalog.Operation{Kind: catalog.AddCell, ID: 2, Members: b.members(), Cell: &catalog.CellOperands{Name: "b", Answer: b.Glance(a.Greeting(0))}})
+	a.refuses(late, "could undo a later cell add")
+}
+
+func TestRestoreWaitsForACellThatDoesNotTrustItYet(t *testing.T) {
+	w := newWorld(t, 2, 0, 0)
+	a, b := w.cells[0], w.cells[1]
+	old := a.backup()
+	w.linkAll().transfer(a, b, 1)
+	a.form()
+	a.must(catalog.Operation{Kind: catalog.AddCell, Members: b.members(), Cell: &catalog.CellOperands{Name: "b", Authority: []byte("its ca.crt")}})
+	a.finishRestore(old, nil)
+	a.refuses(remove("b", false), "does not trust this one yet")
+	w.expect(1, "b")
+	a.add(b)
+	w.heal()
+	w.expect(1, "b")
+	w.expect(2, "a")
+}
+
+func TestArrivalFromALostCellKeepsAnAdvanceThatIsOlderThanTheBackup(t *testing.T) {
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	to := w.now + hour
+	a.must(advance(1, to))
+	w.heal()
+	w.pass(hour / 2)
+	old := b.backup()
+	w.transfer(a, b, 1)
+	w.ask(1, true)
+	b.restore(w.told(old, 0, map[ids.TenantID]stamp.Timestamp{1: to}))
+	removal := remove("a", true)
+	removal.Cell.Lost = true
+	b.must(removal)
+	w.cells = w.cells[1:]
+	b.createsAgain(1)
 }

@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -21,7 +22,13 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	saved = State{Moves: s.Moves, Due: s.Due, Rank: s.Rank, Authorities: s.Authorities, Forgotten: s.Forgotten}
 	var before []Record
 	for _, c := range s.Cells {
-		saved.Cells = append(saved.Cells, Cell{Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), RunsOn: c.RunsOn})
+		if !s.Withholding && c.Standing == Linked {
+			c.Unsure = new(c.Common.Doubted().Join(c.Common.Unchecked))
+		}
+		saved.Cells = append(saved.Cells, Cell{
+			Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), Unsure: c.Unsure,
+			RunsOn: c.RunsOn, Retired: c.Retired, LostAt: c.LostAt, Advances: c.Advances,
+		})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
 		for _, d := range c.Leaving {
 			undone, before = append(undone, d), append(before, Record{Tenant: d.Tenant, Move: d.Before})
@@ -42,7 +49,7 @@ func (s *State) Valid() bool {
 		}
 	}
 	return !slices.ContainsFunc(s.Cells, func(c Cell) bool {
-		return !validAddresses(c.Members) || len(c.Leaving)+len(c.Reserved)+c.Offered.Len() > 0
+		return !validAddresses(c.Members) || !validOffset(c.Advances.Offset) || len(c.Leaving)+len(c.Reserved)+c.Offered.Len() > 0
 	})
 }
 
@@ -114,6 +121,9 @@ func (s *State) Unanswered() (labels []string) {
 		if c.AskFrom != 0 {
 			labels = append(labels, c.Label())
 		}
+	}
+	if s.Withholding {
+		labels = append(labels, s.Awaited()...)
 	}
 	return labels
 }
@@ -188,6 +198,31 @@ func (s *State) rankOfAll() (rank uint64) {
 	return rank
 }
 
+// A cell forgets its deletions, and a create in another then leaves no move on record. So before a restored cell asks for moves, it
+// asks which of its tenants' IDs the other has made sure to be alone with. The backup's tenants of those IDs had been deleted by then.
+
+// MayHaveBeenReplaced yields the withheld tenants to ask a cell about. They can be read outside the core.
+func (s *State) MayHaveBeenReplaced(by Index) iter.Seq[ids.TenantID] {
+	withheld, unsure := s.Withheld, s.Cells[by].Unsure
+	return func(yield func(ids.TenantID) bool) {
+		if unsure == nil {
+			return
+		}
+		for tenant := range withheld.All() {
+			//plant:pasts-namesake-replaced drop term1
+			if !unsure.Has(tenant) && !yield(tenant) {
+				return
+			}
+		}
+	}
+}
+
+// IsAloneWith reports whether a tenant that is served here has never been in a cell, which is known to have lacked its ID.
+func (s *State) IsAloneWith(tenant ids.TenantID, other Index) bool {
+	c := &s.Cells[other]
+	return c.Standing == Linked && !c.Common.ToCompare().Has(tenant) && s.Moves.Of(tenant).Visited&(1<<other) == 0
+}
+
 // Release ends the withholding once every cell has answered or been removed, and returns the tenants to serve.
 func (s *State) Release() (tenants owners.Table, released bool) {
 	if !s.Withholding || s.Asking() {
@@ -196,6 +231,7 @@ func (s *State) Release() (tenants owners.Table, released bool) {
 	tenants = s.Withheld.Table
 	s.Withholding, s.Withheld, s.Rank = false, Column{}, max(s.Rank, s.rankOfAll())
 	for i := 1; i < len(s.Cells); i++ {
+		s.Cells[i].Unsure = nil
 		s.Cells[i].Common.recheck(ids.EveryTenant) // Third cells may have told of arrivals since the last comparison.
 		//plant:cells-nothing-handed-on cond = false
 		if s.Cells[i].Asked {

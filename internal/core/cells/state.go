@@ -69,6 +69,11 @@ type Cell struct {
 	EmptiedAt uint64 `cbor:"8,keyasint,omitempty" since:"6"`
 	// RunsOn says that it answered, and had tenants, when it was removed. It is not gone, whatever the operator has said.
 	RunsOn bool `cbor:"9,keyasint,omitempty" since:"6"`
+	// Retired says that it was empty when it was removed. LostAt is when it was removed, if it could not be asked.
+	Retired bool            `cbor:"50,keyasint,omitempty" since:"6"`
+	LostAt  stamp.Timestamp `cbor:"51,keyasint,omitempty" since:"6"`
+	// Advances covers all that its headers have said. It stands in for the cell's pasts while those are out of reach.
+	Advances Advances `cbor:"52,keyasint,omitzero" since:"6"`
 
 	// As the destination of this cell's moves.
 	Offered Column       `cbor:"10,keyasint,omitzero"` // The tenants that are to go there, and are still served here.
@@ -88,6 +93,9 @@ type Cell struct {
 	Asked    bool         `cbor:"32,keyasint,omitempty"` // It has told this cluster all that it knows.
 	// Covered is the cell's generation when this one's backup was taken. The backup holds all that restores had made it forget by then.
 	Covered uint64 `cbor:"33,keyasint,omitempty"`
+
+	// Unsure is in a backup, and while its tenants are withheld. It holds every ID that both cells may have had at its time.
+	Unsure *ids.Span `cbor:"34,keyasint,omitempty" since:"6"`
 
 	// How many tenants have gone there, and come from there, since this cluster began.
 	Sent     uint64 `cbor:"40,keyasint,omitempty"`

@@ -67,7 +67,7 @@ func (m *Member) describeCells(status *report.Status) {
 	}
 	for _, a := range s.Authorities {
 		if a.ID == 0 {
-			status.Cells = append(status.Cells, report.Cell{Name: a.Name, Members: a.Members, Trouble: report.AwaitsTrust})
+			status.Cells = append(status.Cells, report.Cell{Name: a.Name, Members: a.Members, Trouble: report.AwaitsTrust, Unasked: s.Withholding})
 		}
 	}
 }

@@ -68,6 +68,16 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestOnlyACellThatIsStillEmptyIsRemoved"),
 	plant("pasts-removed-cell-creates", "a cell that has been removed goes on creating tenants").
 		caughtBy(cellsPackage, "TestOnlyACellThatIsStillEmptyIsRemoved"),
+	plant("pasts-advances-unheard", "a cell that is silent or lost counts as having advanced no tenant").
+		caughtBy(cellsPackage, "TestTenantOfASilentOrLostCellGoesOnAboveItsPast"),
+	plant("pasts-replaced-untold", "a restore brings back a tenant whose deletion was forgotten, and whose ID another cell has").
+		caughtBy(cellsPackage, "TestRestoreBringsBackNoTenantWhoseDeletionWasForgotten"),
+	plant("pasts-namesake-replaced", "a restore drops a tenant whose namesake is older").
+		caughtBy(cellsPackage, "TestRestoreDropsNoTenantThatHadANamesakeOrWasOnItsWay"),
+	plant("common-moved-on-ignored", "a cell vouches for an ID once its namesake has gone to a third").
+		caughtBy(cellsPackage, "TestDoubtFollowsANamesakeToAThirdCell"),
+	plant("cells-trusted-unasked", "a restore does not wait for a cell that has yet to trust it").
+		caughtBy(cellsPackage, "TestRestoreWaitsForACellThatDoesNotTrustItYet"),
 	plant("common-link-trusted", "cells vouch for each other's IDs before they have compared them").
 		caughtBy(cellsPackage, "TestCellsVouchOnlyForIDsThatTheyHaveCompared"),
 	plant("common-not-told", "a cell ignores the IDs that the other doubts").

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api"
@@ -46,6 +48,8 @@ type cellLinks struct {
 
 	trusted    []cells.Authority     // As the credentials were last told.
 	inheriting map[ids.ClusterID]int // How many goroutines are taking over each cell's pasts.
+	// unreachable holds the Members of each cell that answers only at its other addresses. See addresses.go.
+	unreachable map[ids.ClusterID][]ids.Address
 }
 
 // followCells runs after every event.
@@ -83,10 +87,8 @@ func (n *Node) cellDuties() (duties []duty) {
 		if !n.member.Leading() {
 			return
 		}
-		for _, a := range c.Cells.Authorities {
-			if a.ID == 0 {
-				duties = append(duties, duty{awaited: a.Name})
-			}
+		for _, name := range c.Cells.Awaited() {
+			duties = append(duties, duty{awaited: name})
 		}
 		if len(c.Groups) == 0 {
 			return
@@ -200,23 +202,31 @@ type cellLink struct {
 	authority  []byte
 	disconnect func()
 	pause      time.Duration // After the last call, if that failed.
+	searching  atomic.Bool   // Its other addresses are being tried.
 }
 
 func (l *cellLink) run(ctx context.Context) {
 	defer func() { l.disconnect() }()
 	var call *cells.Call // A failed call is repeated as it is, so a cell that is down costs this one's log nothing.
 	var greeted clock.Instant
-	var told ids.Span // By the last greeting.
+	var told ids.Span // By the last greeting, as is the next.
+	var toldAdvances cells.Advances
+	var replacedAreDropped bool
 	for ctx.Err() == nil {
 		began := clock.Now()
 		at, wants, greeting := l.look()
 		if int(at) < len(greeting.Header) && greeting.Header[at].Own != told { // That cell's callers may be waiting for this.
 			told, greeted = greeting.Header[at].Own, 0
 		}
+		if greeting.Header[cells.Here].Advances != toldAdvances { // This cell may be lost at any moment.
+			toldAdvances, greeted = greeting.Header[cells.Here].Advances, 0
+		}
 		if call == nil && wants {
 			call = l.exchange(ctx, catalog.CellOperands{To: at})
 		}
 		switch {
+		case call != nil && call.Ask != nil && !replacedAreDropped: // The last answer to an Ask ends the withholding.
+			call, replacedAreDropped = l.prepareToAsk(ctx, call, greeting)
 		case call != nil:
 			call = l.carry(ctx, call, began)
 		case wants:
@@ -233,6 +243,18 @@ func (l *cellLink) run(ctx context.Context) {
 	}
 }
 
+// prepareToAsk takes the step that comes before a restored cell's first Ask, and returns the call to make next.
+func (l *cellLink) prepareToAsk(ctx context.Context, ask, greeting *cells.Call) (_ *cells.Call, done bool) {
+	next := l.carry(ctx, greeting, clock.Now())
+	if l.pause == 0 { // The cell has answered.
+		done = l.dropReplaced(ctx, l.cell) == nil
+	}
+	if !done {
+		dial.Sleep(ctx, callPause)
+	}
+	return cmp.Or(next, ask), done
+}
+
 // look reads the catalog, and connects anew if the cell's addresses or authorities have changed.
 func (l *cellLink) look() (at cells.Index, wants bool, greeting *cells.Call) {
 	var members []string
@@ -241,7 +263,7 @@ func (l *cellLink) look() (at cells.Index, wants bool, greeting *cells.Call) {
 		c := l.member.Catalog()
 		greeting = c.Greeting(l.cell)
 		if found, known := c.Cells.WithID(l.cell); known {
-			at, wants, members = found, c.Cells.Wants(found), convert.Strings[string](c.Cells.Cells[found].Members)
+			at, wants, members = found, c.Cells.Wants(found), l.addressesOf(c, l.cell)
 			authority = c.Cells.AuthorityOf(l.cell, "")
 		}
 	})
@@ -259,6 +281,7 @@ func (l *cellLink) carry(ctx context.Context, call *cells.Call, began clock.Inst
 	if err != nil { // A restore may have put another cluster at the addresses. And gRPC would dial again and again meanwhile.
 		l.disconnect()
 		l.client.Members = nil
+		l.tryOtherAddresses(ctx)
 	}
 	if err == nil && len(answer.Header) > 0 && answer.Header[0].ID != l.cell {
 		answer = &cells.Answer{Problem: "its addresses now belong to another cell, " + answer.Header[0].ID.Hex()}

@@ -50,8 +50,8 @@ func (n *Node) compare(ctx context.Context, with ids.ClusterID) error {
 	if result == nil {
 		return nil
 	}
-	err = peer.lookUp(ctx, tenants, func(answer *cells.Answer) error {
-		result.Add(answer.Found)
+	err = peer.lookUp(ctx, cells.Call{}, tenants, func(answer *cells.Answer) error {
+		result.Add(peer.header[0].ID, answer)
 		return nil
 	})
 	if err == nil && peer.Common.Compared(result) != peer.Common {

@@ -82,7 +82,7 @@ func Run(ctx context.Context, network node.Network, dir string, config store.Con
 	}
 	n := &Node{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.renewalWaits, n.repeat = dial.NewSignal(), newRepeater()
-	n.credentials, n.cells = network.Credentials, cellLinks{changed: dial.NewSignal(), refused: dial.NewSignal(), inheriting: map[ids.ClusterID]int{}}
+	n.credentials, n.cells = network.Credentials, cellLinks{changed: dial.NewSignal(), refused: dial.NewSignal(), inheriting: map[ids.ClusterID]int{}, unreachable: map[ids.ClusterID][]ids.Address{}}
 	forwarder.Members = func() (members []ids.Address) {
 		n.Do(func(clock.Instant) { members = n.member.Members() })
 		return members

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -29,6 +30,8 @@ const (
 
 // unreachedError is another cell's failure to answer, as opposed to this store's to act.
 type unreachedError struct{ error }
+
+func (e unreachedError) Unwrap() error { return e.error }
 
 // inherit takes over a cell's pasts, and returns how many tenants it has. Meanwhile that cell can create none: see answerProbe.
 func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance) (tenants uint64, _ error) {
@@ -70,7 +73,7 @@ func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance)
 func (n *Node) redirect(ctx context.Context, peer *peer) error {
 	sent := func(func(ids.TenantID) bool) {}
 	n.Do(func(clock.Instant) { sent = n.member.Catalog().SentTo(peer.at) })
-	return peer.lookUp(ctx, sent, func(answer *cells.Answer) error {
+	return peer.lookUp(ctx, cells.Call{}, sent, func(answer *cells.Answer) error {
 		operands := catalog.CellOperands{Pasts: new(cells.Pasts), To: peer.at}
 		n.Do(func(clock.Instant) { operands.Adopted = n.member.Catalog().Redirections(answer) })
 		if len(operands.Adopted) == 0 {
@@ -78,6 +81,29 @@ func (n *Node) redirect(ctx context.Context, peer *peer) error {
 		}
 		return n.takePasts(ctx, operands)
 	})
+}
+
+// dropReplaced asks a cell which of the withheld tenants had been deleted, and their IDs given to tenants of its own.
+func (n *Node) dropReplaced(ctx context.Context, cell ids.ClusterID) error {
+	var tenants iter.Seq[ids.TenantID]
+	peer, err := n.connectTo(cell, func(c *catalog.Catalog) {
+		at, _ := c.Cells.WithID(cell)
+		tenants = c.Cells.MayHaveBeenReplaced(at)
+	})
+	if err != nil {
+		return err
+	}
+	defer peer.disconnect()
+	err = peer.lookUp(ctx, cells.Call{Restored: true}, tenants, func(answer *cells.Answer) error {
+		if len(answer.Replaced) == 0 {
+			return nil
+		}
+		return n.takePasts(ctx, catalog.CellOperands{Replaced: answer.Replaced})
+	})
+	if errors.Is(err, cells.ErrWithholding) { // It is sure of no ID.
+		return nil
+	}
+	return err
 }
 
 func (n *Node) takePasts(ctx context.Context, operands catalog.CellOperands) error {
@@ -105,7 +131,7 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 		how = justLook
 	}
 	tenants, err := n.inherit(ctx, cell.ID, how)
-	op.Cell.RunsOn = tenants > 0
+	op.Cell.RunsOn, op.Cell.Lost = tenants > 0, err != nil
 	_, unreached := errors.AsType[unreachedError](err)
 	_, refused := errors.AsType[*catalog.Error](err)
 	switch {

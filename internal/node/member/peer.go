@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
-	"github.com/ledgerline/tso/internal/net/convert"
 )
 
 // peer is a connection to another cell, for a series of questions.
@@ -24,6 +23,7 @@ type peer struct {
 // connectTo calls read with the catalog from which it takes the cell.
 func (n *Node) connectTo(cell ids.ClusterID, read func(*catalog.Catalog)) (*peer, error) {
 	p := new(peer)
+	var members []string
 	var authority []byte
 	err := n.Read(func(c *catalog.Catalog) *catalog.Error {
 		at, known := c.Cells.WithID(cell)
@@ -31,13 +31,14 @@ func (n *Node) connectTo(cell ids.ClusterID, read func(*catalog.Catalog)) (*peer
 			return &catalog.Error{Problem: "cell " + cell.Hex() + " is not known here", Next: "run `tso cell add`"}
 		}
 		p.Cell, p.at, p.header, authority = c.Cells.Cells[at], at, c.Greeting(cell).Header, c.Cells.AuthorityOf(cell, "")
+		members = n.addressesOf(c, cell)
 		read(c)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	p.client, p.disconnect = n.clientOf(convert.Strings[string](p.Members), authority).Connected()
+	p.client, p.disconnect = n.clientOf(members, authority).Connected()
 	return p, nil
 }
 
@@ -50,14 +51,15 @@ func (p *peer) ask(ctx context.Context, call cells.Call) (*cells.Answer, error) 
 	return answer, err
 }
 
-// lookUp asks about any number of IDs, and gives each answer to take.
-func (p *peer) lookUp(ctx context.Context, tenants iter.Seq[ids.TenantID], take func(*cells.Answer) error) error {
+// lookUp asks about any number of IDs, in calls like a given one, and gives each answer to take.
+func (p *peer) lookUp(ctx context.Context, call cells.Call, tenants iter.Seq[ids.TenantID], take func(*cells.Answer) error) error {
 	var page []ids.TenantID
 	flush := func() error {
 		if len(page) == 0 {
 			return nil
 		}
-		answer, err := p.ask(ctx, cells.Call{Probe: page, JustLooks: true})
+		call.Probe, call.JustLooks = page, true
+		answer, err := p.ask(ctx, call)
 		if err != nil {
 			return unreachedError{err}
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/report"
-	"github.com/ledgerline/tso/internal/net/convert"
 )
 
 // Before a leader creates a tenant, it asks every linked cell whether the ID is free. It notes its intent before it asks, and keeps
@@ -186,7 +185,7 @@ func (n *Node) probeAll(ctx context.Context, op catalog.Operation, own *intent) 
 }
 
 func (n *Node) probeClientOf(c *catalog.Catalog, cell cells.Contact) *probeClient {
-	members, authority := convert.Strings[string](cell.Members), c.Cells.AuthorityOf(cell.ID, "")
+	members, authority := n.addressesOf(c, cell.ID), c.Cells.AuthorityOf(cell.ID, "")
 	client := n.probes.clients[cell.ID]
 	if client == nil || !slices.Equal(client.Members, members) || !bytes.Equal(client.authority, authority) {
 		n.probes.drop(cell.ID)
