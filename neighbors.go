@@ -52,6 +52,12 @@ func (c *cell) is(neighbor wire.Neighbor) bool {
 	return neighbor.Founder == founder || founder == c.config.Cluster && slices.ContainsFunc(neighbor.Store, isConfigured)
 }
 
+// isSilentAs reports whether a neighbor is this cell, and has yet to answer. A cell that was given its ID knows no more than that.
+func (c *cell) isSilentAs(neighbor wire.Neighbor) bool {
+	unheard := c.served.Load() == 0 && c.identity.Load().Cluster == c.config.Cluster
+	return unheard && c.is(neighbor) && !wire.Foreign(neighbor.Cluster, c.config.Cluster)
+}
+
 // Vouches implements async.Cell.
 func (c asyncClient) Vouches(now clock.Instant, tenant ids.TenantID, other async.Cell) bool {
 	theirs, n := other.(asyncClient), c.word(now)
@@ -114,7 +120,7 @@ func (c asyncClient) Accounts(cluster ids.ClusterID) (accounts, sure bool) {
 	}
 	isSilentCell := func(neighbor wire.Neighbor) bool {
 		//plant:linked-name-accepted value = true
-		given := slices.ContainsFunc(c.all, func(own *cell) bool { return own.identity.Load().Cluster == 0 && own.is(neighbor) })
+		given := slices.ContainsFunc(c.all, func(own *cell) bool { return own.isSilentAs(neighbor) })
 		return given && (neighbor.Founder == cluster || neighbor.Cluster == cluster)
 	}
 	return slices.Contains(n.Former, cluster) || slices.ContainsFunc(n.Cells, isSilentCell), c.word(clock.Now()) != nil

@@ -205,3 +205,26 @@ func TestFirstCallsForASilentCellGiveUpAnAgentsLastPlacesAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreAccountsForTheFounderOfASilentCellThatWasGivenItsID(t *testing.T) {
+	silent, b := startFakeCell(t, fakeCluster{down: true}), startFakeCell(t, clusterOf(1, 1000, 1))
+	c := assert.Must(Dial(t.Context(), []string{silent.address}, WithCluster(5), WithCell([]string{b.address})))
+	defer c.Close()
+	mustWait(t, c, 99)
+	say(c, 1, wire.Neighbors{Cells: []wire.Neighbor{{Founder: 3, Cluster: 5, Store: []ids.Address{ids.Address(silent.address)}}}})
+	if accounts, _ := (asyncClient{c.all[1]}).Accounts(3); !accounts {
+		t.Error("the founder is taken for a stranger")
+	}
+}
+
+func TestCrowdOfCallsIsKeptThroughAFailoverBesideAnotherCell(t *testing.T) {
+	a, b := startTwoCells(t)
+	c := dialFakeCells(t, a, b)
+	mustGet(t, c, 1)
+	a.change(func() { a.down = true })
+	time.AfterFunc(600*time.Millisecond, func() { a.change(func() { a.down = false }) })
+	c.NextAsync(promised(t), 1)
+	if _, err := c.Next(patience.Impatient(promised(t)), 1); err != nil {
+		t.Error(err)
+	}
+}

@@ -84,3 +84,17 @@ func expectWholeService(f *fleet, agent *cluster.Process) {
 	expectManaged(f.T, agent, "PUT 99", http.StatusCreated)
 	f.cells[1].Get(99)
 }
+
+func TestAgentsDoWithoutARetiredCellThatTheyStillList(t *testing.T) {
+	rig.LongTest(t)
+	f := startFleet(t, 2, few).link()
+	running := f.runAgent("--manage")
+	f.Operate("tenant transfer --all --to b")
+	f.cells[1].Operate("cell remove a")
+	expectManaged(t, running, "PUT 98", http.StatusCreated) // The retired cell still answers.
+	f.cells[1].Get(98)
+	rig.KillAll(f.Processes())
+	expectWholeService(f, running)
+	expectManaged(t, running, "DELETE 99", http.StatusOK)
+	expectWholeService(f, f.runAgent("--manage"))
+}

@@ -17,9 +17,11 @@ const (
 	sweepsToDoubt = int(wire.SlowWait/sweepGap) + 1
 	// A search outlasts its calls by so many sweeps, so that callers with short deadlines get the tenant found.
 	sweepsToLinger = int(time.Second / sweepGap)
-	// A cell that is silent for so many sweeps may be down. Its calls then give up the last places in an agent, as those of an
-	// unserved group do in one cell: see core/client/crowd.go. Otherwise they would keep the other cells' tenants out.
-	sweepsToShed = 2 * sweepsToDoubt
+	// A cell that is silent for so many sweeps may be down, since a failover takes less. Its calls then give up the last places in an
+	// agent, as those of an unserved group do in one cell: see core/client/crowd.go. Otherwise they would keep other cells' tenants out.
+	sweepsToShed = int(2 * time.Second / sweepGap)
+	// First calls give those places up sooner. There may be thousands a second, and each has a search.
+	sweepsToShedSearches = 2 * sweepsToDoubt
 
 	stuckReason = wire.NoStore
 )
@@ -110,7 +112,7 @@ func (r *Router) awaitsOnlySilentCells(s *search) (awaits bool) {
 	for _, c := range r.cells {
 		switch {
 		case c.replaced:
-		case c.silent >= sweepsToShed:
+		case c.silent >= sweepsToShedSearches:
 			awaits = true
 		case !s.lacking[c.index]:
 			return false

@@ -1,11 +1,15 @@
 package clientconn
 
 import (
+	"context"
+	"net"
 	"net/netip"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/tunnel"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -54,7 +58,19 @@ func (c *Conn) AskForIP(process ids.Address) {
 // Inquire sends a request of the shell's own on a stream, unless that would take one dial too many.
 func (c *Conn) Inquire(to ids.Address, member bool, request wire.Request) {
 	if c.streams.Has(to, RoleOf(member)) || c.mayDial() {
+		c.inquired.Store(int64(clock.Now()))
 		c.streams.Send(to, RoleOf(member), request)
+	}
+}
+
+// tunnelIfInquired lets streams get past blocked TCP while the shell has questions, whose answers fit in no datagram. Otherwise a
+// stream is only the way past blocked UDP, and a tunnel would be of no use.
+func (c *Conn) tunnelIfInquired(fallback *tunnel.Fallback) dial.Connect {
+	return func(ctx context.Context, tcp net.Dialer, address string) (net.Conn, error) {
+		if clock.Instant(c.inquired.Load()).Within(contactLife, clock.Now()) {
+			return fallback.Connect(ctx, tcp, address)
+		}
+		return tcp.DialContext(ctx, "tcp", address)
 	}
 }
 
