@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyACallerThatClosesAtOnceIsWaitedFor(t *testing.T) {
-	for closesAfter, want := range map[time.Duration]time.Duration{0: halfClosePatience, halfCloseWithin: 0} {
+	for closesAfter, want := range map[time.Duration]time.Duration{0: halfClosePatience, HalfCloseWithin: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			request, hangUp := context.WithCancel(t.Context())
 			ctx, cancel := outlastHalfClose(request)

@@ -127,8 +127,11 @@ func TestCommandOutlastsTheKeyWithWhichItBegan(t *testing.T) {
 func TestAbandonedChangeUndoesNoLaterOne(t *testing.T) {
 	rig.LongTest(t)
 	r := rig.StartBare(t, cluster.Config{})
-	for _, c := range []*controlPlane{callerOf(t, r.RunAgent("--manage")), startManager(r)} {
+	atPort, atSocket := callerOf(t, r.RunAgent("--manage")), startManager(r)
+	for _, pair := range [][2]*controlPlane{{atPort, atPort}, {atSocket, atSocket}, {atPort, atSocket}} {
+		first, c := pair[0], pair[1]
 		for range 3 {
+			first.insist("GET 1", 200)
 			c.insist("GET 1", 200)
 			leader := r.Leader()
 			leader.Pause()
@@ -136,7 +139,7 @@ func TestAbandonedChangeUndoesNoLaterOne(t *testing.T) {
 			for _, tenant := range rig.UpTo(9) {
 				changing.Go(func() {
 					const body = `{"values": 1}`
-					c.write("PUT /v1/tenants/%d/limit HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", tenant, len(body), body).Close()
+					first.write("PUT /v1/tenants/%d/limit HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", tenant, len(body), body).Close()
 					time.Sleep(100 * time.Millisecond)
 					c.expect(fmt.Sprintf(`PUT %d/limit {"values": 2000}`, tenant), 200, "")
 				})

@@ -84,7 +84,9 @@ func route[Input any](m *manager, call func(context.Context, *admin.Client, tso.
 		if err != nil {
 			return 0, nil, failure{http.StatusBadRequest, err}
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), manageFor)
+		ctx, release := endIfClosed(r)
+		defer release()
+		ctx, cancel := context.WithTimeout(ctx, manageFor)
 		defer cancel()
 		run := func() error {
 			return m.keepTrying(ctx, tenant, r.Method == http.MethodDelete, func(store *admin.Client) error {

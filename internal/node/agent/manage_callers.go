@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
@@ -52,22 +55,58 @@ func (m *manager) checkOwnRole() error {
 	return nil
 }
 
-// userOfSocket returns the user who holds the TCP socket that is connected from one local address to another. Only Linux tells.
+// endIfClosed returns a context that ends soon if the caller at a port has closed its socket at once. Package api must take that
+// for a half-close, and would let the change land after a later one. It notices a later close by itself.
+func endIfClosed(r *http.Request) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(r.Context())
+	port, isTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	if !isTCP || r.Method == http.MethodGet {
+		return ctx, cancel
+	}
+	check := func() {
+		caller, _ := netip.ParseAddrPort(r.RemoteAddr)
+		if row := findSocket(caller, port.AddrPort()); row != nil && row[inodeColumn] == "0" {
+			cancel()
+		}
+	}
+	check() // The request may have waited to be read.
+	again := time.AfterFunc(api.HalfCloseWithin, check)
+	return ctx, func() {
+		again.Stop()
+		cancel()
+	}
+}
+
+// The columns of the kernel's tables of sockets. One that its process has closed has no inode, and may be listed as root's.
+const localColumn, remoteColumn, userColumn, inodeColumn = 1, 2, 7, 9
+
+// userOfSocket returns the user who holds the TCP socket that is connected from one local address to another.
 func userOfSocket(from, to netip.AddrPort) (user int, known bool) {
-	const local, remote, uid, inode = 1, 2, 7, 9 // The columns of the kernel's tables.
+	row := findSocket(from, to)
+	if row == nil || row[inodeColumn] == "0" {
+		return 0, false
+	}
+	user, err := strconv.Atoi(row[userColumn])
+	return user, err == nil
+}
+
+// findSocket returns that socket's row, or nil. Only Linux tells. An open socket comes before a closed one of the same addresses.
+func findSocket(from, to netip.AddrPort) (found []string) {
 	locals, remotes := spellings(from), spellings(to)
 	for _, path := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
 		table, _ := os.ReadFile(path)
 		for line := range strings.Lines(string(table)) {
 			row := strings.Fields(line)
-			// A socket that its process has closed has no inode, and may be listed as root's.
-			if len(row) > inode && row[inode] != "0" && slices.Contains(locals, row[local]) && slices.Contains(remotes, row[remote]) {
-				user, err := strconv.Atoi(row[uid])
-				return user, err == nil
+			if len(row) <= inodeColumn || !slices.Contains(locals, row[localColumn]) || !slices.Contains(remotes, row[remoteColumn]) {
+				continue
 			}
+			if row[inodeColumn] != "0" {
+				return row
+			}
+			found = row
 		}
 	}
-	return 0, false
+	return found
 }
 
 // spellings returns how the kernel's tables may write an address. Java, for one, reaches an IPv4 address from an IPv6 socket.

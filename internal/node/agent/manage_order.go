@@ -10,9 +10,9 @@ import (
 	"github.com/ledgerline/tso"
 )
 
-// changeOrder makes a tenant's changes one at a time, in the order of their arrival. At a port, the agent cannot tell a caller that
-// has given up at once from one that has only closed its sending half. So that caller's change goes on for a while, and must not
-// land after its next one.
+// changeOrder makes a tenant's changes one at a time, in the order of their arrival. Behind a proxy, the agent cannot tell a caller
+// that has given up at once from one that has only closed its sending half. So that caller's change goes on for a while, and must
+// not land after its next one.
 type changeOrder struct {
 	mu     sync.Mutex
 	queues map[tso.TenantID]*changeQueue
