@@ -127,7 +127,8 @@ func (s *Server) whyNotJoin(cluster ids.ClusterID, told *catalog.Descent) error 
 		}
 	}
 	own := s.clustersOfItsList(cluster)
-	if descent.Unsure && len(calls)+len(own) > 0 {
+	untold := s.descentOf(cluster, told) == nil // Another cluster's servers may have the addresses, and tell no descent.
+	if descent.Unsure && len(calls)+len(own) > 0 || untold && len(own) > 0 {
 		return errDescentUnknown
 	}
 	if len(own) == 0 || !descent.Live || descent.Partial || slices.ContainsFunc(own, func(m Memory) bool { return descent.Includes(m.Cluster, m.Descent) }) {
@@ -139,24 +140,26 @@ func (s *Server) whyNotJoin(cluster ids.ClusterID, told *catalog.Descent) error 
 }
 
 // clustersOfItsList returns the live clusters that the server's list of members has stood for, unless it has been in a given cluster
-// or is told to join it. A file that cannot be read may be of such a cluster.
-func (s *Server) clustersOfItsList(given ids.ClusterID) []Memory {
-	all := s.memories()
-	if s.config.Cluster != 0 || indexOf(all, given) >= 0 {
+// or is told to join it. A file that cannot be read may be of such a cluster or, if it is the later file, of the given one's successor.
+func (s *Server) clustersOfItsList(given ids.ClusterID) (own []Memory) {
+	if s.config.Cluster != 0 {
 		return nil
 	}
-	own := slices.DeleteFunc(slices.Clone(all), func(m Memory) bool {
-		return !m.wasLive() || !hasMost(slices.Concat(m.Membership.Members, m.Store), s.config.Store)
-	})
+	all, place := s.memories(), indexOf(s.config.Memories, given)
 	for _, file := range s.config.Unread {
 		if file.Cluster == given {
-			return nil
+			return own
 		}
-		if file.Cluster != 0 && indexOf(all, file.Cluster) < 0 {
+		if file.Cluster != 0 && indexOf(all, file.Cluster) < 0 && (place < 0 || file.Place <= place) {
 			own = append(own, Memory{Cluster: file.Cluster})
 		}
 	}
-	return own
+	if indexOf(all, given) >= 0 {
+		return own
+	}
+	return append(own, slices.DeleteFunc(all, func(m Memory) bool {
+		return !m.wasLive() || !hasMost(slices.Concat(m.Membership.Members, m.Store), s.config.Store)
+	})...)
 }
 
 // refuses reports whether the server declines the cluster of a member that has answered it. If so, it tells the member and the log.
@@ -220,7 +223,8 @@ func (m *Memory) outlive(other Memory) bool {
 }
 
 // noteDescent remembers what a member has said of the server's own cluster. A server that sees its cluster restored knows that
-// to be the latest of its line, even if an earlier restore was dated by fast clocks.
+// to be the latest of its line, even if an earlier restore was dated by fast clocks. And a cluster that the server is in now is
+// later than an ancestor whose file has no descent, whatever that file's dates say.
 func (s *Server) noteDescent(told *catalog.Descent) {
 	switch { // A member of release 0.3.0 says nothing.
 	case told != nil:
@@ -232,11 +236,9 @@ func (s *Server) noteDescent(told *catalog.Descent) {
 	default:
 		return
 	}
-	if s.awaitedTenants && told.Live {
-		for _, m := range s.memories() {
-			if m.Cluster != s.memory.Cluster && told.Includes(m.Cluster, m.Descent) {
-				s.memory.outlive(m)
-			}
+	for _, m := range s.config.Memories {
+		if told.Live && (s.awaitedTenants || m.Descent == nil) && m.Cluster != s.memory.Cluster && told.Includes(m.Cluster, m.Descent) {
+			s.memory.outlive(m)
 		}
 	}
 	s.memory.Descent, s.awaitedTenants = told, !told.Live

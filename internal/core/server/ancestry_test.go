@@ -132,6 +132,19 @@ func TestFileFromTheFutureReplacesNoClusterThatWasRestoredFromIt(t *testing.T) {
 	}
 }
 
+// The server is then down until the clocks have passed that file's mark.
+func TestFileFromTheFutureStandsAgainstNoDescendantThatTheServerHasSinceBeenIn(t *testing.T) {
+	founders := Memory{Cluster: founder, Mark: trail.Mark{Limit: 900, Command: trail.Step{Revision: 1}}, Membership: releasedFile().Membership}
+	s := begin(t)
+	s.config.Memories = []Memory{founders}
+	s.tellDescent(restoredAt(40, founder))
+	s.restartWith(founders, s.Memory())
+	s.Tick(s.at, 1000)
+	if !s.joinsOn(restoredAt(40, founder)) {
+		t.Errorf("it says %v", s.refusal.why)
+	}
+}
+
 // answerChoice has a member of cluster 1 answer all of the server's questions.
 func (s *fixture) answerChoice(told *catalog.Descent) {
 	var replies []wire.Reply
@@ -156,8 +169,11 @@ func TestServerJoinsNoClusterThatItCannotTellFromOneThatItWouldRefuse(t *testing
 		"which the server knew only as empty":  {given: 1, files: []Memory{laterRestore("x"), {Cluster: 1, Descent: empty}}},
 		"a released member lags, and is last":  {files: []Memory{own}, told: []*catalog.Descent{stranger, empty}},
 		"a released member lags, and is first": {files: []Memory{own}, told: []*catalog.Descent{empty, stranger, empty}},
+		"only a server answers":                {files: []Memory{own}, told: []*catalog.Descent{nil}},
 		"its file is damaged":                  {unread: []UnreadFile{{Cluster: founder}}, told: []*catalog.Descent{stranger}},
+		"its latest file is damaged":           {files: []Memory{{Cluster: 1, Descent: stranger}}, unread: []UnreadFile{{Cluster: sibling}}, told: []*catalog.Descent{stranger}},
 
+		"though not if that is an earlier file":     {files: []Memory{{Cluster: 1, Descent: stranger}}, unread: []UnreadFile{{Cluster: sibling, Place: 1}}, told: []*catalog.Descent{stranger}, joins: true},
 		"but it joins a store that is surely empty": {files: []Memory{own}, told: []*catalog.Descent{unsure, empty}, joins: true},
 		"and any, if it has no file":                {told: []*catalog.Descent{unsure}, joins: true},
 		"and the cluster of its damaged file":       {unread: []UnreadFile{{Cluster: 1}, {Cluster: founder}}, told: []*catalog.Descent{stranger}, joins: true},

@@ -20,6 +20,7 @@ import (
 type UnreadFile struct {
 	Cluster ids.ClusterID // By the file's name, or zero if even that is unknown.
 	Why     string
+	Place   int // How many of the Memories were written later.
 }
 
 // noteAdvances remembers the tenants that a delta advances. If there is no room for all, it keeps the latest, which a backup

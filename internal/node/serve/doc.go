@@ -22,9 +22,11 @@
 //   - A server keeps the files of its last 32 clusters, and refuses their revoked keys in any. A new store refuses an
 //     init or a restore that would start a tenant below what the files show. An operator can overrule that for ten
 //     minutes.
+//   - That store takes neither command until it has read the files of every server that it has heard of. A server that does
+//     not answer, or cannot read a file of another cluster, holds both up until it does or is overruled.
 //   - A server that restarts with the same --store joins only a cluster that it has been in, one that was restored from
 //     that, or one that has no tenants yet. So it needs --cluster if it was down during a new init, or has since lost
-//     that cluster's file and kept an earlier one.
+//     that cluster's file and kept an earlier one. A file that it cannot read counts as a cluster's that had tenants.
 //   - Until it has groups, a new store revokes the keys that two servers' files list, and takes no command from a key
 //     that one file lists.
 package serve

@@ -127,7 +127,7 @@ func (f memoryFiles) readAll(report func(*found)) {
 	for i, path := range paths {
 		waiting := slices.Clone(done.unread)
 		for _, path := range paths[i:] {
-			waiting = append(waiting, f.unread(path, errSlowDisk))
+			waiting = append(waiting, f.unread(path, len(done.memories), errSlowDisk))
 		}
 		report(&found{slices.Clone(done.memories), waiting})
 		memory, err := readMemory(path)
@@ -135,7 +135,7 @@ func (f memoryFiles) readAll(report func(*found)) {
 		case err == nil:
 			done.memories = append(done.memories, memory)
 		case !errors.Is(err, statedir.ErrAnotherUsers):
-			done.unread = append(done.unread, f.unread(path, err))
+			done.unread = append(done.unread, f.unread(path, len(done.memories), err))
 		}
 	}
 	report(&done)
@@ -145,12 +145,12 @@ func (f memoryFiles) readAll(report func(*found)) {
 }
 
 // unread describes a file that cannot be read. Its name still says which cluster it is of.
-func (f memoryFiles) unread(path string, why error) server.UnreadFile {
+func (f memoryFiles) unread(path string, place int, why error) server.UnreadFile {
 	cluster, _ := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(filepath.Base(path), f.prefix()), memorySuffix), 16, 64)
 	if pathErr, is := errors.AsType[*fs.PathError](why); is {
 		why = pathErr.Err
 	}
-	return server.UnreadFile{Cluster: ids.ClusterID(cluster), Why: fmt.Sprintf("%s: %v", path, why)}
+	return server.UnreadFile{Cluster: ids.ClusterID(cluster), Place: place, Why: fmt.Sprintf("%s: %v", path, why)}
 }
 
 func readMemory(path string) (server.Memory, error) {

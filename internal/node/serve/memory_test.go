@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/assert"
@@ -51,8 +52,22 @@ func TestDamagedMemoryIsLeftOut(t *testing.T) {
 		for _, data := range [][]byte{whole[:i], flipped, make([]byte, i)} {
 			assert.NoError(os.WriteFile(path, data, 0o600))
 			expectClusters(t, f, 1)
+			if _, unread := f.load(); len(unread) != 1 || unread[0].Cluster != 3 {
+				t.Fatalf("these are reported as unread: %v", unread)
+			}
 		}
 	}
+}
+
+func TestFileThatHangsIsReportedAsUnread(t *testing.T) {
+	f := memoryFiles{[]string{t.TempDir()}, "a:1", quiet}
+	path := assert.Must(f.save(server.Memory{Cluster: 3}))
+	assert.NoError(os.Remove(path))
+	assert.NoError(syscall.Mkfifo(path, 0o600))
+	if _, unread := f.load(); len(unread) != 1 || unread[0].Cluster != 3 {
+		t.Errorf("these are reported as unread: %v", unread)
+	}
+	assert.NoError(assert.Must(os.OpenFile(path, os.O_RDWR, 0)).Close()) // Ends the read.
 }
 
 func TestMemoriesTakeBoundedRoom(t *testing.T) {
