@@ -54,6 +54,7 @@ func (m *Member) answerServer(from ids.Address, requests []wire.Request, unsure 
 		return
 	}
 	descent := m.catalog.Descent()
+	//plant:lagging-member-is-sure value = false
 	descent.Unsure = unsure
 	for _, out := range m.Outbox.Messages[first:] {
 		if out.To == from && out.Message.Replies != nil {

@@ -148,6 +148,7 @@ func (m *Member) refuseInitBelowFiles() *catalog.Error {
 
 // refuseOutdatedGoAhead holds a restore up until its go-ahead expires, if `tso restore` may have given that without seeing some file.
 func (m *Member) refuseOutdatedGoAhead(op catalog.Operation) *catalog.Error {
+	//plant:go-ahead-before-files cond = true
 	if op.GoAheadAsked == 0 || m.recollections.news < op.GoAheadAsked || m.now >= op.GoAheadUntil {
 		return nil
 	}

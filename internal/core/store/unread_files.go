@@ -168,6 +168,7 @@ func (m *Member) unreadFiles() map[ids.Address]string {
 // awaitFiles holds up an init or a restore while any server's files are unread.
 func (m *Member) awaitFiles(op catalog.Operation) *catalog.Error {
 	unread := m.unreadFiles()
+	//plant:unread-files-pass cond = true
 	if len(unread) == 0 || !m.Leading() {
 		return nil
 	}

@@ -28,6 +28,18 @@ var markBugs = []bug{
 		caughtBy("internal/core/store", "TestCommitteeConfirmsNeitherAMoveNorTheSequelOfAnEntryThatWasAppliedLate"),
 	plant("committee-need-not-save", "a command in a stream waits for no file").
 		caughtBy(simulator+"recovery", "TestEachCommandOfAStreamIsInFiveFilesAndOneOfTheLastSecondInMost"),
+	plant("unread-files-pass", "an init goes ahead though a server's files are unread").
+		caughtBy(simulator+"recovery", "TestInitWaitsForAServerWhoseFilesDoNotArrive"),
+	plant("go-ahead-before-files", "a restore takes a go-ahead that was given before a server's files were read").
+		caughtBy("internal/core/store", "TestGoAheadCountsOnlyIfItWasAskedForAfterTheLastFileWasRead"),
+	plant("usual-limit-for-files", "a member drops a server's files if they list many keys").
+		caughtBy("internal/node", "TestLargestValueOfEveryFieldIsRead"),
+	plant("lagging-member-is-sure", "a member that lags tells a server that its cluster has no tenants").
+		caughtBy(simulator+"recovery", "TestLaggingMemberLeadsNoServerIntoAClusterThatItWouldRefuse"),
+	plant("mark-vouches-for-view", "a server reports a saved mark though its view lacks the command").
+		caughtBy(simulator+"recovery", "TestRevocationIsConfirmedOnlyOnceMostFilesHaveItsKey", "TestAdvanceIsConfirmedOnlyOnceMostFilesHaveItsOffset"),
+	plant("cell-revoked-key", "a leader believes another cell's key that is revoked in its own").
+		caughtBy("internal/auth/trust", "TestCallsToAnotherCellRefuseTheKeysThatAreRevokedHere"),
 	plant("mark-file-ignored", "a server that starts ignores the mark in its file").
 		caughtBy("test/recovery", "TestStoreThatHasLostAnAdvanceIsRestoredAboveIt"),
 }

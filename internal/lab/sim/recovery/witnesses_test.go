@@ -160,8 +160,6 @@ func restartBesideALongLog(s scene.Scenario) {
 func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
 	s := scene.NewScenario(t)
 	leftover := s.Servers[0]
-	// Like an earlier release, it says nothing of its cluster's advances, which would stop the init too.
-	s.AddNoise(leftover, sim.Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Recollection != nil }})
 	heal := s.CutOff(leftover)
 	scene.Each(s.Others(leftover), (*sim.Machine).Kill)
 	s.Run(10 * sim.Milli)
@@ -171,7 +169,10 @@ func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
 	heal()
 	s.Run(time.Second)
 	scene.Each(s.Members, func(m *sim.Machine) {
-		m.Perform(func(now clock.Instant) { _ = m.Member().Submit(now, 1, s.InitOperation()) })
+		m.Perform(func(now clock.Instant) {
+			m.Member().OverruleFiles(now, []ids.Address{leftover.Address}) // They would stop the init too.
+			_ = m.Member().Submit(now, 1, s.InitOperation())
+		})
 	})
 	s.Run(time.Second)
 	if len(s.Members[0].Member().Catalog().Groups) > 0 {
