@@ -37,7 +37,8 @@ var markBugs = []bug{
 	plant("lagging-member-is-sure", "a member that lags tells a server that its cluster has no tenants").
 		caughtBy(simulator+"recovery", "TestLaggingMemberLeadsNoServerIntoAClusterThatItWouldRefuse"),
 	plant("mark-vouches-for-view", "a server reports a saved mark though its view lacks the command").
-		caughtBy(simulator+"recovery", "TestRevocationIsConfirmedOnlyOnceMostFilesHaveItsKey", "TestAdvanceIsConfirmedOnlyOnceMostFilesHaveItsOffset"),
+		caughtBy(simulator+"recovery", "TestRevocationIsConfirmedOnlyOnceMostFilesHaveItsKey").
+		caughtBy(simulator+"recovery", "TestAdvanceIsConfirmedOnlyOnceMostFilesHaveItsOffset"),
 	plant("cell-revoked-key", "a leader believes another cell's key that is revoked in its own").
 		caughtBy("internal/auth/trust", "TestCallsToAnotherCellRefuseTheKeysThatAreRevokedHere"),
 	plant("mark-file-ignored", "a server that starts ignores the mark in its file").

@@ -1,0 +1,16 @@
+# A long list of revoked keys silenced every server's file
+
+Date: 2027-01-10. Found by the review of the design (RV1).
+
+- **How it showed.** Under TLS, with 1,700 revoked keys, `tso restore --advanced-to none` succeeded beside servers whose
+  files knew of an advance. The tenant went back an hour. So it did in a second `tso init`.
+- **Cause.** A member dropped any field of a server's message over 32 KiB, and a file's keys went in the same field as
+  its advances. The deeper cause was that the store took no word for "nothing to object".
+- **Fix.** The limits follow from what the fields carry. A store with no groups asks each server for its files, and
+  holds both commands until all are read whole or overruled. [The decision](../decisions/unread-evidence.md) lists the
+  other ways in which a word went missing.
+- **Cost.** A server that cannot be read must be mended or overruled. One of release 0.4.0 delays an init by a second or
+  two.
+- **Tests.** `TestLargestValueOfEveryFieldIsRead`, `TestLongestListOfRevokedKeysSilencesNoServersFile`,
+  `TestInitWaitsForAServerWhoseFilesDoNotArrive`, `TestFilesCountAfterTheirServerHasStopped`,
+  `TestADamagedFileHoldsUpAnInitAndARestoreUntilItIsOverruled`, and `spec/unread.pml`.
