@@ -23,7 +23,7 @@ import (
 // cell is the part of a Client that calls one cluster: the shell around one core.
 type cell struct {
 	all   []*cell // Of the Client.
-	index uint32  // In all.
+	index uint16  // In all.
 
 	conn   *clientconn.Conn
 	log    *slog.Logger

@@ -118,12 +118,15 @@ func (c asyncClient) Accounts(cluster ids.ClusterID) (accounts, sure bool) {
 	if n == nil {
 		return false, false
 	}
+	if slices.Contains(n.Former, cluster) {
+		return true, true
+	}
 	isSilentCell := func(neighbor wire.Neighbor) bool {
 		//plant:linked-name-accepted value = true
 		given := slices.ContainsFunc(c.all, func(own *cell) bool { return own.isSilentAs(neighbor) })
 		return given && (neighbor.Founder == cluster || neighbor.Cluster == cluster)
 	}
-	return slices.Contains(n.Former, cluster) || slices.ContainsFunc(n.Cells, isSilentCell), c.word(clock.Now()) != nil
+	return slices.ContainsFunc(n.Cells, isSilentCell), c.word(clock.Now()) != nil
 }
 
 // AskForNeighbors implements async.Cell.

@@ -17,7 +17,8 @@ type Mark struct {
 	// Asked is a moment before Value was asked for. So Value is above all that the tenant had received by then.
 	Asked clock.Instant
 	// Revocations is how many the client had heard of by then, in the Cell that gave Value. After a further one, Value may be a thief's.
-	Revocations, Cell uint32
+	Revocations uint32
+	Cell        uint16
 	// Ahead says that the tenant has since been seen to go back, so that Value is not safe to read at.
 	Ahead bool
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,10 +54,13 @@ func (n *names) answerAs(named, usual ids.ClusterID) (_ ids.ClusterID, sure bool
 	if !wire.Foreign(named, usual) {
 		return usual, true
 	}
+	if slices.ContainsFunc(n.cells, func(c async.Cell) bool { return c.Identity().Has(named) }) {
+		return named, true
+	}
 	sure = true
 	for _, c := range n.cells {
 		accounts, heard := c.Accounts(named)
-		if accounts || c.Identity().Has(named) {
+		if accounts {
 			return named, true
 		}
 		sure = sure && c.Identity().Cluster != 0 && (heard || !identity.IsID(named))
