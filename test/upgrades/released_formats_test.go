@@ -80,7 +80,9 @@ func (l fieldList) addField(of reflect.Type, field reflect.StructField) {
 	key := field.Tag.Get("cbor")
 	since, _ := strconv.Atoi(field.Tag.Get("since"))
 	// A field with no key is encoded by its place, and such a struct may grow only if it has a layout of its own.
-	mayBeLeftOut := strings.Contains(key, ",omit") || key == "-" || key == "" && !isArray(of)
+	// Nor does the encoder ever leave out such a struct, whatever its field's tag says.
+	isOmitted := strings.Contains(key, ",omit") && !(field.Type.Kind() == reflect.Struct && isArray(field.Type))
+	mayBeLeftOut := isOmitted || key == "-" || key == "" && !isArray(of)
 	if !field.IsExported() || version.Cluster(since) > l.at && mayBeLeftOut {
 		return
 	}
@@ -94,7 +96,9 @@ func (l fieldList) addField(of reflect.Type, field reflect.StructField) {
 	}
 }
 
-func isArray(of reflect.Type) bool { return of.Field(0).Tag.Get("cbor") == ",toarray" }
+func isArray(of reflect.Type) bool {
+	return of.NumField() > 0 && of.Field(0).Tag.Get("cbor") == ",toarray"
+}
 
 func (l fieldList) addMessages(messages protoreflect.MessageDescriptors) {
 	for i := range messages.Len() {

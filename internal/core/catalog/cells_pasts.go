@@ -214,7 +214,7 @@ func (c *Catalog) Redirections(a *cells.Answer) (records []cells.Record) {
 // RefuseRemoval is the refusal to remove a cell that has said that it has so many tenants, or else cannot be asked.
 func RefuseRemoval(cell cells.Contact, tenants uint64, failure error) *Error {
 	if failure != nil {
-		return refuse("start it, so that this cell can take over the pasts of its tenants. Give --force only if it is gone for good; "+
+		return refuse("start it, or upgrade it, so that this cell can take over the pasts of its tenants. Give --force only if it is gone for good; "+
 			"new tenants whose IDs it may have advanced then start ahead",
 			"nothing was removed: cell %s cannot be asked whether it is empty: %.200v", cell.Label(), failure)
 	}

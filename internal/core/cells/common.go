@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -40,7 +41,7 @@ type Comparison struct {
 	Found   ids.Span      `cbor:"3,keyasint,omitzero"`
 	Count   uint64        `cbor:"4,keyasint,omitempty"`
 	// MovedOn holds the IDs of that cell's tenants which have gone to a third. They are in doubt there from now on.
-	MovedOn ids.Span `cbor:"5,keyasint,omitzero" since:"6"`
+	MovedOn *ids.Span `cbor:"5,keyasint,omitempty" since:"6"`
 }
 
 // Add takes in that cell's answer to a probe of the cell with an ID.
@@ -50,7 +51,7 @@ func (c *Comparison) Add(self ids.ClusterID, a *Answer) {
 		case f.Use == InUse || f.Use == Creating:
 			c.Found, c.Count = c.Found.With(f.Tenant), c.Count+1
 		case f.Use == MovedOn && a.Header[f.To].ID != self:
-			c.MovedOn = c.MovedOn.With(f.Tenant)
+			c.MovedOn = new(cmp.Or(c.MovedOn, new(ids.Span)).With(f.Tenant))
 		}
 	}
 }
@@ -72,8 +73,8 @@ func (s *State) TakeComparison(by *Comparison) {
 		case c.ID == by.With:
 			c.Common = c.Common.Compared(by)
 		//plant:common-moved-on-ignored cond = false
-		case c.Standing == Linked && by.MovedOn != (ids.Span{}):
-			c.Common.Own, c.Common.Changes = c.Common.Own.Join(by.MovedOn), c.Common.Changes+1
+		case c.Standing == Linked && by.MovedOn != nil:
+			c.Common.Own, c.Common.Changes = c.Common.Own.Join(*by.MovedOn), c.Common.Changes+1
 		}
 	}
 }

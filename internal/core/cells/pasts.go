@@ -54,9 +54,8 @@ func (c *Cell) IsEmptied() bool { return c.EmptiedAt == c.Traffic() && len(c.Res
 
 // Advances says roughly which IDs a cell has advanced, deleted ones included, and how far at most.
 type Advances struct {
-	_      struct{} `cbor:",toarray"`
-	IDs    ids.Span
-	Offset stamp.Timestamp
+	IDs    ids.Span        `cbor:"1,keyasint"`
+	Offset stamp.Timestamp `cbor:"2,keyasint"`
 }
 
 // Join returns what covers both.

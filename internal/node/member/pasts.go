@@ -17,7 +17,7 @@ import (
 // The leader takes over another cell's pasts before it removes that cell, and when the cell says that it has been emptied, since it
 // may be switched off first. See cells/pasts.go.
 
-var errTellsNoPasts = errors.New("it runs release 0.4.0, which cannot say; upgrade it")
+var errTellsNoPasts = errors.New("it runs release 0.4.0")
 
 // inheritance says how much of a cell's pasts to take.
 type inheritance int
