@@ -25,6 +25,8 @@ const maxAddressesAsked = 32
 
 const otherCluster = "another cluster has this address; ask at another, or after a restore make a new client"
 
+var errTwoClusters = status.Error(codes.InvalidArgument, "the request names two clusters")
+
 // clusterNames returns the values with which an HTTP request names its cluster.
 func clusterNames(r *http.Request) []string {
 	return append(r.URL.Query()["cluster"], r.Header.Values(admin.ClusterKey)...)
@@ -41,7 +43,7 @@ func namedCluster(values ...string) (cluster ids.ClusterID, _ error) {
 			return 0, status.Error(codes.InvalidArgument, err.Error())
 		}
 		if wire.Foreign(named, cluster) {
-			return 0, status.Error(codes.InvalidArgument, "the request names two clusters")
+			return 0, errTwoClusters
 		}
 		cluster = named
 	}

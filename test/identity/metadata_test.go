@@ -3,11 +3,14 @@ package identity
 import (
 	"testing"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/proto/pd/pdpb"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 	"github.com/ledgerline/tso/test/rig"
@@ -34,5 +37,16 @@ func TestPDsServicesServeNoCallerWhoseMetadataNamesAnotherCluster(t *testing.T) 
 		if found, _ := pdpb.NewPDClient(conn).GetMembers(ctx, &pdpb.GetMembersRequest{}); found.GetHeader().GetClusterId() == uint64(own) {
 			t.Errorf("%v gave its ID to another cluster's caller, which would keep to it", p)
 		}
+	}
+}
+
+func TestAStreamServesNoRequestWhoseFieldAndMetadataNameDifferentClusters(t *testing.T) {
+	r := rig.Start(t, rig.Shape{Idle: true})
+	own := r.OwnCluster()
+	ctx := metadata.AppendToOutgoingContext(rig.Deadline(t, rig.Patience), admin.ClusterKey, (own + 1).Hex())
+	stream := assert.Must(tsov1.NewOracleClient(r.DialGRPC(r.Servers()[0])).ReserveStream(ctx))
+	r.Must(stream.Send(&tsov1.ReserveStreamRequest{Id: 1, Tenant: 1, Count: 1, Cluster: uint64(own)}))
+	if reply, err := stream.Recv(); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("the request got %v, %v", reply, err)
 	}
 }
