@@ -47,7 +47,7 @@ func (c *Credentials) ForCell(authorities []*x509.Certificate) *Credentials {
 	files := *c.reload()
 	files.config = files.config.Clone()
 	files.config.RootCAs = withAuthorities(x509.NewCertPool(), authorities)
-	//plant:cell-revoked-key drop home
+	//plant:cell-revoked-key home = nil
 	foreign := &Credentials{home: c}
 	foreign.current.Store(&files)
 	return foreign
