@@ -13,4 +13,5 @@ Date: 2027-01-10. Found by the review of the design (RV1).
   two.
 - **Tests.** `TestLargestValueOfEveryFieldIsRead`, `TestLongestListOfRevokedKeysSilencesNoServersFile`,
   `TestInitWaitsForAServerWhoseFilesDoNotArrive`, `TestFilesCountAfterTheirServerHasStopped`,
-  `TestADamagedFileHoldsUpAnInitAndARestoreUntilItIsOverruled`, and `spec/unread.pml`.
+  `TestADamagedFileHoldsUpAnInitAndARestoreUntilItIsOverruled`, the tests with release 0.4.0 in
+  `test/upgrades/unread_files_test.go`, and `spec/unread.pml`.

@@ -73,6 +73,7 @@ func TestAdvanceIsConfirmedOnlyOnceMostFilesHaveItsOffset(t *testing.T) {
 		s.Run(sim.MaxLead)
 		s.After(100*sim.Milli, s.Disturb(s.Members, s.Servers, sim.Noise{Loss: 1, Only: scene.Deltas}))
 		s.Begin(s.Advance(1, time.Hour))
+		s.Begin(catalog.Operation{Kind: catalog.Pause}) // The leader asks for saves of this one, and those count for both.
 		s.Until("the offset is in use", func() bool { return s.Catalog().Offsets[1].InUse != 0 })
 		saved := sim.Where(s.Servers, func(m *sim.Machine) bool { return len(m.SavedMemory().Advanced) > 0 })
 		s.Expect(2*len(saved) > len(s.Servers), "only %v have the advance in their files", saved)
