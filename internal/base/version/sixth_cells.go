@@ -13,4 +13,10 @@ const (
 
 	// RestoresAwaitTrust has a restored cell wait for one that it trusts, and that does not trust it yet.
 	RestoresAwaitTrust = Sixth
+
+	// WaiversAskCells has a cell that gives up some commands as lost ask the others which tenants have moved, as a restore does.
+	WaiversAskCells = Sixth
+
+	// ArrivalsOutrunSteps keeps an arrival from waiting for clocks that have been set back.
+	ArrivalsOutrunSteps = Sixth
 )

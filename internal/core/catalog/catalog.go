@@ -185,6 +185,10 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.Restart != nil:
 		c.waive(cmd.Restart.Waiver)
 		c.restart(cmd.Restart)
+		//plant:cells-waiver-asks-nobody cond = false
+		if cmd.Restart.Waiver.Commands {
+			c.withholdAgain()
+		}
 	case cmd.Boot != nil && c.Membership.Follows(cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
 	case c.AcceptsDiskless(cmd.Diskless):

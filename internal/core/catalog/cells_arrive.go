@@ -100,6 +100,11 @@ func (c *Catalog) arrive(coming []ids.TenantID) {
 		//plant:cells-offset-left-behind drop term2
 		return c.Cells.Cells[cells.Here].Floor + c.Cells.Moves.Of(tenant).Terms.Offset
 	}
+	var setBack stamp.Timestamp // The reach stands still for so long.
+	if c.Version >= version.ArrivalsOutrunSteps {
+		//plant:cells-arrival-awaits-clock drop
+		setBack = c.Horizon.Time.Past(c.Time)
+	}
 	var ready []ids.TenantID
 	for _, tenant := range coming {
 		terms := c.Cells.Moves.Of(tenant).Terms
@@ -108,7 +113,7 @@ func (c *Catalog) arrive(coming []ids.TenantID) {
 			continue
 		}
 		floor := c.floorFor(tenant, pastOf(tenant))
-		if floor > reach+cells.MaxLift { // This cell's clocks have gone back since it made room.
+		if floor > reach && floor+setBack > reach+cells.MaxLift { // This cell's clocks have gone back since it made room.
 			c.bringOffset(tenant, min(offsetFor(pastOf(tenant), c.Horizon.Time), stamp.Max+1))
 		}
 		if _, limited := c.Limits[tenant]; !limited && ratesOf(terms) != (view.Rates{}) {
@@ -133,6 +138,27 @@ func (c *Catalog) arrive(coming []ids.TenantID) {
 	}
 	c.Cells.Settled(ready)
 	c.record(Event{Kind: MoveEvent, What: fmt.Sprintf("receive %s from another cell", someTenants(ready)), By: "cell", Tenants: ready, Churn: true})
+}
+
+// withholdAgain is for a cell that has given up some commands as lost. Those may be its half of a move, so it serves no tenant until it
+// has asked the other cells, as after a restore.
+func (c *Catalog) withholdAgain() {
+	if len(c.Groups) == 0 || len(c.Cells.Cells) < 2 {
+		return
+	}
+	for _, t := range c.Transfers {
+		if len(t.Tenants) == 0 && t.Kind != Merge {
+			continue
+		}
+		if t.Sealed != 0 {
+			c.unseal(t)
+		}
+		c.end(t, Outcome{Err: refuse("give it anew", "the %s was under way when the store went back", t.Kind)})
+	}
+	c.dropEnded()
+	c.Cells.StartOver(c.host(), c.Owners)
+	c.populate(owners.Table{}, func(ids.GroupID) owners.List { return owners.List{} })
+	c.settleMoves()
 }
 
 // foundCell gives a cluster that has just laid out its groups its place among the cells. It reports whether the tenants are

@@ -106,8 +106,10 @@ func (c *Catalog) saveMoves(b *Backup) {
 	var undone []cells.Departure
 	b.Cells, undone = c.Cells.Saved()
 	c.Version.OmitLater(&b.Cells)
+	held := c.Owners
 	if c.Cells.Withholding {
-		b.Owners = c.Cells.Withheld.Encoded()
+		held = c.Cells.Withheld.Table
+		b.Owners = held.Encoded()
 	}
 	if len(undone) == 0 {
 		return
@@ -125,7 +127,7 @@ func (c *Catalog) saveMoves(b *Backup) {
 			b.Limits[d.Tenant] = rates
 		}
 	}
-	with := view.View{Owners: c.Owners}
+	with := view.View{Owners: held}
 	with.Own(shares)
 	b.Owners = with.Owners.Encoded()
 }

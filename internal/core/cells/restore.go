@@ -22,11 +22,8 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	saved = State{Moves: s.Moves, Due: s.Due, Rank: s.Rank, Authorities: s.Authorities, Forgotten: s.Forgotten}
 	var before []Record
 	for _, c := range s.Cells {
-		if !s.Withholding && c.Standing == Linked {
-			c.Unsure = new(c.Common.Doubted().Join(c.Common.Unchecked))
-		}
 		saved.Cells = append(saved.Cells, Cell{
-			Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), Unsure: c.Unsure,
+			Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), Unsure: s.unsure(&c),
 			RunsOn: c.RunsOn, Retired: c.Retired, LostAt: c.LostAt, Advances: c.Advances,
 		})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
@@ -95,6 +92,36 @@ func (s *State) Found(h Host, saved State, recollected []Contact, tenants owners
 	if self.Generation == 0 {
 		return
 	}
+	s.withhold(tenants)
+}
+
+// StartOver begins a new generation in a cluster that has lost its latest entries. The catalog must serve the tenants no longer.
+func (s *State) StartOver(h Host, tenants owners.Table) {
+	_, now, _ := h.Now()
+	self := &s.Cells[Here]
+	self.Generation = max(self.Generation+1, uint64(now/stamp.Second)) // The lost entries may have begun one too.
+	for i := 1; i < len(s.Cells); i++ {
+		c := &s.Cells[i]
+		c.Covered, c.Unsure, c.Offered = s.covered(c), s.unsure(c), Column{}
+		s.forgetPromises(h, c)
+		c.doubtAll()
+	}
+	if s.Withholding {
+		tenants = s.Withheld.Table
+	}
+	s.SavedRank = s.Rank
+	s.withhold(tenants)
+}
+
+// unsure returns a cell's Unsure, as a backup holds it.
+func (s *State) unsure(c *Cell) *ids.Span {
+	if s.Withholding || c.Standing != Linked {
+		return c.Unsure
+	}
+	return new(c.Common.Doubted().Join(c.Common.Unchecked))
+}
+
+func (s *State) withhold(tenants owners.Table) {
 	s.Withholding, s.Withheld = true, Column{tenants}
 	s.Withheld.Put(s.Due.First(s.Due.Len()), 0)
 	s.askAgain()

@@ -56,6 +56,8 @@ type Step struct {
 type Waiver struct {
 	Lost  []ids.Position  `cbor:"1,keyasint"` // The marks' highest term and revision, for each era.
 	Limit stamp.Timestamp `cbor:"2,keyasint"` // The highest of the marks' limits.
+	// Commands says that an operator has given up commands, and not only servers' entries.
+	Commands bool `cbor:"3,keyasint,omitempty" since:"6"`
 }
 
 // Add makes w cover a mark.

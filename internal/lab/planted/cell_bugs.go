@@ -78,6 +78,10 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestDoubtFollowsANamesakeToAThirdCell"),
 	plant("cells-trusted-unasked", "a restore does not wait for a cell that has yet to trust it").
 		caughtBy(cellsPackage, "TestRestoreWaitsForACellThatDoesNotTrustItYet"),
+	plant("cells-waiver-asks-nobody", "a cell that gives up its half of a move as lost serves on as it was").
+		caughtBy(cellsPackage, "TestCellThatGivesUpCommandsAsLostKeepsEachTenantInOneCell"),
+	plant("cells-arrival-awaits-clock", "an arrival waits until clocks that were set back have caught up").
+		caughtBy(cellsPackage, "TestTenantArrivesThoughBothClocksHaveBeenSetBack"),
 	plant("common-link-trusted", "cells vouch for each other's IDs before they have compared them").
 		caughtBy(cellsPackage, "TestCellsVouchOnlyForIDsThatTheyHaveCompared"),
 	plant("common-not-told", "a cell ignores the IDs that the other doubts").

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/trail"
@@ -60,6 +61,7 @@ func (e *Evidence) Waiver(c *catalog.Catalog) (w trail.Waiver) {
 	for _, witness := range slices.Sorted(maps.Keys(e.proofs)) {
 		if shown := e.proofs[witness]; !shown.needsOperator(c) {
 			w.Add(shown.mark)
+			w.Commands = w.Commands || c.Version >= version.WaiversAskCells && !c.HasCommandsOf(shown.mark)
 		}
 	}
 	return w
