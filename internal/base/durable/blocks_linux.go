@@ -51,8 +51,13 @@ func SharesBlocks(file *os.File) bool {
 func VolumeOf(dir string) (Volume, error) {
 	var s unix.Statfs_t
 	err := unix.Statfs(dir, &s)
+	return volumeBy(&s), err
+}
+
+func volumeBy(s *unix.Statfs_t) Volume {
 	if s.Blocks == 0 { // It does not say.
-		return Volume{Free: math.MaxInt64}, err
+		return Volume{Free: math.MaxInt64}
 	}
-	return Volume{Free: int64(s.Bavail) * int64(s.Bsize), CopiesShare: s.Type == unix.XFS_SUPER_MAGIC}, err
+	// Blocks are counted in units of Frsize. Bsize is the best size for a transfer, which can be far larger.
+	return Volume{Free: int64(s.Bavail) * int64(s.Frsize), CopiesShare: s.Type == unix.XFS_SUPER_MAGIC}
 }
