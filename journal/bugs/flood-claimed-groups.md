@@ -36,3 +36,6 @@ no race detector. The later build has other changes too. **Nothing was repeated 
 |---|---|---|---|
 | 5a7abe2c | 4 of 8 | 100 to 292 | 1,171 to 3,661 |
 | cb2a7883 | 0 of 8 | 83 to 143 | 519 to 1,422 |
+
+**Open in part.** What is left is KN15 in the known issues, and `TestFloodCostsNoServerItsLeaseThoughAllShareTwoCores`
+shows it.

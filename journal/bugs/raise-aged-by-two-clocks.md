@@ -11,3 +11,6 @@ Date: 2027-01-10. Found by seed 491, once other changes had moved the seeds.
 - **What stays.** A server that registered over a second ago still waits its 3 s while members disagree so. That wait does not
   come on top of a restart.
 - **Test.** `TestNewServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings`.
+
+**Open in part.** What is left is KN24 in the known issues, and
+`TestOlderServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings` shows it.

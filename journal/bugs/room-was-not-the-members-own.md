@@ -31,3 +31,6 @@ reserves; the log warns of that. Members of 0.3.0 report no room, and count as h
 
 **Tests.** `TestSavesGoOnThoughACopySharesEveryBlockOfAFullVolume`, `TestAMemberTakesBackTheRoomThatItHasLost`,
 `TestRoomIsTakenAsTheCatalogGrows`, `TestNoSnapshotOutgrowsItsBounds` and `TestCommandsAreRefusedBeforeTheyTakeTheRoomForFailovers`.
+
+**Open in part.** What is left is KN13 in the known issues, and
+`TestSavesGoOnThoughASecondCopyIsMadeOnAVolumeThatStaysFull` shows it.

@@ -13,3 +13,6 @@ Date: 2027-01-10. Found by seed 850 of the simulator.
 - **Left.** The log's time stands still while clocks are set back. So the fix applies only if they return within 5 s. After a longer
   spell such a member judges their return as any other jump, and timestamps lag until the servers' clocks or the last member's are right.
 - **Test.** `TestMemberThatStartedUnderSlowClocksFollowsThemBackToWhereItsLogHasBeen`, which fails without the fix.
+
+**Open in part.** What is left is KN23 in the known issues, and
+`TestMemberThatStartedUnderLongSlowClocksFollowsThemBack` shows it.

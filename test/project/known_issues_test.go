@@ -1,6 +1,7 @@
 package project
 
 import (
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"regexp"
@@ -13,11 +14,12 @@ import (
 )
 
 var (
-	causeLine  = regexp.MustCompile(`(?m)^- (.+?): (.+(?:\n  .*)*)`)
-	issueEntry = regexp.MustCompile(`(?m)^- \*\*([A-Z]+\d+)\*\* \((\w+),.*(?:\n  .*)*`)
-	quotedTest = regexp.MustCompile("`(Test\\w+)`")
-	function   = regexp.MustCompile(`(?m)^func (?:\(.*?\) )?(\w+).*(?:\n+\t.*)*`)
-	knownMark  = regexp.MustCompile(`\bknownbug\.\w+\(t\b`)
+	causeLine      = regexp.MustCompile(`(?m)^- \*(.+?):\* (.+(?:\n  .*)*)`)
+	describedIssue = regexp.MustCompile(`^(?:\S+ ){3,}\(([A-Z]+\d+)\)\.?$`)
+	issueEntry     = regexp.MustCompile(`(?m)^- \*\*([A-Z]+\d+)\*\* \((\w+),.*(?:\n  .*)*`)
+	quotedTest     = regexp.MustCompile("`(Test\\w+)`")
+	function       = regexp.MustCompile(`(?m)^func (?:\(.*?\) )?(\w+).*(?:\n+\t.*)*`)
+	knownMark      = regexp.MustCompile(`\bknownbug\.\w+\(t\b`)
 )
 
 // captured returns the first group of each match.
@@ -43,40 +45,48 @@ func expectSame(t *testing.T, a []string, inA string, b []string, inB string) {
 	}
 }
 
-// The README has a line for each cause, with the IDs of its issues. Those that give wrong answers are in bold, and come first.
-func TestTheReadmeListsEveryKnownIssueWorstFirst(t *testing.T) {
+// harms are the labels of the known issues, worst first, and the README's heading for each.
+var harms = []struct{ label, heading string }{
+	{"wrong", "A timestamp can repeat or go back, or a command be lost."},
+	{"time", "Timestamps keep their order, but stray from real time."},
+	{"service", "Callers are late or refused."},
+	{"report", "Operators are misled."},
+}
+
+// Under each heading the README has a line for each cause, with a few words on each issue, and its ID.
+func TestTheReadmeDescribesEveryKnownIssueWorstFirst(t *testing.T) {
 	var described, listed []string
-	mildness := map[string]int{}
 	for _, section := range strings.Split(rig.ReadFile(t, "../../docs/known-issues.md"), "\n## ")[1:] {
 		cause, _, _ := strings.Cut(section, "\n")
 		for _, entry := range issueEntry.FindAllStringSubmatch(section, -1) {
-			id := entry[1]
-			if entry[2] == "wrong" {
-				id = "**" + id + "**"
-			}
-			described = append(described, cause+": "+id)
-			mildness[id] = slices.Index([]string{"wrong", "time", "service"}, entry[2])
+			described = append(described, fmt.Sprintf("%s (%s; %s)", entry[1], entry[2], cause))
 		}
 	}
 
 	_, section, _ := strings.Cut(rig.ReadFile(t, "../../README.md"), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	expectWorstFirst := func(ids []string) {
-		if !slices.IsSortedFunc(ids, func(a, b string) int { return mildness[a] - mildness[b] }) {
-			t.Errorf("the README lists a milder issue before a worse one: %v", ids)
+	parts := strings.Split(section, "\n**")[1:]
+	if len(parts) != len(harms) {
+		t.Fatalf("the README's known issues have %d headings; want %v", len(parts), harms)
+	}
+	for i, harm := range harms {
+		if !strings.HasPrefix(parts[i], harm.heading+"**") {
+			t.Errorf("heading %d of the README's known issues is not %q", i+1, harm.heading)
+		}
+		for _, line := range causeLine.FindAllStringSubmatch(parts[i], -1) {
+			for item := range strings.SplitSeq(line[2], ";") {
+				id := captured(describedIssue, strings.Join(strings.Fields(item), " "))
+				if id == nil {
+					t.Fatalf("%q in the README is not three words or more, and an ID", item)
+				}
+				listed = append(listed, fmt.Sprintf("%s (%s; %s)", id[0], harm.label, line[1]))
+			}
 		}
 	}
-	var worstOfEach []string
-	for _, line := range causeLine.FindAllStringSubmatch(section, -1) {
-		ids := strings.Fields(line[2])
-		for _, id := range ids {
-			listed = append(listed, line[1]+": "+id)
-		}
-		expectWorstFirst(ids)
-		worstOfEach = append(worstOfEach, ids[0])
-	}
-	expectWorstFirst(worstOfEach)
 	expectSame(t, listed, "in the README", described, "in the known issues")
+	if len(listed) != len(described) {
+		t.Errorf("the README lists %d issues, and the known issues %d", len(listed), len(described))
+	}
 }
 
 func TestTheKnownIssuesNameJustTheTestsThatAreExpectedToFail(t *testing.T) {
@@ -97,7 +107,7 @@ func TestTheKnownIssuesNameJustTheTestsThatAreExpectedToFail(t *testing.T) {
 }
 
 // withoutATest lists the known issues that no test shows. Each entry says so, and how the bug is known.
-var withoutATest = []string{"CE1", "P272", "P285", "P350"}
+var withoutATest = []string{"P285", "P350"}
 
 func TestEveryKnownIssueNamesATest(t *testing.T) {
 	var lacking []string

@@ -1,0 +1,26 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+func TestAFloodOfCreationsPushesOutNoOtherCommand(t *testing.T) {
+	if knownbug.Expect(t, `the operator's command was pushed out`) {
+		return
+	}
+	s := small(t)
+	s.do(by("alice", 1, Operation{Kind: Pause}))
+	for range 300 {
+		s.commit(Command{Note: &Event{Kind: CommandEvent, What: "backup"}})
+	}
+	for i := range 2 * MaxEvents {
+		s.do(by("bob", uint64(2+i), create(0, ids.TenantID(1000+i))))
+	}
+	if !slices.ContainsFunc(s.History.Events(), func(e *Event) bool { return e.By == "alice" }) {
+		t.Error("the operator's command was pushed out")
+	}
+}

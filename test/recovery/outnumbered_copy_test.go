@@ -1,0 +1,29 @@
+package recovery
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+func TestStatusNamesThreeOldCopiesBesideAFreshOne(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It depends on which member answers.
+	r := stoppedCluster(t)
+	members := r.Members()
+	putBackOld := copyDirectories(r, members[:3])
+	r.Restart(r.Processes()...)
+	r.Operate("tenant advance 1 --to %d", r.Get(1)+rig.Hour)
+	r.AwaitMemories()
+	rig.KillAll(r.Processes())
+	putBackOld()
+	copyDirectories(r, members[3:])()
+	for _, p := range r.Processes() {
+		r.Must(p.Start())
+	}
+	rig.AwaitLog(t, members[0], "are copies")
+	if status := r.Operate("status"); !strings.Contains(status, "copy") {
+		t.Errorf("the status names no copy:\n%s", status)
+	}
+}
