@@ -29,6 +29,7 @@ func loseStoreAfterAnAdvance(t *testing.T) (r *rig.Rig, file string, last uint64
 	for _, member := range r.Members() {
 		r.Must(os.RemoveAll(member.DataDir))
 	}
+	r.Must(os.RemoveAll(r.OperatorHome())) // Its notes would hold a restore too.
 	return r, file, last
 }
 

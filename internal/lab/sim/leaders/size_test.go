@@ -19,7 +19,7 @@ import (
 // beforeInit returns a cluster whose first view will be about 2 MB.
 func beforeInit(t *testing.T) scene.Scenario {
 	t.Parallel()
-	s := scene.Scenario{World: sim.NewWorld(sim.Setup{Size: sim.Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 4, Zones: 3, Lease: 250 * sim.Milli, Latency: sim.Milli / 4, Sync: sim.Milli}), T: t}
+	s := scene.Scenario{World: sim.NewWorld(sim.Setup{Size: sim.Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: *scene.ScenarioSeed, Members: 4, Zones: 3, Lease: 250 * sim.Milli, Latency: sim.Milli / 4, Sync: sim.Milli}), T: t}
 	s.Until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
 	s.Run(500 * sim.Milli)
 	return s
