@@ -1,9 +1,14 @@
 package transport
 
 import (
+	"bytes"
+	"net"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/core/fallback"
 )
@@ -16,10 +21,12 @@ import (
 const (
 	// behindWait is far more than a reader's rest, and far less than the silence after which a client dials.
 	behindWait = 20 * time.Millisecond
+	// behindTime is how long the process then counts as behind. Clients slow down behind a queue, so it is often short for a moment.
+	behindTime = 250 * time.Millisecond
 	// yieldFactor leaves handshakes a tenth of the CPU in any overload, for the clients that have no other way.
 	yieldFactor = 9
 	// longestYield keeps a stall in the middle of a handshake from counting as its work.
-	longestYield, yieldCheck = 250 * time.Millisecond, 5 * time.Millisecond
+	longestYield, yieldCheck = behindTime, 5 * time.Millisecond
 )
 
 // PeerBacklog returns the state of the sockets that receive peers' datagrams.
@@ -39,12 +46,39 @@ func (e *Endpoint) clientsWait() (wait time.Duration) {
 	return wait
 }
 
+// checkBehind looks at the clients' sockets, and reports whether their readers have lately been behind.
+func (e *Endpoint) checkBehind() bool {
+	now, last := clock.Now(), clock.Instant(e.behindAt.Load())
+	if !last.Within(behindWait, now) && e.clientsWait() >= behindWait {
+		last = now
+		e.behindAt.Store(int64(now))
+	}
+	return last.Within(behindTime, now)
+}
+
+// helloStart has room for the names of protocols in a process's ClientHello.
+type helloStart [1 << 10]byte
+
+var spareHelloStarts = sync.Pool{New: func() any { return new(helloStart) }}
+
+// mayBeProcess reports whether the ClientHello that waits in a socket may be that of one of the cluster's processes.
+func mayBeProcess(conn net.Conn) bool {
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return true
+	}
+	start := spareHelloStarts.Get().(*helloStart)
+	defer spareHelloStarts.Put(start)
+	n, _ := peek(tcp, start[:])
+	return n <= 0 || bytes.Contains(start[:n], []byte(trust.ProcessHint))
+}
+
 // yieldToDatagrams follows some work on a client's handshake. It returns once the readers have caught up, or have had their share.
 // That is counted in the process's CPU time. A tenth of the clock's time may be all that a starved process gets.
 func (e *Endpoint) yieldToDatagrams(worked time.Duration) {
 	began, enough := time.Now(), cpuTime()+yieldFactor*worked*time.Duration(e.handshakes.clientSlots)
 	for dial.Sleep(e.life, yieldCheck) {
-		if cpuTime() >= enough || time.Since(began) >= longestYield || e.clientsWait() < behindWait {
+		if cpuTime() >= enough || time.Since(began) >= longestYield || !e.checkBehind() {
 			return
 		}
 	}

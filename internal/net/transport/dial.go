@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -129,14 +130,17 @@ func hasEnded(conn net.Conn) (ended bool) {
 	if t, isTunnel := conn.(*tunnel.Conn); isTunnel {
 		return t.Ended()
 	}
-	socket, err := conn.(*net.TCPConn).SyscallConn()
+	var one [1]byte
+	n, err := peek(conn.(*net.TCPConn), one[:])
+	return n <= 0 && err != syscall.EAGAIN && err != syscall.EINTR
+}
+
+// peek copies the bytes that wait in a socket, and leaves them there.
+func peek(conn *net.TCPConn, to []byte) (n int, err error) {
+	socket, err := conn.SyscallConn()
 	if err != nil {
-		return true
+		return 0, err
 	}
-	err = socket.Control(func(fd uintptr) {
-		var one [1]byte
-		n, _, err := syscall.Recvfrom(int(fd), one[:], syscall.MSG_PEEK)
-		ended = n <= 0 && err != syscall.EAGAIN && err != syscall.EINTR
-	})
-	return ended || err != nil
+	closed := socket.Control(func(fd uintptr) { n, _, err = syscall.Recvfrom(int(fd), to, syscall.MSG_PEEK) })
+	return n, cmp.Or(closed, err)
 }

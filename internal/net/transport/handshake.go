@@ -89,20 +89,7 @@ func (e *Endpoint) chooseSlots(hello *tls.ClientHelloInfo, from netip.Addr) *sha
 // acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.
 func (e *Endpoint) acceptTLS(c *port.Conn) error {
 	h := &handshake{Conn: new(c.Opened), socket: c.Socket, source: c.Party, life: c.Open}
-	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		slots := e.chooseSlots(hello, remoteIP(c.Socket))
-		if slots == e.handshakes.others {
-			h.yieldsTo = e
-		}
-		if err := h.begin(slots); err != nil {
-			return nil, err
-		}
-		config := e.credentials.Accepting()
-		config.NextProtos = protocols
-		return config, nil
-	}})
-	err := secured.Handshake()
-	h.release()
+	secured, err := e.shakeHands(h)
 	if errors.Is(err, errHandshakeBacklog) && c.Open.Err() == nil {
 		e.pools.NoteShortage(ids.ShortOfHandshakes, c.Party)
 	}
@@ -138,6 +125,33 @@ func (e *Endpoint) acceptTLS(c *port.Conn) error {
 	return err
 }
 
+// shakeHands runs a handshake in its slots. Merely to parse a crowd's ClientHellos can take all of a small machine. So while the
+// process is behind, a client waits for a slot before that too.
+func (e *Endpoint) shakeHands(h *handshake) (*tls.Conn, error) {
+	defer h.release()
+	if e.checkBehind() && !mayBeProcess(h.socket) {
+		h.yieldsTo = e
+		if err := h.begin(e.handshakes.others); err != nil {
+			return nil, err
+		}
+		h.slots, h.hasQueued = nil, true // The first read gives up the slot.
+	}
+	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		slots := e.chooseSlots(hello, remoteIP(h.socket))
+		h.yieldsTo = nil
+		if slots == e.handshakes.others {
+			h.yieldsTo = e
+		}
+		if err := h.begin(slots); err != nil {
+			return nil, err
+		}
+		config := e.credentials.Accepting()
+		config.NextProtos = protocols
+		return config, nil
+	}})
+	return secured, secured.Handshake()
+}
+
 // handshake is the net.Conn beneath an incoming TLS connection. It releases its slot for every read and write, so a
 // handshake holds a slot only while it computes, and never while it waits for the other side.
 type handshake struct {
@@ -150,6 +164,7 @@ type handshake struct {
 	releaseSlot   func()       // Nil unless the handshake holds a slot now.
 	tookSlot      time.Time
 	yieldsTo      *Endpoint // Whose datagrams go first. Nil unless this is a client's handshake.
+	hasQueued     bool      // It has had a slot before its ClientHello was read, and so goes before those that have not.
 	receivedBytes int
 	finished      bool
 }
@@ -169,7 +184,11 @@ func (h *handshake) party() share.Party {
 func (h *handshake) begin(slots *share.Slots) error {
 	ctx, cancel := context.WithTimeout(h.life, maxSlotWait)
 	defer cancel()
-	release, err := slots.Begin(ctx, h.party())
+	acquire := slots.Begin
+	if h.hasQueued {
+		acquire = slots.Resume
+	}
+	release, err := acquire(ctx, h.party())
 	if err != nil {
 		return errHandshakeBacklog
 	}
@@ -185,11 +204,12 @@ func (h *handshake) release() {
 	h.releaseSlot = nil
 	switch {
 	case release == nil:
-	case h.yieldsTo != nil && h.yieldsTo.clientsWait() >= behindWait:
-		go func(worked time.Duration) {
+	case h.yieldsTo != nil && h.yieldsTo.checkBehind():
+		e, worked := h.yieldsTo, time.Since(h.tookSlot)
+		go func() {
 			defer release()
-			h.yieldsTo.yieldToDatagrams(worked)
-		}(time.Since(h.tookSlot))
+			e.yieldToDatagrams(worked)
+		}()
 	default:
 		release()
 	}
