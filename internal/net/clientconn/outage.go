@@ -26,9 +26,14 @@ const (
 // outage is what a client knows of a silent store.
 type outage struct {
 	accepted  atomic.Int64 // When a server last answered under a ticket, if only to refuse.
+	fromStore atomic.Int64 // When a member last did.
 	asked     atomic.Int64 // When the core last sent a member a datagram.
 	nextDoubt atomic.Int64
 	spared    atomic.Pointer[sparing]
+}
+
+func (o *outage) lastDatagram() clock.Instant {
+	return clock.Instant(max(o.accepted.Load(), o.fromStore.Load()))
 }
 
 // sparing says when some members were last found silent.
