@@ -228,3 +228,18 @@ func TestCrowdOfCallsIsKeptThroughAFailoverBesideAnotherCell(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestIdleClientThatHasHeardTheSuccessorDoesNotUseTheOldCluster(t *testing.T) {
+	old, spare := startFakeCell(t, clusterOf(1, 1000, 1)), startFakeCell(t, fakeCluster{down: true})
+	c := dialUnlinked(t, old, spare)
+	c.all[0].takeNeighbors(&wire.Reply{Cluster: 1, Neighbors: new(wire.Neighbors)})
+	c.all[1].takeNeighbors(&wire.Reply{Neighbors: &wire.Neighbors{Vacant: true}})
+	mustGet(t, c, 1)
+	time.Sleep(500 * time.Millisecond) // For the search's last probe to be withdrawn, and the router to fall idle.
+	spare.become(restored(3, 1, 50, 1))
+	assert.NoError(async.Try(promised(t), asyncClient{c.all[1]}, 1).Err)
+	time.Sleep(500 * time.Millisecond) // If it has not, its next sweep must notice.
+	if got := mustGet(t, c, 1); got < 3000 {
+		t.Errorf("got %d, from the old cluster", got)
+	}
+}

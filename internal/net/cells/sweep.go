@@ -32,6 +32,7 @@ func (r *Router) markBusy(t *tenant) {
 	}
 	t.busy, r.busy = true, append(r.busy, t)
 	if !r.sweeping {
+		r.noteReplacements() // An idle client's cells go on following restores.
 		r.sweeping = true
 		r.sweeper.Reset(sweepGap)
 	}
@@ -45,6 +46,8 @@ func (r *Router) sweep() {
 	}
 	if slices.ContainsFunc(r.cells, func(c *cell) bool { return c.gone || c.silent >= sweepsToDoubt }) {
 		r.noteGone()
+	} else {
+		r.noteReplacements()
 	}
 	for _, t := range r.busy {
 		if r.regrouped && t.search != nil {
