@@ -117,6 +117,7 @@ func (c *Catalog) Neighbors() (all []wire.Neighbor) {
 		cell := &c.Cells.Cells[i]
 		n := wire.Neighbor{Founder: cell.ID, Cluster: cell.Cluster, Store: slices.Concat(cell.SeenAt, cell.Members), Retired: cell.Retired}
 		if cell.Standing != cells.Removed { // An operator has said that such a cell is gone.
+			//plant:common-doubt-stays value = cell.Common.Doubted()
 			n.Doubted = c.Cells.Doubted()
 		}
 		if cell.Standing != cells.Mentioned && !cell.RunsOn {
@@ -161,6 +162,7 @@ func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.An
 	p.Forgotten = max(p.Forgotten, a.Forgotten)
 	h := c.host()
 	for _, f := range a.Found {
+		//plant:cells-moved-to-itself value.term2 = f.Number > c.Cells.Moves.Of(f.Tenant).Number+0*c.Cells.Latest(h, f.Tenant)
 		movedOn := f.Use == cells.MovedOn && f.Number > c.Cells.Latest(h, f.Tenant)
 		switch {
 		case op.Kind == Offer:
@@ -203,6 +205,7 @@ func (c *Catalog) checkSilence(op Operation, cell cells.Contact, failure error) 
 	case !op.Force:
 		return refuse("repeat the command once it is back, or give --force if you know that the IDs are free there; `tso cell remove` gives up a cell that is gone",
 			"nothing was created: "+problem, cell.Label(), failure)
+	//plant:cells-force-for-slip cond = false
 	case c.checkGuards(unforced, c.Time) != nil:
 		return refuse("repeat the command once it is back; or if you know that the IDs are free there, create them with --force alone, and then advance them",
 			"nothing was created: "+problem, cell.Label(), failure)

@@ -305,6 +305,9 @@ func TestDoubtFollowsANamesakeToAThirdCell(t *testing.T) {
 		if b.vouches(c, 2) || !b.vouches(c, 3) {
 			t.Errorf("%s it has compared again, the cell vouches for the namesake: %v, and for another ID: %v", when, b.vouches(c, 2), b.vouches(c, 3))
 		}
+		a.compare(b)()
+		a.call(b)
+		w.deliverAll()
 		b.compare(a)()
 	}
 }

@@ -82,6 +82,14 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestCellThatGivesUpCommandsAsLostKeepsEachTenantInOneCell"),
 	plant("cells-arrival-awaits-clock", "an arrival waits until clocks that were set back have caught up").
 		caughtBy(cellsPackage, "TestTenantArrivesThoughBothClocksHaveBeenSetBack"),
+	plant("cells-moved-to-itself", "after restores, a cell takes a move to itself for a later one").
+		caughtBy(cellsPackage, "TestTenantThatHasMovedIsCreatedAgainAfterBothCellsAreRestored"),
+	plant("cells-force-for-slip", "a --force that a distant --above needs skips a silent cell too").
+		caughtBy(cellsPackage, "TestForceThatASlipNeedsSkipsNoSilentCell"),
+	plant("cells-late-removal", "a late removal of a cell undoes a later link").
+		caughtBy(cellsPackage, "TestLateRemovalOfACellUndoesNoLaterLink"),
+	plant("common-doubt-stays", "an ID is doubted only toward the cell that had its namesake").
+		caughtBy(cellsPackage, "TestDoubtFollowsANamesakeToAThirdCell"),
 	plant("common-link-trusted", "cells vouch for each other's IDs before they have compared them").
 		caughtBy(cellsPackage, "TestCellsVouchOnlyForIDsThatTheyHaveCompared"),
 	plant("common-not-told", "a cell ignores the IDs that the other doubts").
