@@ -9,6 +9,9 @@ Date: 2027-01-10. The models are [pasts.pml](../../spec/pasts.pml) and [doubts.p
 - **Deciding figure.** The first model has 1,689,315 states, takes 5 s, and needs each of its ten rules. Without four of them it gives the four
   worst finds of the test of cells: a racing create, a retired cell's deletions, tenants in no cell, and a restore's advance that names no tenant.
 
+`TestAnyLifeOfAnIDAcrossCellsKeepsItsOrder` gives three real catalogs random commands, restores, retirements and losses, one at a time. 1,500 seeds passed.
+The test of cells' own load, on real processes, had no wrong answer under 19 faults, or under 13 with restores.
+
 ## Options
 
 | for | option | verdict |

@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("cells.seed", 0, "the first seed of TestAnyScheduleLeavesEachTenantInOneCell")
-	seeds     = flag.Uint64("cells.seeds", 120, "how many seeds it plays")
+	firstSeed = flag.Uint64("cells.seed", 0, "the first seed of the random tests")
+	seeds     = flag.Uint64("cells.seeds", 120, "how many seeds each plays")
 )
 
 const (
