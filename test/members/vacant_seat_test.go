@@ -118,7 +118,7 @@ func TestReleasedOddStoreOpensAndIsMadeEven(t *testing.T) {
 }
 
 func TestReleasedStoreOfSixRollsBothWaysWhileItShrinks(t *testing.T) {
-	released, _ := rig.BuildRelease(t, "../testdata/releases/v0.3.0")
+	released, _ := rig.BuildRelease(t, "../testdata/releases/v0.4.0")
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released, Members: 6}, Ahead: true})
 	r.Roll(rig.Binary, r.ServesAll)
 	r.Roll(released, r.ServesAll)

@@ -25,8 +25,9 @@ import (
 
 const (
 	secondRelease = "../testdata/releases/v0.2.0"
+	thirdRelease  = "../testdata/releases/v0.3.0"
 	// floorRelease is the first that can run version.Floor.
-	floorRelease = "../testdata/releases/v0.3.0"
+	floorRelease = "../testdata/releases/v0.4.0"
 
 	// longerThanARestart is time for a store to restart with a member missing, if it is going to.
 	longerThanARestart = 7 * time.Second
@@ -48,10 +49,14 @@ var pasts = map[string]past{
 	"0.1.0-five":          {formedBy: firstRelease, version: 2, members: 5, flag: "--strict"},
 	"0.2.0-left-at-2":     {formedBy: firstRelease, lastRun: secondRelease, version: 2},
 	"0.2.0":               {formedBy: secondRelease, version: 3},
-	"0.3.0-left-at-2":     {formedBy: firstRelease, lastRun: floorRelease, version: 2},
-	"0.3.0-left-at-3":     {formedBy: secondRelease, lastRun: floorRelease, version: 3},
-	"0.3.0-six-left-at-3": {formedBy: secondRelease, lastRun: floorRelease, version: 3, members: 6},
-	"0.3.0":               {formedBy: floorRelease, version: 4},
+	"0.3.0-left-at-2":     {formedBy: firstRelease, lastRun: thirdRelease, version: 2},
+	"0.3.0-left-at-3":     {formedBy: secondRelease, lastRun: thirdRelease, version: 3},
+	"0.3.0-six-left-at-3": {formedBy: secondRelease, lastRun: thirdRelease, version: 3, members: 6},
+	"0.3.0":               {formedBy: thirdRelease, version: 4},
+	"0.4.0-raised-to-4":   {formedBy: secondRelease, lastRun: floorRelease, version: 4},
+	"0.4.0-left-at-4":     {formedBy: thirdRelease, lastRun: floorRelease, version: 4},
+	"0.4.0-six-left-at-4": {formedBy: thirdRelease, lastRun: floorRelease, version: 4, members: 6},
+	"0.4.0":               {formedBy: floorRelease, version: 5},
 }
 
 // withPasts runs a test on a cluster under load with each of the named pasts. Old is the build that the cluster runs.
@@ -165,7 +170,7 @@ func TestStoredClusterOpensWholeAtTheFloorAndTheFloorsReleaseCanComeBack(t *test
 }
 
 func TestOldDiskIsBackedUpAndRestoredByThisBuildAlone(t *testing.T) {
-	withPasts(t, []string{"version-1", "0.1.0-three", "0.2.0", "0.3.0-left-at-3"}, func(r *rig.Rig, _ string) {
+	withPasts(t, []string{"version-1", "0.1.0-three", "0.2.0", "0.3.0-left-at-3", "0.3.0", "0.4.0-left-at-4"}, func(r *rig.Rig, _ string) {
 		deleted := furnish(r)
 		before, advanced, leader := statusOf(r), r.Get(advancedTenant), r.Leader()
 		time.Sleep(2 * time.Second) // A later entry then shows on the disk that the last command was committed.
@@ -202,7 +207,7 @@ func logsOf(r *rig.Rig, members ...*cluster.Process) []string {
 }
 
 func TestRollingStraightToThisBuildChangesNothingAndCanBeTakenBack(t *testing.T) {
-	withPasts(t, []string{"0.1.0", "0.2.0", "0.3.0-left-at-3"}, func(r *rig.Rig, old string) {
+	withPasts(t, []string{"0.1.0", "0.2.0", "0.3.0-left-at-3", "0.3.0", "0.4.0-left-at-4"}, func(r *rig.Rig, old string) {
 		member, server, was := r.Members()[0], r.Primary(1), r.Upgrade().ClusterVersion
 		r.Terminate(member)
 		r.Terminate(server)
@@ -245,7 +250,7 @@ func startAs(r *rig.Rig, build string, processes ...*cluster.Process) {
 
 // An operator rolls on, though no new member gets ready. The last old member is then all that tells this from a planned stop.
 func TestVersionIsRaisedOnlyOnceTheLastOldMemberHasStopped(t *testing.T) {
-	withPasts(t, []string{"0.1.0", "0.2.0", "0.3.0-left-at-3"}, func(r *rig.Rig, old string) {
+	withPasts(t, []string{"0.1.0", "0.2.0", "0.3.0-left-at-3", "0.3.0", "0.4.0-left-at-4"}, func(r *rig.Rig, old string) {
 		last, rest := r.Members()[0], r.Members()[1:]
 		r.Outage(func() {
 			rig.KillAll(slices.Concat(rest, r.Servers()))
@@ -276,7 +281,7 @@ func TestVersionIsRaisedOnlyOnceTheLastOldMemberHasStopped(t *testing.T) {
 // The member that missed the raise is needed for a later restart, beside one that was rolled back and one whose build cannot run the floor.
 func TestDiskThatMissedTheRaiseHelpsToRestartTheStore(t *testing.T) {
 	back, _ := rig.BuildRelease(t, floorRelease)
-	withPasts(t, []string{"0.1.0", "0.2.0"}, func(r *rig.Rig, old string) {
+	withPasts(t, []string{"0.1.0", "0.2.0", "0.3.0"}, func(r *rig.Rig, old string) {
 		m := r.Members()
 		oldLog := []byte(rig.ReadFile(r.T, rig.LogOf(m[3])))
 		r.Outage(func() {
@@ -305,7 +310,7 @@ func TestDiskThatMissedTheRaiseHelpsToRestartTheStore(t *testing.T) {
 
 // The servers' files show that entries are lost. A restart makes up for any entry but an operator's command, and the raise is none.
 func TestOldDisksThatLoseTheRaiseRepeatItUnlessACommandIsLostToo(t *testing.T) {
-	withPasts(t, []string{"0.1.0", "0.2.0"}, func(r *rig.Rig, _ string) {
+	withPasts(t, []string{"0.1.0", "0.2.0", "0.3.0"}, func(r *rig.Rig, _ string) {
 		var oldLogs [][]byte
 		r.Outage(func() {
 			rig.KillAll(r.Processes())
@@ -345,7 +350,7 @@ func overruleWitnesses(r *rig.Rig) {
 }
 
 func TestNoClusterFormsWithABuildThatCannotRunTheFloor(t *testing.T) {
-	old, _ := rig.BuildRelease(t, secondRelease)
+	old, _ := rig.BuildRelease(t, thirdRelease)
 	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	rig.KillAll(r.Processes())
 	for _, member := range r.Members() {

@@ -138,10 +138,11 @@ func startAsker(r *rig.Rig, asker string, flags ...string) (ask func()) {
 }
 
 // The cluster has TLS, so the two builds must also agree on certificates, tickets and encrypted datagrams. The operator's
-// commands are the release's throughout. A release from before the floor goes by way of the floor's.
+// commands are the release's throughout. A release from before the floor goes by way of the later ones.
 func TestReleasedClusterRollsToThisBuildAndBack(t *testing.T) {
 	rig.ForEachRelease(t, func(t *testing.T, dir string) {
 		released, asker := rig.BuildRelease(t, dir)
+		third, _ := rig.BuildRelease(t, thirdRelease)
 		atFloor, _ := rig.BuildRelease(t, floorRelease)
 		r := rig.Start(t, rig.Shape{Config: cluster.Config{Binary: released, Secure: true}, Ahead: true})
 		ask, target := startAsker(r, asker), 0
@@ -151,11 +152,15 @@ func TestReleasedClusterRollsToThisBuildAndBack(t *testing.T) {
 			ask()
 			r.ServesAll()
 		}
-		if r.Upgrade().ClusterVersion.BelowFloor() {
-			released = atFloor
-			r.Roll(released, works)
-			r.Insist("upgrade finalize")
+		finalizeAt := func(v version.Cluster, build string) {
+			if r.Upgrade().ClusterVersion < v {
+				released = build
+				r.Roll(released, works)
+				r.Insist("upgrade finalize")
+			}
 		}
+		finalizeAt(version.Fourth, third)
+		finalizeAt(version.Floor, atFloor)
 		r.Roll(rig.Binary, works)
 		r.Roll(released, works)
 

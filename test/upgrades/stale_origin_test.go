@@ -15,7 +15,7 @@ func TestDirectoriesThatWereMovedAfterARollbackCountAsOriginals(t *testing.T) {
 		return
 	}
 	released, _ := rig.BuildRelease(t, releaseWithoutAncestry)
-	later, _ := rig.BuildRelease(t, floorRelease)
+	later, _ := rig.BuildRelease(t, thirdRelease)
 	r := rig.StartBare(t, cluster.Config{Binary: released})
 	for _, p := range r.Members() {
 		r.RestartAs(later, p)

@@ -30,13 +30,13 @@ const (
 	Third Cluster = 3
 	// Fourth is the version of release 0.3.0.
 	Fourth Cluster = 4
-	// Fifth is the version of release 0.4.0. Each of its rules has a name below.
+	// Fifth is the version of release 0.4.0.
 	Fifth Cluster = 5
 	// Sixth is the version of release 0.5.0. Each of its rules has a name.
 	Sixth Cluster = 6
 
 	// Floor is the lowest version at which this build serves. Earlier ones could give wrong answers.
-	Floor = Fourth
+	Floor = Fifth
 	// Newest is the highest version that this build can run.
 	Newest = Sixth
 )
@@ -101,11 +101,8 @@ const (
 	Founders = Fourth
 )
 
-// The rules that begin at the fifth version.
+// The rules that begin at the fifth version. Only those that bear on stored data have names.
 const (
-	// SavedCommands makes a leader confirm a command only once most servers have saved a mark of it.
-	SavedCommands = Fifth
-
 	// BlanketRaises lets a server have all its ceilings raised without listing its groups.
 	BlanketRaises = Fifth
 
@@ -114,12 +111,6 @@ const (
 
 	// Promotions makes a failover's delta name a successor by its place in the group, unless several groups have the same members.
 	Promotions = Fifth
-
-	// Symptoms makes renewals report their servers' stalls and queues. Without them, every server gets an even share of the load.
-	Symptoms = Fifth
-
-	// NamedRepeats makes a forwarder say whose request it passes on for a limited tenant, and whether that is a repeat.
-	NamedRepeats = Fifth
 
 	// Slowdowns makes the catalog record what has held tenants up, and keeps creations and deletions from filling its history.
 	Slowdowns = Fifth
@@ -135,9 +126,6 @@ const (
 
 	// Reinstatements lets a server that has lost its groups forward again, once the store has seen that it is well.
 	Reinstatements = Fifth
-
-	// PackedViews has links compress a view of up to 16 MiB, and not only one of up to 4 MiB.
-	PackedViews = Fifth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
@@ -186,8 +174,8 @@ func (v Cluster) Check() error {
 func (v Cluster) BelowFloor() bool { return v != 0 && v < Floor }
 
 // HowToReachFloor tells the operator of a cluster below Floor what to do.
-const HowToReachFloor = "Either start this process from its old build again, upgrade the cluster to release 0.3.0, and run `tso upgrade finalize` there, " +
-	"which needs no outage. Or stop every member and server, and start them all from this build, which rules out a return to any release before 0.3.0"
+const HowToReachFloor = "Either start this process from its old build again, upgrade the cluster one release at a time up to 0.4.0, and run `tso upgrade finalize` " +
+	"at each, which needs no outage. Or stop every member and server, and start them all from this build, which rules out a return to any release before 0.4.0"
 
 // TooOldError says why a process takes no part in a running cluster.
 type TooOldError struct{ Met Cluster }

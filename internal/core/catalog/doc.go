@@ -83,8 +83,8 @@
 // rules therefore depend on the cluster version, which the catalog holds, and never on the build (upgrade.go). One
 // entry raises the version once every process can run it. Older builds are then refused.
 //
-// This build serves only from version 4 on. Members with older disks restart the store by the old rules, and the leader
-// raises the version to 4 before any member grants or answers. They take no part with a member that still runs below
+// This build serves only from version 5 on. Members with older disks restart the store by the old rules, and the leader
+// raises the version to 5 before any member grants or answers. They take no part with a member that still runs below
 // that version (core/store/replica/upgrade.go).
 //
 // # Limits

@@ -18,7 +18,7 @@ type Load struct {
 	// Tenants holds the server's BusiestTenants, those that it has throttled, and those that a member has asked it to
 	// watch, busiest first.
 	Tenants []Usage `cbor:"10,keyasint,omitempty"`
-	// Queue is as in Symptoms. Only members of release 0.3.0 use it.
+	// Queue is set only by releases up to 0.4.0, and not read.
 	Queue time.Duration `cbor:"11,keyasint,omitempty"`
 	Zones ZoneLoad      `cbor:"20,keyasint,omitzero" since:"3"`
 	// Slowdowns has one record for each cause that has held callers up since the last report.

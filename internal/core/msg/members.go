@@ -127,8 +127,10 @@ type Heartbeat struct {
 	Wanted   *catalog.DisklessChange `cbor:"131,keyasint,omitempty" since:"4"`
 	// SkipsSaves says that the sender is diskless, so that no vote or commit waits for its SyncTime.
 	SkipsSaves bool `cbor:"132,keyasint,omitempty" since:"4"`
-	// AllowsDiskless says that the sender's catalog is at version 4 or later. A member of release 0.3.0 waits for that to be diskless.
+	// AllowsDiskless is set only by releases 0.3.0 and 0.4.0, and not read.
 	AllowsDiskless bool `cbor:"137,keyasint,omitempty" since:"4"`
+	// Version is that of the sender's catalog. It is sent at any cluster version, since an older member ignores it.
+	Version version.Cluster `cbor:"210,keyasint,omitempty" since:"6"`
 	// Refilled says that the sender started on an empty disk, and has copied a log that holds every committed entry.
 	Refilled bool `cbor:"136,keyasint,omitempty" since:"4"`
 

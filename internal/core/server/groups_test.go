@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/view"
@@ -23,11 +22,6 @@ func TestRoutineRaiseListsOnlyTheGroupsThatAreShortOfValues(t *testing.T) {
 	if raise := s.routineRaise(); raise.Blanket != s.view.Changed.Revision || len(raise.Raise) != 0 {
 		t.Errorf("an idle server proposes %+v", raise)
 	}
-	s.view.Version = version.Fourth
-	if raise := s.routineRaise(); raise.Blanket != 0 || len(raise.Raise) != 1 {
-		t.Errorf("below the version of blankets it proposes %+v", raise)
-	}
-	s.view.Version = version.BlanketRaises
 	p.Lift(later-1, later)
 	if raise := s.routineRaise(); raise.Blanket == 0 || len(raise.Raise) != 1 || raise.Raise[0].Ceiling <= later {
 		t.Errorf("with one value left it proposes %+v", raise)

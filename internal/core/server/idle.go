@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -68,10 +67,10 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 	idleness := msg.Idleness{Awaited: c.rest.awaited, Rest: c.rest.least}
 	if c.holder == nil {
 		c.rest.announced, c.rest.expected = idleness.Rest, idleness.Rest != 0
-		renew.HasIdleness, renew.Idleness = idleness.Rest != 0 && s.view.Version >= version.Rests, idleness
+		renew.HasIdleness, renew.Idleness = idleness.Rest != 0 && s.hasUsableView(), idleness
 		return
 	}
-	if s.view.Version < version.Rests || c.fixed != 0 {
+	if c.fixed != 0 {
 		c.rest.announced = 0
 		return
 	}
@@ -104,8 +103,6 @@ func (s *Server) drawRest() time.Duration {
 func (s *Server) leastRest() time.Duration {
 	c := &s.current
 	switch {
-	case s.hasUsableView() && s.view.Version < version.Rests:
-		return 0
 	case c.holder != nil && (s.isAwaited() || c.fixed != 0 || s.isSentinel()):
 		return 0
 	case s.unregisteredSince == 0 || s.isAwaited(): // Until it has registered, more renewals would not help its callers.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -44,7 +43,7 @@ func (o *oustedServers) follow(followed *view.View, d *view.Delta) {
 		switch {
 		case s.State == view.Dismissed:
 			o.addresses[s.Address] = true
-		case s.State == view.Live && !s.Benched && followed.Version >= version.Reinstatements:
+		case s.State == view.Live && !s.Benched:
 			delete(o.addresses, s.Address)
 		}
 		o.addBearer(s.Address)

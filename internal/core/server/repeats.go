@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -82,13 +81,10 @@ func (s *Server) forgetOldPayments() {
 	maps.DeleteFunc(s.payments, func(_ payer, last payment) bool { return !last.at.Within(life, s.now) })
 }
 
-// hideNeedlessOrigins leaves out of the forwarder's requests what their primary has no use for, or cannot read.
+// hideNeedlessOrigins leaves out of the forwarder's requests what their primary has no use for.
 func (s *Server) hideNeedlessOrigins(requests []wire.Request) {
 	for i := range requests {
-		switch r := &requests[i]; {
-		case s.view.Version < version.NamedRepeats:
-			r.Origin, r.Repeat = 0, false
-		case s.view.Limits[r.Tenant].Values == 0:
+		if r := &requests[i]; s.view.Limits[r.Tenant].Values == 0 {
 			r.Origin = 0
 		}
 	}

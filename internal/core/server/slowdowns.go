@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/slowdown"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -116,7 +115,7 @@ func (s *Server) takeSlowdowns() (records []slowdown.Record) {
 		return nil
 	}
 	for _, r := range s.traffic.slowdowns.byCause {
-		if r.From != 0 && s.view.Version >= version.Slowdowns {
+		if r.From != 0 {
 			records = append(records, r)
 		}
 	}

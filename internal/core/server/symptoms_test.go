@@ -20,9 +20,9 @@ func TestQueueMeterFindsTheWaitAndTheRateButNotTheLengthOfThePath(t *testing.T) 
 	}
 }
 
-// A member of release 0.3.0 would drop a renewal in the layout that has them.
-func TestRenewalsCarrySymptomsOnlyFromTheirVersion(t *testing.T) {
-	for at, want := range map[version.Cluster]bool{version.Symptoms - 1: false, version.Symptoms: true} {
+// An old member would drop a renewal in the layout that has them, and the server would not learn that the cluster is too old.
+func TestRenewalsCarrySymptomsOnlyFromTheFloor(t *testing.T) {
+	for at, want := range map[version.Cluster]bool{version.Floor - 1: false, version.Floor: true} {
 		s := begin(t)
 		s.view.Version = at
 		s.Outbox.Reset()

@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -97,7 +96,7 @@ func (m *Member) lastCommand() loggedCommand {
 // conclude gives an operator the outcome of a submission.
 func (m *Member) conclude(outcome catalog.Outcome) {
 	switch {
-	case outcome.Err != nil || outcome.Request == 0 || m.catalog.Version < version.SavedCommands:
+	case outcome.Err != nil || outcome.Request == 0:
 		m.Outcomes = append(m.Outcomes, outcome)
 	case m.Leading():
 		c := &m.duties.confirmations

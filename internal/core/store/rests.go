@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -24,7 +23,7 @@ func (m *Member) handleIdleness(c *contact, renew *grant.Renewal) {
 		m.rouse(awaited)
 	}
 	if c.Resting(m.now) && m.servers().Record(c.Server) != nil && !c.load.Arrived.Within(time.Second-lease.Rest, m.now) {
-		load := msg.Load{Server: c.Address, Queue: renew.Symptoms.Queue}
+		load := msg.Load{Server: c.Address}
 		for _, group := range slices.Sorted(m.catalog.GroupsLedBy(c.Address)) {
 			load.Groups = append(load.Groups, msg.Usage{Group: group})
 		}
@@ -34,7 +33,7 @@ func (m *Member) handleIdleness(c *contact, renew *grant.Renewal) {
 
 // raiseResting proposes one entry for the ceilings of all the servers that rest.
 func (m *Member) raiseResting() {
-	if m.catalog.Version < version.Rests || !m.duties.shared.TryReset(sharedRaiseInterval, m.now) {
+	if !m.duties.shared.TryReset(sharedRaiseInterval, m.now) {
 		return
 	}
 	var raise catalog.SharedRaise

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/slowdown"
 	"github.com/ledgerline/tso/internal/core/view"
@@ -57,7 +56,7 @@ func (m *Member) reviewSlowdowns() {
 // addSlowdowns lets the unsaved records ride on a raise of ceilings, which is routine, so that they cost no entry and no sync.
 func (m *Member) addSlowdowns(command *catalog.Command) {
 	d := &m.slowdowns
-	if len(d.unsaved) == 0 || command.Proposal == nil || !command.Proposal.Raises() || m.catalog.Version < version.Slowdowns {
+	if len(d.unsaved) == 0 || command.Proposal == nil || !command.Proposal.Raises() {
 		return
 	}
 	if d.proposed.TryReset(slowdownInterval, m.now) {

@@ -21,7 +21,7 @@ func (m *Member) withMemberBuilds(op catalog.Operation) catalog.Operation {
 }
 
 // raiseToFloor proposes the entry that takes a store of an old release to version.Floor: see replica/upgrade.go. It is a plain
-// Finalize, so that release 0.3.0 applies it alike and can come back. Three things differ from an operator's:
+// Finalize, so that release 0.4.0 applies it alike and can come back. Three things differ from an operator's:
 //
 //   - It lists every member as able to run the floor and no more, even one that is missing. An old build stops at the entry.
 //   - The store may be odd, or amid a change of members. Release 0.1.0 then committed on fewer members than the later rules assume,
@@ -37,6 +37,6 @@ func (m *Member) raiseToFloor() {
 	}
 	m.duties.raise = m.propose(&catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}})
 	if m.duties.raise {
-		m.config.Log.Warn("raising the cluster version before serving; no release before 0.3.0 can run this cluster again", "from", m.catalog.Version, "to", version.Floor)
+		m.config.Log.Warn("raising the cluster version before serving; no release before 0.4.0 can run this cluster again", "from", m.catalog.Version, "to", version.Floor)
 	}
 }

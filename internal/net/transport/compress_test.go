@@ -52,25 +52,23 @@ func TestAPayloadThatExpandsTooFarIsRefused(t *testing.T) {
 	}
 }
 
-func TestViewOfALargeFleetIsCompressedOnlyForPeersThatCanExpandIt(t *testing.T) {
+func TestViewOfALargeFleetIsCompressed(t *testing.T) {
 	view := bytes.Repeat([]byte("group of three servers\n"), MaxServerBytes/20)
 	encode := func() *[]byte { return &view }
 	sender, receiver := start(t, "127.0.0.1:0"), start(t, "127.0.0.1:0")
-	for _, packs := range []bool{false, true} {
-		sender.SendInTurn(receiver.Address(), len(view), packs, encode)
-		receiver.expect(t, sender, string(view))
+	sender.SendInTurn(receiver.Address(), len(view), encode)
+	receiver.expect(t, sender, string(view))
 
-		tap := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
-		defer tap.Close()
-		sender.SendInTurn(tap.Addr().String(), len(view), packs, encode)
-		conn := assert.Must(tap.Accept())
-		defer conn.Close()
-		var frame []byte
-		for stream := bufio.NewReader(conn); len(frame) <= headerBytes+len(sender.Address()); {
-			frame = assert.Must(readFrame(stream))
-		}
-		if isCompressed(frame) != packs {
-			t.Errorf("a view of %d bytes took %d; want it compressed: %t", len(view), len(frame), packs)
-		}
+	tap := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer tap.Close()
+	sender.SendInTurn(tap.Addr().String(), len(view), encode)
+	conn := assert.Must(tap.Accept())
+	defer conn.Close()
+	var frame []byte
+	for stream := bufio.NewReader(conn); len(frame) <= headerBytes+len(sender.Address()); {
+		frame = assert.Must(readFrame(stream))
+	}
+	if !isCompressed(frame) {
+		t.Errorf("a view of %d bytes took %d; want it compressed", len(view), len(frame))
 	}
 }

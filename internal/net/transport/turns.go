@@ -20,9 +20,9 @@ const (
 	longestTurn, turnCheck = 250 * time.Millisecond, 2 * time.Millisecond
 )
 
-// SendInTurn is SendLarge for a message that goes to many peers. PacksView says that the peer expands up to maxCompressedViewBytes.
-func (e *Endpoint) SendInTurn(to string, bytes int, packsView bool, encode func() *[]byte) {
-	e.enqueue(to, message{encode: encode, bytes: bytes, takesTurns: true, packsView: packsView})
+// SendInTurn is SendLarge for a view, or another message that a member sends to many servers.
+func (e *Endpoint) SendInTurn(to string, bytes int, encode func() *[]byte) {
+	e.enqueue(to, message{encode: encode, bytes: bytes, takesTurns: true})
 }
 
 // awaitTurn returns once a connection may write such a message. The caller then calls written, and the turn ends when the peer has it.

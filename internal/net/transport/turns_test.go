@@ -13,7 +13,7 @@ func TestViewWaitsForATurnAndOtherMessagesDoNot(t *testing.T) {
 		member.turns <- struct{}{}
 	}
 	encode := func() *[]byte { return &view }
-	member.SendInTurn(server.Address(), len(view), false, encode)
+	member.SendInTurn(server.Address(), len(view), encode)
 	for range 10 {
 		member.SendLarge(other.Address(), len(view), encode)
 		other.expect(t, member, string(view))
@@ -23,7 +23,7 @@ func TestViewWaitsForATurnAndOtherMessagesDoNot(t *testing.T) {
 	}
 	<-member.turns
 	for range 2 { // The second needs the first's turn.
-		member.SendInTurn(other.Address(), len(view), false, encode)
+		member.SendInTurn(other.Address(), len(view), encode)
 		other.expect(t, member, string(view))
 	}
 	server.expect(t, member, string(view))
@@ -36,6 +36,6 @@ func TestPeersThatTakeNothingDoNotKeepTheirTurns(t *testing.T) {
 	}
 	view := make([]byte, minTurnBytes)
 	rand.Read(view)
-	member.SendInTurn(server.Address(), len(view), false, func() *[]byte { return &view })
+	member.SendInTurn(server.Address(), len(view), func() *[]byte { return &view })
 	server.expect(t, member, string(view))
 }

@@ -36,8 +36,7 @@ type Peer struct {
 	Told         clock.Instant // When the peer last sent its membership, which is all that a removed member hears from it.
 	Foreign      bool          // The peer belongs to another cluster.
 	OtherPeers   bool          // The peer knows of no cluster, and its --peers differ from this member's.
-	Shunned      clock.Instant // When a heartbeat of the peer's was last dropped, because it runs below version.Floor.
-	ShunnedBuild version.Build // What that heartbeat said.
+	Shunned      Shunned
 	Joining      ids.Nonce     // The nonce of the peer's Join, while it waits for this member to answer.
 	LogSentAt    clock.Instant // When the peer was last sent a log, by this member or probably by another.
 	SnapshotSent clock.Instant // When Raft sent the peer a snapshot, or zero if none is outstanding.
@@ -45,6 +44,14 @@ type Peer struct {
 	Lagged       clock.Instant // When the link to the peer was last seen to hold messages up.
 	NextHedge    clock.Instant // When the peer may next be sent entries in datagrams.
 	RaftBeat     msg.Origin    // Of the latest Raft heartbeat that has come from the peer.
+}
+
+// Shunned describes the last heartbeat of a peer's that was dropped, because it may run below version.Floor.
+type Shunned struct {
+	At        clock.Instant
+	Build     version.Build
+	Committed ids.Position
+	NextRead  clock.Instant // When to ask for the peer's log again. Zero until it has sent one that is below the floor.
 }
 
 // Table is one member's peers. Its answers are as of the last call of Advance.

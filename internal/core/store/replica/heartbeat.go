@@ -32,7 +32,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	heartbeat.DiskInDoubt, heartbeat.CatchUpBytes, heartbeat.Room = r.diskInDoubt(), r.start.room.catchUpBytes, r.diskTests.room
 	heartbeat.Strict, heartbeat.Zone, heartbeat.LostLog = r.config.Strict, r.config.Zone, r.log.LostLately(r.now)
 	heartbeat.Diskless, heartbeat.Wanted, heartbeat.SkipsSaves = r.catalog.Diskless, r.wantedDisklessChange(), r.isDiskless()
-	heartbeat.AllowsDiskless = r.catalog.Version >= version.DisklessVoters
+	heartbeat.Version = r.catalog.Version
 	heartbeat.Refilled, heartbeat.Stalled = r.start.refilled, r.stalls.Stalled(r.now)
 	if r.unsaved.some {
 		heartbeat.Membership.Saved = ids.Position{}
@@ -68,7 +68,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 // handleHeartbeat takes in a heartbeat, and reports whether it is fresh and lists any server.
 func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verdicts bool) {
 	if r.isOldPeers(heartbeat) {
-		r.shun(p, heartbeat.Build)
+		r.shun(p, heartbeat)
 		return false
 	}
 	if r.cluster == 0 && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, r.config.Peers) {

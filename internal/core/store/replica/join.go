@@ -42,6 +42,7 @@ func (r *Replica) tickJoin() {
 		r.withdraw(why)
 	}
 	r.warnIfWaiting()
+	r.askForVersion()
 	if r.life.State() != life.Waiting || r.Outsider() {
 		return
 	}
@@ -147,13 +148,14 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 	if c == nil {
 		image, _, err = raftlog.Decode(message.JoinReply)
 	}
-	if r.awaitsAppliedEntries() && err == nil && image.Snapshot != nil {
+	shunned := r.shuns(from) // Its log then serves only to tell its version.
+	if !shunned && r.awaitsAppliedEntries() && err == nil && image.Snapshot != nil {
 		r.becomeProvisional(image, c)
 	}
 	if r.life.Installing() {
 		return
 	}
-	if err == nil && r.life.InRaft() && !r.yieldsTo(image) {
+	if err == nil && !shunned && r.life.InRaft() && !r.yieldsTo(image) {
 		r.takeSnapshot(from, image)
 		return // This member does not need the whole log, which could take seconds to load.
 	}
@@ -168,6 +170,9 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 		return
 	}
 	switch hasNonce := c.Boots[r.peers.Self.Address] == r.start.nonce; {
+	case shunned:
+		r.noteVersion(from, c)
+		return
 	case wire.Foreign(c.Cluster, r.cluster) || !c.Membership.Includes(&r.latest):
 		return // The sender is of a second store, and has yet to hear so.
 	//plant:only-log-given-up term2 = false

@@ -28,6 +28,7 @@ type start struct {
 	stuck stuck
 	era   ids.Era // The era of the restart that this member began, or zero if it began none.
 
+	floor           floorSearch
 	room            room
 	provisional     provisional
 	diskless        disklessRequest

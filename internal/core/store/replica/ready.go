@@ -15,7 +15,7 @@ import (
 func (r *Replica) Ready() error {
 	switch {
 	case r.awaitedOldPeer() != nil:
-		return oldPeerError(r.awaitedOldPeer())
+		return r.oldPeerError()
 	case r.Outsider():
 		return r.outsiderError()
 	case r.hearsRival():

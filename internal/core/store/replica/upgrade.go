@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 )
@@ -19,7 +21,8 @@ import (
 //     old disks loses that entry, rule 1 holds again, and the next leader repeats it.
 //  3. An old peer is one that would serve below the floor. Its heartbeats are dropped and never echoed, so each side takes the other
 //     for down, and no Raft message passes. A member that knows of no catalog at the floor also begins no restart while it hears
-//     one: the operator may have mistaken this for a rolling upgrade, and the raise cannot be undone.
+//     one: the operator may have mistaken this for a rolling upgrade, and the raise cannot be undone. A peer whose version
+//     is in doubt counts as old, until its log has been read.
 //
 // spec/floor.pml models the rules.
 
@@ -32,58 +35,112 @@ func (r *Replica) firstVersion() version.Cluster {
 	return max(first, version.Floor)
 }
 
-// isOldPeers reports whether a heartbeat is an old peer's. Release 0.3.0 can run the floor, but does not raise the version by itself.
-// So it is old while its own catalog is below the floor, unless it only lags behind one that is not.
+// isOldPeers reports whether a heartbeat is an old peer's. Release 0.4.0 can run the floor, but does not raise the version so far
+// by itself. So it is old from when it has a cluster, until this member knows that cluster to be at the floor.
 func (r *Replica) isOldPeers(heartbeat *msg.Heartbeat) bool {
-	if heartbeat.Build.Newest != version.Fourth {
+	if heartbeat.Build.Newest != version.Fifth {
 		return heartbeat.Build.Newest < version.Floor
 	}
 	formed := heartbeat.Membership.Applied != ids.Position{}
-	return formed && !reachedFloor(heartbeat) && !r.knowsFloorAfter(heartbeat.Committed)
+	return formed && heartbeat.Version < version.Floor && !r.knowsFloorAt(heartbeat.Committed)
 }
 
-// reachedFloor reports whether a heartbeat's sender has a catalog at the floor, which is where diskless members began.
-func reachedFloor(heartbeat *msg.Heartbeat) bool { return heartbeat.AllowsDiskless }
-
-// knowsFloorAfter reports whether this member, or one in reach, has a catalog at the floor that goes beyond an entry.
-func (r *Replica) knowsFloorAfter(entry ids.Position) bool {
-	if r.catalog.Version >= version.Floor && entry.Before(r.catalog.Applied) {
-		return true
+// knowsFloorAt reports whether the cluster has reached the floor, for all that this member's catalog and another up to an entry can
+// hold. Only a restart can lose a raise, so a catalog at the floor answers for its own era and for earlier ones. It also answers
+// for a restart in which this member takes part.
+func (r *Replica) knowsFloorAt(entry ids.Position) bool {
+	latest := r.start.floor.shown
+	if r.catalog.Version >= version.Floor {
+		latest = ids.Later(latest, r.catalog.Applied)
 	}
-	return slices.ContainsFunc(r.peers.All, func(p *peers.Peer) bool {
-		return r.peers.Reachable(p) && reachedFloor(&p.Heartbeat) && entry.Before(p.Heartbeat.Committed)
-	})
+	for _, p := range r.peers.All {
+		if r.peers.Reachable(p) && p.Heartbeat.Version >= version.Floor {
+			latest = ids.Later(latest, p.Heartbeat.Committed)
+		}
+	}
+	if latest == (ids.Position{}) || latest.Before(r.catalog.Applied) {
+		return false
+	}
+	era := ids.EraOf(entry.Term)
+	return era <= ids.EraOf(latest.Term) || r.life.InRaft() && era == ids.EraOf(r.log.Term())
+}
+
+// floorSearch is what a member has done to learn the version at which members of release 0.4.0 run.
+type floorSearch struct {
+	shown ids.Position // The latest catalog at the floor that one of them has sent.
+	told  bool         // The log has said that they run below it.
 }
 
 // shun notes an old peer. If the store has gone on without it, it is sent the log, which makes it stop and tell its operator why.
-func (r *Replica) shun(p *peers.Peer, build version.Build) {
-	awaited := r.awaitedOldPeer()
-	p.Shunned, p.ShunnedBuild = r.now, build
-	if awaited == nil && r.awaitedOldPeer() != nil {
-		r.config.Log.Error("not taking part in the store", "why", oldPeerError(p))
+func (r *Replica) shun(p *peers.Peer, heartbeat *msg.Heartbeat) {
+	p.Shunned.At, p.Shunned.Build, p.Shunned.Committed = r.now, heartbeat.Build, heartbeat.Committed
+	awaits := r.awaitedOldPeer() != nil && !slices.ContainsFunc(r.peers.All, r.isUnread)
+	if awaits && !r.start.floor.told {
+		r.config.Log.Error("not taking part in the store", "why", r.oldPeerError())
 	}
-	obsolete := r.Serving() && build.Newest < r.catalog.Version
+	r.start.floor.told = awaits
+	obsolete := r.Serving() && heartbeat.Build.Newest < r.catalog.Version
 	if obsolete && !p.LogSentAt.Within(warnInterval, r.now) && !r.config.Outbox.Sending(p.Address) {
-		r.config.Log.Error("ignoring a member whose build cannot run the cluster's version; start it from this build", "member", p.Address, "build", build.Name)
+		r.config.Log.Error("ignoring a member whose build cannot run the cluster's version; start it from this build", "member", p.Address, "build", heartbeat.Build.Name)
 		r.sendLog(p)
 	}
+}
+
+// shuns reports whether a peer runs, and its last heartbeat was dropped as an old peer's.
+func (r *Replica) shuns(p *peers.Peer) bool {
+	return p.Shunned.At.Within(peers.ReachTimeout, r.now) && p.Shunned.At > p.Heard
+}
+
+// mayBeAtFloor reports whether a peer that is shunned has a catalog which could show that there is no need.
+func (r *Replica) mayBeAtFloor(p *peers.Peer) bool {
+	return r.shuns(p) && p.Shunned.Build.Newest >= version.Floor && r.catalog.Applied.Before(p.Shunned.Committed)
+}
+
+func (r *Replica) isUnread(p *peers.Peer) bool { return r.mayBeAtFloor(p) && p.Shunned.NextRead == 0 }
+
+// askForVersion asks a member of release 0.4.0 for its log, since nothing else that it sends to a member tells its version.
+func (r *Replica) askForVersion() {
+	var due []*peers.Peer
+	for _, p := range r.peers.All {
+		if r.mayBeAtFloor(p) && r.now >= p.Shunned.NextRead {
+			due = append(due, p)
+		}
+	}
+	if len(due) > 0 {
+		r.join(r.nextDonor(due, joinInterval), 0)
+	}
+}
+
+// noteVersion takes in the catalog of a peer that is shunned. One below the floor may yet be raised, so it is read again: seldom
+// enough that sending it takes little of that peer's time.
+func (r *Replica) noteVersion(p *peers.Peer, c *catalog.Catalog) {
+	if c.Version >= version.Floor {
+		r.start.floor.shown = ids.Later(r.start.floor.shown, c.Applied)
+		return
+	}
+	const restPerTransit = 20
+	p.Shunned.NextRead = r.now.Add(max(warnInterval, restPerTransit*time.Duration(c.ApproximateBytes())*logTransitPerByte))
 }
 
 // awaitedOldPeer returns an old peer that keeps this member from restarting the store, or nil. Beside a catalog at the floor,
 // a build that cannot run it is only a member that is down.
 func (r *Replica) awaitedOldPeer() *peers.Peer {
 	for _, p := range r.peers.All {
-		running := p.Shunned.Within(peers.ReachTimeout, r.now) && !r.peers.Reachable(p)
-		if running && !r.Serving() && (p.ShunnedBuild.Newest >= version.Floor || !r.knowsFloorAfter(ids.Position{})) {
+		if r.shuns(p) && !r.peers.Reachable(p) && !r.Serving() && (p.Shunned.Build.Newest >= version.Floor || !r.knowsFloorAt(ids.Position{})) {
 			return p
 		}
 	}
 	return nil
 }
 
-func oldPeerError(p *peers.Peer) error {
+// oldPeerError says why a member waits, if awaitedOldPeer returns a peer.
+func (r *Replica) oldPeerError() error {
+	if unread := r.peers.Addresses(r.isUnread); len(unread) > 0 {
+		return fmt.Errorf("this member is waiting for the log of one of %v, to learn the cluster's version", unread)
+	}
+	p := r.awaitedOldPeer()
 	return fmt.Errorf("store member %s runs %s below cluster version %d, where this build does not serve. This member changes nothing meanwhile. %s",
-		p.Address, p.ShunnedBuild.Name, version.Floor, version.HowToReachFloor)
+		p.Address, p.Shunned.Build.Name, version.Floor, version.HowToReachFloor)
 }
 
 // stopIfTooNew stops this member if err says that the cluster's version is too new for its build.

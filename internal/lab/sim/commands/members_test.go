@@ -119,7 +119,7 @@ func TestConcurrentChangesOfMembersFollowASequentialModel(t *testing.T) {
 }
 
 func atVersions(t *testing.T, run func(scene.Scenario), changes ...func(*sim.Setup)) {
-	for v := version.Fourth; v <= version.Newest; v++ {
+	for v := version.Floor; v <= version.Newest; v++ {
 		t.Run(fmt.Sprint("version ", v), func(t *testing.T) {
 			run(scene.NewScenario(t, append(slices.Clip(changes), func(s *sim.Setup) { s.Version = v })...))
 		})

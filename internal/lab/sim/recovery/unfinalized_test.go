@@ -13,7 +13,7 @@ import (
 
 // Every server runs on, and remembers the tenant.
 func TestStoreThatGoesBackDeniesNoTenantThoughItsUpgradeIsNotFinalized(t *testing.T) {
-	for _, v := range []version.Cluster{version.Fourth, version.Newest} {
+	for _, v := range []version.Cluster{version.Floor, version.Newest} {
 		t.Run(fmt.Sprint("version ", v), func(t *testing.T) {
 			s := scene.NewStory(t, withFiles, func(s *sim.Setup) { s.Version = v })
 			restore := snapshotAll(s, s.Members)
