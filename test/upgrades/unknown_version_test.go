@@ -45,11 +45,11 @@ func TestMemberWithAnEmptyOrOldDiskJoinsTheFloorsReleaseAtTheFloor(t *testing.T)
 
 func TestNewcomerOfThisBuildIsAddedToTheFloorsRelease(t *testing.T) {
 	withPasts(t, []string{"0.4.0"}, func(r *rig.Rig, _ string) {
-		old, newcomer := r.Members()[0], r.StartMember()
-		startAs(r, rig.Binary, newcomer)
-		r.Insist("member replace %s %s", old.Address, newcomer.Address)
+		newcomer := r.StartMember()
+		rig.UseBuild(rig.Binary, newcomer)
+		r.Must(r.AddMember(rig.Deadline(r.T, rig.Patience), newcomer))
 		r.Must(newcomer.WaitReady(rig.Deadline(r.T, rig.Patience)))
-		r.HasVoters(4)
+		r.HasVoters(5)
 	})
 }
 

@@ -226,14 +226,7 @@ func (m *Memory) outlive(other Memory) bool {
 // to be the latest of its line, even if an earlier restore was dated by fast clocks. And a cluster that the server is in now is
 // later than an ancestor whose file has no descent, whatever that file's dates say.
 func (s *Server) noteDescent(told *catalog.Descent) {
-	switch { // A member of release 0.3.0 says nothing.
-	case told != nil:
-	case s.view.Drill:
-		told = &catalog.Descent{}
-	case !s.memory.wasLive(): // It may have been restored since a member last said.
-		s.memory.Descent = nil
-		return
-	default:
+	if told == nil {
 		return
 	}
 	for _, m := range s.config.Memories {

@@ -105,20 +105,6 @@ func TestServerJoinsNoEarlierRestoreOfTheSameTenants(t *testing.T) {
 	}
 }
 
-// The members were rolled back to release 0.3.0 while their cluster was empty, and it was then restored.
-func TestServerThatIsToldNoDescentNoLongerTakesItsClusterForEmpty(t *testing.T) {
-	s := begin(t)
-	replaced := Memory{Cluster: founder, Membership: s.view.Membership, Descent: &catalog.Descent{Live: true}}
-	s.tellDescent(&catalog.Descent{})
-	s.tellDescent(nil)
-	own := s.Memory()
-	own.Mark.Command = trail.Step{Revision: 1}
-	s.restartWith(own, replaced)
-	if s.whyNotJoin(founder, replaced.Descent) == nil {
-		t.Error("it would join the cluster that had these addresses before")
-	}
-}
-
 // Release 0.3.0 saved both files, and the founder's seems the later. Either the operator returned to it, or its clocks were fast.
 func TestFileFromTheFutureReplacesNoClusterThatWasRestoredFromIt(t *testing.T) {
 	founders := Memory{Cluster: founder, Mark: trail.Mark{Limit: 900, Command: trail.Step{Revision: 1}}, Membership: releasedFile().Membership}

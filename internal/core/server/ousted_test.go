@@ -90,7 +90,8 @@ func TestListOfOustedServersIsThatOfAPassOverTheFleet(t *testing.T) {
 		address, d := fleet[random.IntN(len(fleet))], view.Delta{}
 		switch random.IntN(4) {
 		case 0:
-			d.Servers = []view.Server{{Address: address, State: view.Live}}
+			benched := step%2 == 0
+			d.Servers, ousted[address] = []view.Server{{Address: address, State: view.Live, Benched: benched}}, ousted[address] && benched
 			followed.Servers[address] = &d.Servers[0]
 		case 1:
 			d.Servers, ousted[address] = []view.Server{{Address: address, State: view.Dismissed}}, true
