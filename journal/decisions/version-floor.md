@@ -1,6 +1,6 @@
 # This build serves only at cluster version 4 or later
 
-Date: 2027-01-09
+Date: 2027-01-09. The floor is now 5: see [raising it](floor-at-five.md).
 
 - **Problem.** An upgraded cluster kept its old release's wrong answers until an operator finalized it (J10), and its status
   said that all was well. Every later change also had to keep the programs of 0.1.0 and 0.2.0 running beside it.
