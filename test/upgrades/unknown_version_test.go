@@ -23,7 +23,7 @@ func finalizeToFloor(r *rig.Rig) (oldLogs [][]byte) {
 }
 
 func TestMemberWithAnEmptyOrOldDiskJoinsTheFloorsReleaseAtTheFloor(t *testing.T) {
-	withPasts(t, []string{"0.4.0-left-at-4"}, func(r *rig.Rig, _ string) {
+	withPasts(t, []string{"0.4.0-left-at-4"}, func(r *rig.Rig, old string) {
 		oldLogs, m := finalizeToFloor(r), r.Members()
 		m[0].Kill()
 		r.Must(os.WriteFile(rig.LogOf(m[0]), oldLogs[0], 0o600))
@@ -36,7 +36,8 @@ func TestMemberWithAnEmptyOrOldDiskJoinsTheFloorsReleaseAtTheFloor(t *testing.T)
 		r.Outage(func() {
 			rig.KillAll(m)
 			r.Must(os.WriteFile(rig.LogOf(m[0]), oldLogs[0], 0o600))
-			r.Restart(m[:3]...)
+			startAs(r, rig.Binary, m[0])
+			startAs(r, old, m[1], m[2])
 		})
 		r.ServesAll()
 		r.ExpectVersion(version.Floor)
@@ -54,7 +55,7 @@ func TestNewcomerOfThisBuildIsAddedToTheFloorsRelease(t *testing.T) {
 }
 
 func TestMemberAtTheFloorStaysOutOfAStoreThatHasGoneBackBelowIt(t *testing.T) {
-	withPasts(t, []string{"0.4.0-left-at-4"}, func(r *rig.Rig, _ string) {
+	withPasts(t, []string{"0.4.0-left-at-4"}, func(r *rig.Rig, old string) {
 		oldLogs, member := finalizeToFloor(r), r.Members()[0]
 		r.RestartAs(rig.Binary, member)
 		r.Outage(func() {
@@ -65,7 +66,7 @@ func TestMemberAtTheFloorStaysOutOfAStoreThatHasGoneBackBelowIt(t *testing.T) {
 			for _, server := range r.Servers() {
 				r.Must(os.RemoveAll(rig.StateDirOf(server)))
 			}
-			r.Restart(rig.Without(r.Processes(), member)...)
+			startAs(r, old, rig.Without(r.Processes(), member)...)
 		})
 		r.ServesAll()
 		r.ExpectVersion(version.Floor - 1)
