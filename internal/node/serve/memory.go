@@ -97,13 +97,15 @@ func (f memoryFiles) load() ([]server.Memory, []server.UnreadFile) {
 		defer close(done)
 		f.readAll(progress.Store)
 	}()
+	warning := "cannot read what this server remembered of its cluster; starting without it"
 	select {
 	case <-done:
 	case <-time.After(memoryWait):
+		warning = "cannot read what this server remembered of its cluster in time; starting without it"
 	}
 	all := progress.Load()
 	for _, file := range all.unread {
-		f.log.Warn("cannot read what this server remembered of its cluster; starting without it", "error", file.Why)
+		f.log.Warn(warning, "error", file.Why)
 	}
 	return all.memories, all.unread
 }
