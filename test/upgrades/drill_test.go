@@ -3,6 +3,7 @@ package upgrades
 import (
 	"errors"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,10 +18,14 @@ const releaseWithOpenDrills = "../testdata/releases/v0.2.0"
 
 func TestDrillByAReleasedCommandServesOnlyCallersThatNameIt(t *testing.T) {
 	released, _ := rig.BuildRelease(t, releaseWithOpenDrills)
+	older := olderBuild(t)
 	live := rig.StartBare(t, cluster.Config{Binary: released})
 	drill := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
 	restore := rig.Words("restore %s --drill --advanced-to none --store %s", live.TakeBackup(), drill.StoreFlag())
-	if said, err := exec.Command(released, restore...).CombinedOutput(); err != nil {
+	if said, err := exec.Command(released, restore...).CombinedOutput(); err == nil || !strings.Contains(string(said), "needs a go-ahead") {
+		t.Fatalf("the command that gives no go-ahead ended with %v: %s", err, said)
+	}
+	if said, err := exec.Command(older, restore...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
 	drill.Operate("get 1 --cluster %s", drill.OwnCluster().Hex())
