@@ -50,7 +50,10 @@ type AddCellOptions struct {
 // AddCell tells the cluster of another cell, by the addresses of that one's store. It also renames a cell, or gives it new addresses.
 func (c *Client) AddCell(ctx context.Context, options AddCellOptions, name string, members ...string) error {
 	add := &tsov1.AddCell{Name: name, Addresses: members, Authority: options.Authority}
-	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddCell{AddCell: add}})
+	if err := c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AddCell{AddCell: add}}); err != nil {
+		return err
+	}
+	return c.noteLink(ctx, name, nil)
 }
 
 // RemoveCellOptions are the flags of `tso cell remove`.
@@ -64,7 +67,9 @@ type RemoveCellOptions struct {
 // longer waits for it.
 func (c *Client) RemoveCell(ctx context.Context, options RemoveCellOptions, name string) error {
 	remove := &tsov1.RemoveCell{Name: name, Force: options.Force}
-	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveCell{RemoveCell: remove}})
+	return c.noteRemoval(ctx, name, options.Force, func() error {
+		return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveCell{RemoveCell: remove}})
+	})
 }
 
 // TransferOptions change what TransferTenants tells its caller.
@@ -91,6 +96,9 @@ func (c *Client) TransferTenants(ctx context.Context, options TransferOptions, t
 	}
 	all := slices.Compact(slices.Sorted(slices.Values(numbers(tenants))))
 	total, reason := Progress{ToGo: len(all)}, ""
+	if err := c.noteLink(ctx, to, tenants); err != nil {
+		return total, err
+	}
 	for part := range inParts(all) {
 		if err := c.offer(ctx, to, part); err != nil {
 			return total, err

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/api/restore"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -18,7 +17,7 @@ func (c *Client) submitAbove(ctx context.Context, req *tsov1.ChangeRequest, tena
 	if to == 0 || c.plan != nil {
 		return c.submit(ctx, req)
 	}
-	status, err := c.outline(ctx, report.Focus{})
+	status, err := c.storeOutline(ctx)
 	if err != nil {
 		return nil, err
 	}

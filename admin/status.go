@@ -188,6 +188,14 @@ func (c *Client) outline(ctx context.Context, focus report.Focus) (report.Status
 	})
 }
 
+// storeOutline is outline for a caller that reads nothing of the tenants, and so may ask a store that does not serve them yet.
+func (c *Client) storeOutline(ctx context.Context) (report.Status, error) {
+	return ofLeader(ctx, c, func(store hedged.Client) (report.Status, bool, error) {
+		seen, err := store.PatientOutline(ctx, report.Focus{})
+		return seen, !seen.Unconfirmed, err
+	})
+}
+
 func (c *Client) list(ctx context.Context, withTenants bool) (*listing.Listing, error) {
 	return callLeader(ctx, c, func(store hedged.Client) (*listing.Listing, error) {
 		store.LeaderOnly = true

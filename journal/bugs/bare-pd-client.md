@@ -18,5 +18,8 @@ Date: 2027-01-10. Known as CL1, and ranked as fixable by the review of the known
   - The operator's client for the agent's question. It dials every member for each call, so 8,000 agents would make 24,000 handshakes a second.
 - **Cost.** A break: a program needs one more argument, or the flag. An announced request pays one lookup of metadata. The command of
   release 0.4.0 finalizes without asking, and a member that the operator cannot reach names nobody.
+- **What finalizing cannot name.** The test of the fixes found three callers that meet the refusal elsewhere (VA4, VA5): one behind an agent of 0.4.0,
+  when that agent is upgraded; one whose cluster is restored by this build, and so begins at version 6; and one whose agent has no TCP, and so cannot
+  learn the version. To serve while the version is unknown would leave such an agent open for good. So the upgrade step comes before any process is upgraded.
 - **Tests.** `TestBareClientIsRefusedUnlessAnOperatorAdmitsIt`, in place of the marked test, and
   `TestUnwrappedPDClientsAreServedUntilTheUpgradeIsFinalizedAndHoldThatUp`.

@@ -63,7 +63,6 @@ run this with the other's ca.crt. That trusts its store for transfers alone.`,
 			return "added cell " + args[0], err
 		}
 		status, caveat, err := awaitComparison(req, args[0])
-		noteCell(status, args[0], true)
 		if slices.ContainsFunc(status.Cells, func(c report.Cell) bool { return c.Name == args[0] && c.Trouble == report.AwaitsTrust }) {
 			req.json = map[string]any{"done": true, "linked": false}
 			return fmt.Sprintf("trusted cell %s, which does not trust this one yet\nthe two are linked once `tso cell add` is run there, with this cell's ca.crt as --authority", args[0]) + caveat, err
@@ -86,7 +85,7 @@ func awaitComparison(req *draft, name string) (_ report.Status, caveat string, _
 	}
 	for {
 		status, err := req.before()
-		cell, _ := linkedCell(status, name)
+		cell, _ := status.LinkedCell(name)
 		switch {
 		case cell.Comparing && !cell.Unasked && !status.Withholding && dial.Sleep(ctx, 20*time.Millisecond):
 			continue
@@ -117,20 +116,7 @@ has emptied it. Once it is removed, it can create no tenant.`,
 	// tenants which this one would then serve too. Turn it on once it is gone for good. See journal/decisions/cells.md.
 	cmd.Flags().BoolVar(&options.Force, "force", false, "you vouch that it is gone for good, though it has tenants, or cannot say")
 	return change(cmd, func(req *draft, args []string) (string, error) {
-		status, err := req.before()
-		if cell, found := linkedCell(status, args[0]); found && err == nil {
-			err = prepareRemoval(req, status, cell, options.Force)
-		}
-		if err == nil {
-			err = req.RemoveCell(req.ctx, options, args[0])
-		}
-		if err == nil && !req.dryRun {
-			if cell, found := linkedCell(status, args[0]); found {
-				_ = prepareRemoval(req, status, cell, false) // Its note now has the pasts that were taken over too.
-			}
-			noteCell(status, args[0], false)
-		}
-		return "removed cell " + args[0], err
+		return "removed cell " + args[0], req.RemoveCell(req.ctx, options, args[0])
 	})
 }
 
@@ -176,10 +162,6 @@ how many have been created meanwhile.`,
 		status, _ := req.before() // The transfer itself says what is wrong.
 		if all && status.CellID != "" && (strings.EqualFold(to, status.CellName) || strings.EqualFold(to, status.CellID)) {
 			return "", fmt.Errorf("nothing was transferred: %s is this cell itself; give the --store of the cell to empty", to)
-		}
-		if cell, found := linkedCell(status, to); found && !req.dryRun {
-			noteCell(status, to, true)
-			noteSentLeads(req, status, cell, tenants)
 		}
 		ctx, options, stop := followProgress(cmd)
 		defer stop()

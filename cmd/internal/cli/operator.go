@@ -180,7 +180,7 @@ func family(use, short string, commands ...*cobra.Command) *cobra.Command {
 
 // parseIDs parses a command's arguments, each of which holds one ID or several separated by commas.
 func parseIDs(noun string, words []string) ([]uint64, error) {
-	if err := ids.CheckSpaced(strings.Join(words, " ")); err != nil {
+	if err := ids.CheckSpaced(strings.Join(report.List(words, address.Trim), " ")); err != nil {
 		return nil, err
 	}
 	return parseListedIDs(noun, words)
@@ -188,7 +188,7 @@ func parseIDs(noun string, words []string) ([]uint64, error) {
 
 // parseListedIDs is parseIDs for a flag, which has no other way than commas to part its IDs.
 func parseListedIDs(noun string, words []string) (all []uint64, _ error) {
-	if err := ids.CheckUngrouped(strings.Join(words, " ")); err != nil {
+	if err := ids.CheckUngrouped(strings.Join(report.List(words, address.Trim), " ")); err != nil {
 		return nil, err
 	}
 	for i, list := range words {

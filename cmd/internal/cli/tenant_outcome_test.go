@@ -19,7 +19,8 @@ func TestAListOfIDsMayHaveSpacesAfterItsCommas(t *testing.T) {
 }
 
 func TestAnIDWithGroupedDigitsNamesNoOtherTenants(t *testing.T) {
-	for _, typed := range []string{"1,020", "1,507", "7 1,507\r", "12,345,678", "12,34,567", "1 020", "1,020,1,507", "1,507, 2,300", "1.020", "1'020"} {
+	for _, typed := range []string{"1,020", "1,507", "7 1,507\r", "12,345,678", "12,34,567", "1 020", "1,020,1,507", "1,507, 2,300", "1.020", "1'020",
+		"\ufeff1,507\r", "1,507\u00a0", "1\u00a0 020"} {
 		if got, err := parseIDs("tenant", strings.Split(typed, " ")); err == nil {
 			t.Errorf("%q was read as %v", typed, got)
 		}

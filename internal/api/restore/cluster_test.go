@@ -48,6 +48,7 @@ type testCluster struct {
 	unformed    bool // Its status has no cluster version.
 	leaderless  bool
 	remembered  []report.Recollection
+	unread      map[ids.Address]string
 	members     []report.Member
 }
 
@@ -120,7 +121,7 @@ func (c *testCluster) must(op catalog.Operation) {
 func (c *testCluster) Summary(context.Context, ids.Address) (report.Status, error) {
 	c.waiting.Lock()
 	defer c.waiting.Unlock()
-	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered, ClusterVersion: c.Version, Members: c.members}
+	store := report.Store{Cluster: c.Cluster.Hex(), Time: c.now.Time(), Recollections: c.remembered, ClusterVersion: c.Version, Members: c.members, UnreadFiles: c.unread}
 	if c.members == nil {
 		store.Members = report.List(c.Membership.Members, func(a ids.Address) report.Member { return report.Member{Address: a} })
 	}

@@ -52,7 +52,7 @@
 //
 //   - Each cell calls the others every second, and so is heard if the new store has the old addresses.
 //   - The servers' files name some cells, and those name the rest.
-//   - `tso cell add` and `tso tenant transfer` leave notes, named cell-*, beside those of advances.
+//   - `tso cell add` and `tso tenant transfer`, and their calls in package admin, leave notes, named cell-*, beside those of advances.
 //     `tso restore` refuses to begin while a cell that a note names is out of reach.
 //   - The operator runs `tso cell add` on the new store first.
 //

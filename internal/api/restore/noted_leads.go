@@ -75,7 +75,7 @@ func (n Notes) CheckLeadsCovered(of, about string, backup func() (*catalog.Backu
 		return err
 	}
 	if err := p.lacks([]evidence{noted}); err != nil {
-		return fmt.Errorf("unless that cell can answer, restore the backup again, into an empty store, since %w", err)
+		return refusal(fmt.Errorf("unless that cell can answer, restore the backup again, into an empty store, since %w", err))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -132,4 +133,14 @@ func TestADryRunAgreesWithTheRestoreAtAClusterThatHasGroups(t *testing.T) {
 		dry.AdvancedTo = []string{fmt.Sprintf("1=%d", l.now+hour)}
 		restored.refuses(dry, l.files[0], "has groups already")
 	}
+}
+
+func TestADryRunFailsWhileAServersFilesAreUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, dry := newLife(t, 0), stopped("none")
+		dry.DryRun = true
+		next := l.newCluster()
+		next.unread = map[ids.Address]string{"s:1": "it is damaged"}
+		next.refuses(dry, l.files[0], "overrule --files s:1")
+	})
 }

@@ -1,9 +1,15 @@
 package restore
 
 import (
+	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -30,4 +36,26 @@ func (a *attempt) recollected(store report.Store) []evidence {
 				r.Cluster, strings.Join(convert.Strings[string](r.Servers), " ")),
 		}
 	})
+}
+
+// filesPatience is how long a dry run gives servers that have just started.
+const filesPatience = 5 * time.Second
+
+// checkFilesRead does for a dry run what the store does for a restore: it waits until every server's files have been read, or refuses.
+func (a *attempt) checkFilesRead(ctx context.Context) error {
+	store := a.before.Store
+	for began := time.Now(); len(store.UnreadFiles) > 0 && !a.Drill; {
+		if time.Since(began) > filesPatience || !dial.Sleep(ctx, admin.LookInterval) {
+			servers := convert.Strings[string](slices.Sorted(maps.Keys(store.UnreadFiles)))
+			reasons := report.List(servers, func(s string) string { return fmt.Sprintf("%s (%s)", s, store.UnreadFiles[ids.Address(s)]) })
+			return refusal(fmt.Errorf("the store has not read the files of %s\nmend that, or do without them: run `tso member overrule --files %s`",
+				report.Abridge(reasons), strings.Join(servers, " ")))
+		}
+		now, err := a.into.Summary(ctx, "")
+		if err != nil {
+			return err
+		}
+		store = now.Store
+	}
+	return refusal(a.checkNewStore(store))
 }

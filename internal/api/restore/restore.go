@@ -141,7 +141,7 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	}
 	outcome := a.outcome(contents)
 	if r.DryRun {
-		return outcome, a.checkRepeat(ctx)
+		return outcome, cmp.Or(a.checkRepeat(ctx), a.checkFilesRead(ctx))
 	}
 	outcome.Unrecorded, err = a.carryOut(ctx)
 	return outcome, err

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -88,4 +89,15 @@ func (r Status) cellProblems() (p []string) {
 		}
 	}
 	return p
+}
+
+// LinkedCell returns the other cell that has a name or an ID, unless it has never answered.
+func (s Status) LinkedCell(name string) (_ Cell, found bool) {
+	at := slices.IndexFunc(s.Cells, func(c Cell) bool {
+		return c.ID != "" && (strings.EqualFold(c.Name, name) || strings.EqualFold(c.ID, name))
+	})
+	if at < 0 || s.CellID == "" {
+		return Cell{}, false
+	}
+	return s.Cells[at], true
 }

@@ -93,7 +93,7 @@ func (a *versionAsker) disconnect() {
 	}
 }
 
-var errVersionUnknown = errors.New("the store has not said whether it serves TiKV's client without safepd.Announce")
+var errVersionUnknown = errors.New("no member has said by TCP whether TiKV's client may do without safepd.Announce; give it that, or the agent --admit-unwrapped-pd")
 
 // refuses implements api.Config.RefusesUnwrapped.
 func (u *unwrapped) refuses(ctx context.Context) (bool, error) {
