@@ -24,7 +24,7 @@ func (c *cluster) roll(older bool) {
 }
 
 // lowestServed is the cluster version below which the newer build does not serve.
-const lowestServed = 4
+const lowestServed = 5
 
 // stopAllAndUpgrade is operations.md's way for a cluster below that version, which cannot roll to the newer build, or go back.
 func stopAllAndUpgrade(c *cluster) {
