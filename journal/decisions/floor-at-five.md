@@ -61,3 +61,4 @@ old callers the guards would bring back the slips. The upgrade's steps now say t
 | `TestListOfOustedServersIsThatOfAPassOverTheFleet` | it ran at version zero, so without reinstatements, which it now checks too |
 | the scenarios of members' commands, and `TestStoreThatGoesBackDeniesNoTenantThoughItsUpgradeIsNotFinalized` | they begin at version 5, and not 4 |
 | the tests that roll to and from the floor's release | that is now 0.4.0 |
+| three tests in `test/upgrades/unknown_version_test.go` | new: all fail if no log is read, and the last also if a catalog answers for a later era |
