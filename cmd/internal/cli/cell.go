@@ -109,7 +109,7 @@ created again, and ends this cluster's calls to it and its trust in it. A restor
 longer waits for its answer. Remove it from every other cell, and then back those up.
 
 The cell must be empty. It must also be running, unless "tso tenant transfer --all"
-has emptied it. Once it is removed, it can create no tenant.`,
+has emptied it. Once it is removed, this cell refuses its creates.`,
 		Example: `  tso cell remove east`,
 	}
 	// --force gives up on a cell that still owes an answer; there is nothing to measure. It is off because that cell may be serving
