@@ -45,6 +45,7 @@ that was heard and then died before it answered must be overruled by name. The r
 | A server's word is too large | passed | Limits follow from the contents. A test sends the largest value of each field. |
 | It is lost or late, or TCP to the leader is cut | passed | Holds. |
 | The server stops after it has spoken | forgotten in 10 s | Counts until it is overruled. |
+| The members then restart | forgotten | Every server in the catalog is unread again, whatever its state. One that never registered is still forgotten, since only memory names it. |
 | The server restarts with other files | a race | It is asked again. |
 | A server of 0.4.0 exits, since the store is too new | passed | Holds. |
 | A running server of the old cluster is overruled as a witness | a race with its files | It is asked too, and holds. |

@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/report"
-	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // A server that has said nothing may still have files that stand against an init or a restore. So a store with no groups asks
@@ -31,7 +30,7 @@ const (
 
 // reading is how far a member has got with one server's files.
 type reading struct {
-	of      ids.Incarnation // The last to be heard of, or zero for a server that runs in another cluster.
+	of      ids.Incarnation // The last to be heard of, or zero if the server has not renewed here.
 	since   clock.Instant   // When that was. Zero if the server has only been overruled.
 	query   uint64          // The answer repeats it. An earlier answer may be of an earlier process.
 	done    bool
@@ -56,8 +55,9 @@ func (m *Member) expectFiles(c *contact) {
 	}
 }
 
-// expectFilesOfWitness notes a server that still runs in another cluster. To overrule it as a witness leaves its files in force.
-func (m *Member) expectFilesOfWitness(address ids.Address) {
+// expectFilesAt notes a server that has not renewed here. It may have stopped before this member started, or still run in another
+// cluster. To overrule the second kind as a witness leaves its files in force.
+func (m *Member) expectFilesAt(address ids.Address) {
 	if server := m.recollectorAt(address); server != nil && server.reading.since == 0 {
 		m.beginReading(address, 0)
 	}
@@ -82,6 +82,9 @@ func (m *Member) tickFiles() {
 	}
 	if !m.recollections.ticked.TryReset(msg.RecollectionInterval, m.now) {
 		return
+	}
+	for _, s := range m.catalog.ServersWhere(nil) {
+		m.expectFilesAt(s.Address)
 	}
 	for _, address := range slices.Sorted(maps.Keys(m.recollections.servers)) {
 		if m.recollections.servers[address].reading.isOpen() {
@@ -124,7 +127,7 @@ func (m *Member) handleRecollection(from ids.Address, r *msg.Recollection) {
 	if !m.addRecollection(server, *r) || !m.addRecollectedKeys(from, server, r.RevokedKeys) {
 		server.reading.trouble = saysTooMuch
 	}
-	if server.reading.of == 0 { // A witness sends no load here. It sends all its files at once.
+	if server.reading.of == 0 { // It sends no load here. It sends all its files at once.
 		server.reading.since, server.reading.done = cmp.Or(server.reading.since, m.now), true
 	}
 }
@@ -148,8 +151,8 @@ func (m *Member) unreadFiles() map[ids.Address]string {
 		return nil
 	}
 	unread := map[ids.Address]string{}
-	for address, s := range m.catalog.Servers { // This member may have yet to hear from one that the others have registered.
-		if server := m.recollections.servers[address]; s.State == view.Live && (server == nil || server.reading.of == 0 && server.counts(m.now)) {
+	for address := range m.catalog.Servers { // This member may have yet to ask. What others have read is only in their memory.
+		if server := m.recollections.servers[address]; server == nil || server.reading.since == 0 && server.counts(m.now) {
 			unread[address] = hasNotAnswered
 		}
 	}

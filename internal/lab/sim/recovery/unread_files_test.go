@@ -54,6 +54,10 @@ func TestFilesCountAfterTheirServerHasStopped(t *testing.T) {
 	s.Run(time.Second)
 	s.Servers[0].PowerOff()
 	expectNoInit(s)
+
+	scene.Each(s.Members, (*sim.Machine).PowerOff) // Only the catalog's record of the server is left.
+	scene.Each(s.Members, (*sim.Machine).Start)
+	expectNoInit(s)
 }
 
 // The mark comes from the leader, and the keys with the view.
