@@ -12,7 +12,7 @@ import (
 
 // A store knows which of its tenants' IDs the cells that it is linked to may have too. A client of several cells asks it for that
 // when one of them is slow to answer, so that a cell which is down holds up only those IDs. See net/cells/vouch.go. The same word
-// tells which cells and clusters are gone, which a client that started after them could not know.
+// tells which IDs its callers may still go by. It never shows that a cell has no tenants: one that was removed can run on.
 
 const (
 	// neighborsLife is how long a store's word counts.
@@ -71,45 +71,6 @@ func (c asyncClient) Vouches(now clock.Instant, tenant ids.TenantID, other async
 	doubts := slices.ContainsFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Doubted.Has(tenant) })
 	//plant:namesake-vouched-for drop term1
 	return !doubts && (slices.ContainsFunc(n.Cells, theirs.is) || theirs.isVacant())
-}
-
-// IsGone implements async.Cell. A retired cell may yet get tenants from one that has not removed it, so all the others must agree.
-func (c asyncClient) IsGone(now clock.Instant) bool {
-	if slices.ContainsFunc(c.all, func(other *cell) bool { return other.wasRestoredFrom(now, c.cell) }) {
-		return true
-	}
-	remains := func(other *cell) bool { return !other.isCalledRetired(now) } // Two cells can have removed each other.
-	objects := func(other *cell) bool {
-		n := other.word(now)
-		isLinked := func(cell wire.Neighbor) bool { return !cell.Retired && c.is(cell) }
-		return remains(other) && (n == nil || slices.ContainsFunc(n.Cells, isLinked))
-	}
-	//plant:retired-on-one-word drop term2
-	return c.isCalledRetired(now) && !slices.ContainsFunc(c.all, objects) && slices.ContainsFunc(c.all, remains)
-}
-
-func (c *cell) isCalledRetired(now clock.Instant) bool {
-	return slices.ContainsFunc(c.all, func(other *cell) bool {
-		n := other.word(now)
-		return n != nil && slices.ContainsFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Retired && c.is(cell) })
-	})
-}
-
-// wasRestoredFrom reports whether this cell has taken the place of one that has never answered. Its store must have had all of that
-// one's addresses, and know of no other cell at any of them.
-func (c *cell) wasRestoredFrom(now clock.Instant, silent *cell) (replaces bool) {
-	own, n := c.identity.Load().Descent, c.word(now)
-	if n == nil || own.Restored == 0 || silent.identity.Load().Cluster != 0 {
-		return false
-	}
-	for _, cell := range n.Cells {
-		if cell.Founder == own.Founder {
-			replaces = !slices.ContainsFunc(silent.config.Store, func(a ids.Address) bool { return !slices.Contains(cell.Store, a) })
-		} else if silent.is(cell) {
-			return false
-		}
-	}
-	return replaces
 }
 
 // Accounts implements async.Cell.

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/async"
 	"github.com/ledgerline/tso/internal/net/patience"
@@ -111,41 +112,20 @@ func say(c *Client, cell int, word wire.Neighbors) {
 	c.all[cell].neighbors.Store(&neighbors{word, c.all[cell].identity.Load().Cluster, clock.Now()})
 }
 
-func wantUnknownAndBounds(t *testing.T, c *Client) {
-	t.Helper()
-	if _, err := c.Next(promised(t), 99); err != ErrUnknownTenant {
-		t.Errorf("an unknown tenant got %v", err)
+func TestRestoreIntoAnotherCellPutsEarlierMarksInDoubt(t *testing.T) {
+	old, spare := startFakeCell(t, clusterOf(1, stamp.Span(72*time.Hour), 1, 2)), startFakeCell(t, fakeCluster{down: true})
+	c := dialUnlinked(t, old, spare)
+	c.all[0].takeNeighbors(&wire.Reply{Cluster: 1, Neighbors: new(wire.Neighbors)})
+	c.all[1].takeNeighbors(&wire.Reply{Neighbors: &wire.Neighbors{Vacant: true}})
+	before := mustGet(t, c, 1)
+	old.become(fakeCluster{down: true})
+	spare.become(restored(3, 1, 50, 1))
+	assert.Must(c.Bounds(promised(t)))
+	if safe, _ := c.Validate(within(t, time.Second), 1, before); safe {
+		t.Errorf("%d is safe, though the restore has sent the tenant back", before)
 	}
-	if _, err := c.Bounds(promised(t)); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestRetiredCellIsGivenUpOnlyIfAllOthersAgree(t *testing.T) {
-	a, b := startTwoCells(t)
-	retired := startFakeCell(t, fakeCluster{id: 5, down: true})
-	c := dialUnlinked(t, retired, a, b)
-	mustWait(t, c, 99)
-	word := func(isRetired bool) wire.Neighbors {
-		return wire.Neighbors{Cells: []wire.Neighbor{{Founder: 5, Store: []ids.Address{ids.Address(retired.address)}, Retired: isRetired}}}
-	}
-	say(c, 1, word(true))
-	mustWait(t, c, 99)
-	say(c, 2, word(false))
-	mustWait(t, c, 99)
-	say(c, 2, word(true))
-	wantUnknownAndBounds(t, c)
-}
-
-func TestNewClientGivesUpACellWhoseAddressesARestoredOneHasHad(t *testing.T) {
-	lost, spare := startFakeCell(t, fakeCluster{id: 1, down: true}), startFakeCell(t, restored(3, 1, 50, 1))
-	c := dialUnlinked(t, lost, spare)
-	mustWait(t, c, 99)
-	former := wire.Neighbor{Founder: 1, Store: []ids.Address{ids.Address(lost.address)}}
-	say(c, 1, wire.Neighbors{Cells: []wire.Neighbor{former, {Founder: 7, Store: former.Store}}}) // Another cell has the address now.
-	mustWait(t, c, 99)
-	say(c, 1, wire.Neighbors{Cells: []wire.Neighbor{former}})
-	wantUnknownAndBounds(t, c)
+	c.startOvers.Add(1)
+	awaitStepBack(t, c)
 }
 
 func TestStoreAccountsForASilentCellsIDOnlyIfTheClientWasGivenThatCell(t *testing.T) {

@@ -1,6 +1,7 @@
 package tso
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -73,8 +74,13 @@ func (c *cell) givesUpMark(call *async.Call, revocations uint32) bool {
 	return mark.Revocations != revocations && unexplained
 }
 
-// restoredSince reports whether the client has followed this cell through a restore since a mark was asked for.
-func (c *cell) restoredSince(mark highwater.Mark) bool { return mark.Asked < c.identity.Load().Since }
+// restoredSince reports whether the client has followed this cell through a restore since a mark was asked for, at its own addresses
+// or into another of the client's cells.
+func (c *cell) restoredSince(mark highwater.Mark) bool {
+	own := c.identity.Load()
+	replaces := func(other *cell) bool { return other.identity.Load().Descent.Succeeds(own.Descent) }
+	return mark.Asked < own.Since || slices.ContainsFunc(c.all, replaces)
+}
 
 // reportStepBack counts and logs a call's step back, and reports whether the value must be withheld.
 func (c *cell) reportStepBack(call *async.Call, revocations uint32) (withheld bool) {

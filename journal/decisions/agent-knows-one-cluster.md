@@ -30,16 +30,30 @@ waited behind a throttled tenant's backlog, just when an operator wants to raise
 | A new reason in the answer to that question | It needs a cache of denials, and an inquiry for each name. |
 | **The word on neighbors lists the former clusters** | Chosen. One answer settles every name, and the inquiry by name is deleted. |
 
-## Cells that are gone
+## Cells that are gone: built, and undone
 
-To leave a cell out is dangerous: its tenants would be called unknown, and `max` would be too low. So silence is never
-enough, and nor is a removal. Release 0.4.0 removed cells that had tenants, and those may run on.
+A caller that still lists a retired cell, or that started after its cell was restored into a spare, waits for the dead cell
+for bounds, unknown tenants and creations. For half an hour it left such a cell out, on the other stores' word:
 
-- A **retired** cell was found empty when it was removed. It can still get tenants from a third cell that has not removed
-  it, so every remaining cell must agree. `spec/retired.pml` shows that both conditions are needed.
-- A **replaced** cell that has never answered is known only by its addresses. The restored store must have had them all,
-  and know of no other cell at any.
+- a **retired** cell was one that was found empty at its removal, if all the caller's other cells agreed. A model of
+  three cells passed that.
+- a **replaced** cell was one that had never answered, and whose addresses a restored store had all had.
 
-Both lapse with the word, after 10 s, so a cell that is linked again comes back into use. Only a search that has no home,
-or a call for bounds, asks for the word. The first draft asked whenever a cell was silent. Every client of a cell in a
-blackout would then have made a handshake with the healthy cells' stores.
+A tester then showed four wrong answers on real processes, each after a pause of 3 s or less: a final 404 or 410 for a
+living tenant, and a `max` an hour too low. A repeated create then made a namesake, an hour back.
+
+| the cell that was left out | what the argument had missed |
+|---|---|
+| had been built at the lost cluster's addresses | Addresses say nothing of who is silent there. |
+| had been removed, and ran on as a cluster of its own | The model let a cell get tenants only by transfers. |
+| had been linked again | The word counted for 10 s, and the store did not wait that out. |
+| was filled by a cell that the caller lacked | The model gave the caller every cell. |
+
+The old bugs were only outages, so the rule is deleted, with its model. To count a cell's own answers would only narrow
+the window: a silent cell can be any of these. A sound rule needs the retired cell itself to record that it will never
+again have a tenant under its ID, and callers to be given cells by ID. Until then, take a dead cell from the callers'
+settings, which their libraries now survive.
+
+The same test showed an agent answering under the ID of a removed cell that ran on. So a removed cell's ID counts only if
+it has sent tenants here. One that did, and then runs on with new tenants, is still answered for: nothing tells its new
+callers from its old ones.

@@ -1,8 +1,8 @@
 package cells
 
 import (
+	"context"
 	"errors"
-	"net/http"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -67,34 +67,21 @@ func TestNewAgentServesTheLibrariesOfEveryEarlierCluster(t *testing.T) {
 	}
 }
 
-func TestNewAgentDoesWithoutTheCellThatAStandbyHasReplaced(t *testing.T) {
-	rig.LongTest(t)
-	f := startFleet(t, 1, rig.Shape{Groups: 2, Tenants: 4})
-	f.cells = append(f.cells, f.ReplaceBy(rig.StartCluster(t, cluster.Config{Servers: 2})))
-	f.Library = f.dialAll()
-	expectWholeService(f, f.runAgent("--manage"))
-	f.ServesAll()
-	f.Tenants = nil // The new cluster stops before the fleet's own check.
-}
-
-// expectWholeService makes the calls that need every cell.
-func expectWholeService(f *fleet, agent *cluster.Process) {
-	rig.Eventually(f.T, "the agent gives bounds", func() bool { return rig.TryHTTP(f.T, nil, agent.Address, "GET /v1/bounds") == http.StatusOK })
-	expectManaged(f.T, agent, "GET 99", http.StatusNotFound)
-	expectManaged(f.T, agent, "PUT 99", http.StatusCreated)
-	f.cells[1].Get(99)
-}
-
-func TestAgentsDoWithoutARetiredCellThatTheyStillList(t *testing.T) {
+// The cell was empty when it was removed, but has gone on as a cluster of its own.
+func TestRemovedCellThatRunsOnIsNeitherGivenUpNorAnsweredFor(t *testing.T) {
 	rig.LongTest(t)
 	f := startFleet(t, 2, few).link()
-	running := f.runAgent("--manage")
-	f.Operate("tenant transfer --all --to b")
-	f.cells[1].Operate("cell remove a")
-	expectManaged(t, running, "PUT 98", http.StatusCreated) // The retired cell still answers.
-	f.cells[1].Get(98)
-	rig.KillAll(f.Processes())
-	expectWholeService(f, running)
-	expectManaged(t, running, "DELETE 99", http.StatusOK)
-	expectWholeService(f, f.runAgent("--manage"))
+	b := f.cells[1]
+	f.Operate("cell remove b")
+	b.Operate("cell remove a --force")
+	b.Operate("tenant create 50")
+	expectRefusedAs(f, f.RunAgent(), b.OwnCluster())
+
+	for _, member := range b.Members() {
+		member.Pause()
+		defer member.Resume()
+	}
+	if _, err := f.dialAll().Next(rig.Deadline(t, rig.Stall), 50); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("while its cell is paused, a tenant got %v", err)
+	}
 }

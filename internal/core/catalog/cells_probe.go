@@ -115,7 +115,7 @@ func (c *Catalog) Neighbors() (all []wire.Neighbor) {
 	}
 	for i := 1; i < len(c.Cells.Cells); i++ {
 		cell := &c.Cells.Cells[i]
-		n := wire.Neighbor{Founder: cell.ID, Cluster: cell.Cluster, Store: slices.Concat(cell.SeenAt, cell.Members), Retired: cell.Retired}
+		n := wire.Neighbor{Founder: cell.ID, Cluster: cell.Cluster, Store: slices.Concat(cell.SeenAt, cell.Members)}
 		if cell.Standing != cells.Removed { // An operator has said that such a cell is gone.
 			//plant:common-doubt-stays value = cell.Common.Doubted()
 			n.Doubted = c.Cells.Doubted()

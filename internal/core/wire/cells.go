@@ -47,7 +47,6 @@ type Neighbor struct {
 	Cluster ids.ClusterID `cbor:"-" since:"6"` // Its present one. Release 0.4.0 leaves it out.
 	Store   []ids.Address // Its members, past and present.
 	Doubted ids.Span
-	Retired bool `cbor:"-" since:"6"` // It was found empty, and has been removed.
 }
 
 // MovedTo names the cell that a tenant has left for. The tenant may have moved on, or been deleted there.

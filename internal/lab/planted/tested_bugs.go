@@ -244,8 +244,6 @@ var testedBugs = []bug{
 		caughtBy(".", "TestValueThatMayBeAThiefsIsNeitherRecentNorSafe"),
 	plant("revocation-lifts-any-mark", "after any revocation, a client returns a backward timestamp").
 		caughtBy(".", "TestRevocationLiftsNoMarkThatAnAdvanceOrARestoreAccountsFor"),
-	plant("retired-on-one-word", "a client gives up a cell that one other has removed, though a third is linked to it").
-		caughtBy(".", "TestRetiredCellIsGivenUpOnlyIfAllOthersAgree"),
 	plant("linked-name-accepted", "an agent answers under the ID of a linked cell that it was not given").
 		caughtBy(".", "TestStoreAccountsForASilentCellsIDOnlyIfTheClientWasGivenThatCell"),
 	plant("validate-with-slack", "Validate accepts a value that the tenant has nearly reached").

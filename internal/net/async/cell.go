@@ -22,12 +22,10 @@ type Cell interface {
 	Store() (ids.ClusterID, []ids.Address)
 	// Vouches reports whether another of the client's cells is known to have no namesake of a tenant that this one serves. It takes no lock.
 	Vouches(now clock.Instant, tenant ids.TenantID, other Cell) bool
-	// IsGone reports whether the stores of the other cells say that this one will never again have a tenant. It takes no lock.
-	IsGone(now clock.Instant) bool
 	// Accounts reports whether the store has said that an ID is that of a cluster whose tenants it has taken over, or of one of
 	// the client's cells that has yet to answer. If not, sure says that the store has lately been heard.
 	Accounts(cluster ids.ClusterID) (accounts, sure bool)
-	// AskForNeighbors asks the store for what those three need, unless it has lately said.
+	// AskForNeighbors asks the store for what those two need, unless it has lately said.
 	AskForNeighbors()
 	// Explain returns the error of a call that ended, for some cause, while it waited for this cell. The reason may be zero.
 	Explain(tenant ids.TenantID, cause error, refused wire.Reason) error

@@ -41,9 +41,6 @@ func (r *Router) gatherFrom(ctx context.Context, cells []int, outer *async.Call)
 			if !slices.Equal(r.Live(), cells) {
 				return false
 			}
-			if heard > 0 {
-				r.AskWhichAreGone()
-			}
 		case a := <-answers:
 			if heard == 0 {
 				outer.First = a.First

@@ -52,8 +52,7 @@ type cell struct {
 	atStore  int  // Of those, the probes that may go to the store.
 	silent   int  // Sweeps that have found legs under way, since the cell last answered.
 	answered bool // It has ever said whether it has a tenant.
-	replaced bool // Another of the cells was restored in its place, or it is gone.
-	gone     bool // The other cells' stores say so.
+	replaced bool // Another of the cells was restored in its place.
 }
 
 type tenant struct {
@@ -364,28 +363,13 @@ func (r *Router) homeOf(id ids.TenantID) *cell {
 func (r *Router) Live() (live []int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.noteGone()
+	r.noteReplacements()
 	for _, c := range r.cells {
 		if !c.replaced {
 			live = append(live, c.index)
 		}
 	}
 	return live
-}
-
-// AskWhichAreGone asks the stores for what Live needs, because a cell is in the way.
-func (r *Router) AskWhichAreGone() {
-	w := r.lock()
-	defer r.unlock(w)
-	r.askWhichAreGone(w)
-}
-
-func (r *Router) askWhichAreGone(w *work) {
-	for _, c := range r.cells {
-		if c.silent < sweepsToDoubt && !c.replaced {
-			w.askForNeighbors(c)
-		}
-	}
 }
 
 // Calls counts the calls that have begun. The cells count none of them.

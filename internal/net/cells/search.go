@@ -225,19 +225,10 @@ func (p *probe) End() async.Flusher {
 func (r *Router) noteReplacements() {
 	for _, c := range r.cells {
 		own := c.Identity().Descent
-		replaced := c.gone || slices.ContainsFunc(r.cells, func(other *cell) bool { return other.Identity().Descent.Succeeds(own) })
+		replaced := slices.ContainsFunc(r.cells, func(other *cell) bool { return other.Identity().Descent.Succeeds(own) })
 		r.regrouped = r.regrouped || replaced != c.replaced
 		c.replaced = replaced
 	}
-}
-
-// noteGone finds the cells that the others' stores call gone. That lapses with their word.
-func (r *Router) noteGone() {
-	now := clock.Now()
-	for _, c := range r.cells {
-		c.gone = c.IsGone(now)
-	}
-	r.noteReplacements()
 }
 
 // settle makes the cell that has answered a probe its tenant's home, and sends the calls there.

@@ -44,11 +44,7 @@ func (r *Router) sweep() {
 	for _, c := range r.cells {
 		c.silent += min(c.legs, 1)
 	}
-	if slices.ContainsFunc(r.cells, func(c *cell) bool { return c.gone || c.silent >= sweepsToDoubt }) {
-		r.noteGone()
-	} else {
-		r.noteReplacements()
-	}
+	r.noteReplacements()
 	for _, t := range r.busy {
 		if r.regrouped && t.search != nil {
 			r.endSearch(w, t)
@@ -93,11 +89,8 @@ func (r *Router) review(w *work, t *tenant) {
 	}
 	if r.isStuck(t) {
 		r.shed(w, t)
-		if t.home == nil { // The search may be waiting for a cell that is gone.
-			r.askWhichAreGone(w)
-		}
 	}
-	if t.untidy || t.home != nil && t.home.gone {
+	if t.untidy {
 		r.tidy(w, t)
 	}
 }
@@ -140,7 +133,7 @@ func (r *Router) tidy(w *work, t *tenant) {
 		case l == nil:
 		case c.why != nil:
 			r.cancel(w, c, c.why)
-		case l.recalled || l.cell.gone || t.home != nil && l.cell != t.home:
+		case l.recalled || t.home != nil && l.cell != t.home:
 			l.recalled, t.untidy = true, true
 			w.cancel(l.cell, &l.inner, async.ErrNeedless)
 			if l.stop != nil {

@@ -38,9 +38,6 @@ func (m *manager) keepTrying(ctx context.Context, tenant tso.TenantID, toAll boo
 		if !isPassing(err) {
 			return err
 		}
-		if router, several := async.Of(m.client).(*cells.Router); several {
-			router.AskWhichAreGone() // A cell that has been removed creates no tenant.
-		}
 		if !dial.Sleep(ctx, pause) {
 			return fmt.Errorf("%v", err) // It must not count as a refusal.
 		}

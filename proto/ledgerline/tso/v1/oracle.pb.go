@@ -1004,7 +1004,7 @@ type Neighbors struct {
 	// The store has no groups yet, and so no tenant.
 	Vacant bool        `protobuf:"varint,1,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	Cells  []*Neighbor `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
-	// The clusters whose tenants this one has taken over: those that it was restored from, and removed cells.
+	// The clusters whose tenants this one has taken over: those that it was restored from, and removed cells that sent it some.
 	Former        []uint64 `protobuf:"fixed64,3,rep,packed,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1070,10 +1070,8 @@ type Neighbor struct {
 	// The first and the last doubted ID, or zero.
 	FirstDoubted uint64 `protobuf:"varint,3,opt,name=first_doubted,json=firstDoubted,proto3" json:"first_doubted,omitempty"`
 	LastDoubted  uint64 `protobuf:"varint,4,opt,name=last_doubted,json=lastDoubted,proto3" json:"last_doubted,omitempty"`
-	// It was found empty, and has been removed.
-	Retired bool `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Its present cluster.
-	Cluster       uint64 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster       uint64 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,13 +1132,6 @@ func (x *Neighbor) GetLastDoubted() uint64 {
 		return x.LastDoubted
 	}
 	return 0
-}
-
-func (x *Neighbor) GetRetired() bool {
-	if x != nil {
-		return x.Retired
-	}
-	return false
 }
 
 func (x *Neighbor) GetCluster() uint64 {
@@ -1519,14 +1510,13 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\tNeighbors\x12\x16\n" +
 	"\x06vacant\x18\x01 \x01(\bR\x06vacant\x121\n" +
 	"\x05cells\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.NeighborR\x05cells\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\x06R\x06former\"\xb6\x01\n" +
+	"\x06former\x18\x03 \x03(\x06R\x06former\"\x9c\x01\n" +
 	"\bNeighbor\x12\x18\n" +
 	"\afounder\x18\x01 \x01(\x06R\afounder\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12#\n" +
 	"\rfirst_doubted\x18\x03 \x01(\x04R\ffirstDoubted\x12!\n" +
 	"\flast_doubted\x18\x04 \x01(\x04R\vlastDoubted\x12\x18\n" +
-	"\aretired\x18\x05 \x01(\bR\aretired\x12\x18\n" +
-	"\acluster\x18\x06 \x01(\x06R\acluster\"M\n" +
+	"\acluster\x18\x05 \x01(\x06R\acluster\"M\n" +
 	"\aMovedTo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\afounder\x18\x02 \x01(\x06R\afounder\x12\x14\n" +
