@@ -23,7 +23,7 @@ func (c *Client) submitAbove(ctx context.Context, req *tsov1.ChangeRequest, tena
 	}
 	withdraw := restore.OwnNotes().NoteAdvance(status.Store, convert.IDs[ids.TenantID](tenants), stamp.Timestamp(to))
 	done, err := c.submit(ctx, req)
-	if errors.Is(err, ErrRefused) {
+	if errors.Is(err, ErrRefused) || errors.Is(err, ErrNotServing) {
 		withdraw()
 	}
 	return done, err

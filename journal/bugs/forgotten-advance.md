@@ -12,6 +12,7 @@ Date: 2027-01-10. Part of R9, which the review of the known issues showed to be 
   - Each has a file of its own. One file for a cluster, as transfers have, loses an update when two commands run at once.
   - The first rule demanded what `--advanced-to TENANT=TARGET` gives. But for a day after any outage a backup counts advances from before that
     outage, so it would have refused a backup that had the advance. The rule now compares leads.
+- **A wrong step.** A store that does not serve yet refuses with another error, which left the note behind (VO6): `TestAnAdvanceThatAStoreRefusesBeforeItsInitLeavesNoNote`.
 - **The same elsewhere.** Only the commands noted links, transfers and removals of cells. That code moved into `admin` too:
   `TestProgramThatMovedTenantsLeavesTheNotesThatHoldARestore`.
 - **Cost.** One more round trip and two syncs for each such command, and a small file that is kept for good. No file is written for a target

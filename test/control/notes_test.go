@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -42,4 +43,12 @@ func TestAProgramThatAdvancedATenantCannotRestoreWithoutIt(t *testing.T) {
 	old.Tenants = nil // Nothing is left to ask of it.
 	_, err := newClient(next).Restore(ctx, admin.RestoreOptions{OldClusterStopped: true, AdvancedTo: &admin.Advances{}}, file)
 	fails(t, err, admin.ErrRefused, "tenant 1 was to go above")
+}
+
+func TestAnAdvanceThatAStoreRefusesBeforeItsInitLeavesNoNote(t *testing.T) {
+	r := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	rig.Rejects(t, r.Cluster, fmt.Sprintf("tenant advance 1 --to %d", stamp.At(time.Now().Add(time.Hour))), "init")
+	if notes, _ := filepath.Glob(filepath.Join(r.OperatorHome(), "tso", "advance-*")); len(notes) > 0 {
+		t.Errorf("it left %v", notes)
+	}
 }

@@ -35,8 +35,8 @@ func checkHolders(wanted []trust.Identity, issued []trust.Certificate) error {
 	return nil
 }
 
-// earlierAliases returns the aliases in a member's latest certificate or, for a new member, those that all the others have. Callers
-// may know the store by no other name.
+// earlierAliases returns the aliases in a member's latest certificate or, for a new member, those that others share. Callers
+// may know the store by no other name. The register does not say which members are retired, or of another cell.
 func earlierAliases(issued []trust.Certificate, member trust.Identity) []string {
 	latest := map[string][]string{}
 	for _, c := range issued {
@@ -54,7 +54,7 @@ func earlierAliases(issued []trust.Certificate, member trust.Identity) []string 
 	for _, aliases := range latest {
 		for _, alias := range aliases {
 			holders[alias]++
-			if holders[alias] == len(latest) {
+			if holders[alias] == min(2, len(latest)) {
 				shared = append(shared, alias)
 			}
 		}

@@ -44,6 +44,7 @@ func TestMembersKeepTheStoresAliasesUnlessToldOtherwise(t *testing.T) {
 			t.Errorf("member %s has the names %q; want %q", member, got, want)
 		}
 	}
+	certifies("retired", nil, "retired")
 	certifies("a", []string{"store", "first"}, "a", "store", "first")
 	certifies("b", []string{"store"}, "b", "store")
 	certifies("c", nil, "c", "store")
