@@ -121,7 +121,8 @@
 //     server answers datagrams, it asks one to forward only every 2 s, after the first eight.
 //   - The search's dials are among those requests. While silent processes keep answering datagrams after all, there is
 //     one in 5 s at most. After 3 s of that, a member, or a server on the route, that has missed six datagrams in 3 s
-//     is dialled as usual. A dial has one handshake under way, until that has taken a second or two.
+//     is dialled as usual. A dial has one handshake under way, until that has taken a second or two. Under TLS
+//     that grows to 3 s, while dials connect and get no answer, and some datagrams do (net/stream/backoff.go).
 //   - The quick search takes five steps a second, or one for each server in 3 s if that is more. It slows down for a
 //     second whenever one answers. It runs only without TLS, and if streams have worked where datagrams did not: from
 //     the start, or for 3 s since a server last answered one.

@@ -24,7 +24,7 @@ import (
 
 const (
 	// noticeInterval is how long a process waits for a datagram from a peer before sending a notice, and the time
-	// between notices. Every urgent message is answered, or matched by a similar message from the peer, far sooner.
+	// between notices. Every urgent message but a reply is answered, or matched by a similar message from the peer, far sooner.
 	noticeInterval = 250 * time.Millisecond
 	// copyTime is how long datagrams are copied after a notice. The time allows for TCP having to retransmit the next
 	// notice.
@@ -59,6 +59,7 @@ const BacklogLife = behindWait / 2
 
 // NoteBacklog records the state of the process's own sockets. The other methods expect one that is current.
 func (ps *Paths) NoteBacklog(now clock.Instant, b Backlog) {
+	//plant:behind-asks-for-copies cond = false
 	if b.Wait >= behindWait || b.Overflows != ps.backlog.Overflows {
 		ps.behindAt = now
 	}
@@ -93,6 +94,7 @@ type path struct {
 func (ps *Paths) NoteSent(now clock.Instant, to ids.Address, endsExchange bool) (copied bool, notice *msg.Message) {
 	p := ps.getOrCreatePath(to)
 	copied = p.noticeReceived.Within(copyTime, now)
+	//plant:reply-awaits-answer cond = false
 	if endsExchange {
 		return copied, nil
 	}

@@ -106,6 +106,15 @@ var testedBugs = []bug{
 		caughtBy("internal/node/member", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
 	plant("grant-dated-by-step", "the grant path dates its grants by its core's last step").
 		caughtBy("internal/core/store/grant", "TestGrantIsDatedByItsRenewalThoughTheCoreIsStalled"),
+	// A process that is behind.
+	plant("behind-asks-for-copies", "a process that is behind takes its own queue for blocked UDP").
+		caughtBy("internal/core/fallback", "TestMemberThatHasFallenBehindDrawsNoLastingCopies"),
+	plant("reply-awaits-answer", "silence after a reply counts as blocked UDP").
+		caughtBy("internal/core/fallback", "TestServersThatSeldomForwardToEachOtherSendNoNotices"),
+	plant("handshakes-never-yield", "clients' handshakes take the CPU of a process that is behind").
+		caughtBy("internal/net/transport", "TestClientsHandshakesGetATenthOfAProcessThatIsBehindWithItsDatagrams"),
+	plant("dials-never-slow", "a client keeps dialing processes that are behind").
+		caughtBy("internal/net/stream", "TestOnlyAClientThatHearsDatagramsDialsProcessesThatAreBehindLessAndLess"),
 	// Raises and deltas that leave groups out.
 	plant("blanket-passes-new-groups", "a blanket raise says what a group has passed that its server has yet to hear of").
 		caughtBy("internal/core/catalog", "TestBlanketSaysNothingOfWhatAGroupHasPassedThatItsServerHasYetToHearOf"),

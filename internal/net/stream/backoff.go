@@ -37,6 +37,7 @@ func (b *dialBackoff) noteConnected(now, heard clock.Instant) {
 	}
 	b.connected = now
 	b.until.Store(0)
+	//plant:dials-never-slow cond = false
 	if heard.Within(heardLife, now) {
 		b.until.Store(int64(now.Add(min(firstHold+now.Sub(b.began), longestHold))))
 	}

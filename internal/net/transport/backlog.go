@@ -49,6 +49,7 @@ func (e *Endpoint) clientsWait() (wait time.Duration) {
 // checkBehind looks at the clients' sockets, and reports whether their readers have lately been behind.
 func (e *Endpoint) checkBehind() bool {
 	now, last := clock.Now(), clock.Instant(e.behindAt.Load())
+	//plant:handshakes-never-yield cond = false
 	if !last.Within(behindWait, now) && e.clientsWait() >= behindWait {
 		last = now
 		e.behindAt.Store(int64(now))

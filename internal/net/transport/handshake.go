@@ -47,7 +47,7 @@ var (
 // handshakeSlots limit how many handshakes compute at once. Anyone can start a handshake, and thousands of them
 // in the scheduler's queues would delay the timer that renews a lease. Addresses get equal shares of the slots' time.
 //
-// There are fewer slots than the scheduler has threads, which leaves a thread to accept connections. A backlog
+// Clients get fewer slots than the readers leave of the scheduler's threads, which leaves a thread to accept connections. A backlog
 // therefore forms here, where the newest handshake goes first (see share.Slots), and not in the kernel, where the
 // oldest does.
 type handshakeSlots struct {
