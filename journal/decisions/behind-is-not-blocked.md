@@ -54,7 +54,7 @@ The longest wait in a second was back under 70 ms by second 24. So the tail take
 
 ## Copies
 
-Six members of half a core each had 290 servers. Everything was killed for 5 s.
+Six members of half a core each had 290 servers. Everything was killed for 5 s. "Now" is build 1 above, whose fallback is today's.
 
 | | 0.4.0 | now |
 |---|---|---|

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
@@ -29,23 +30,45 @@ func (r stuckReader) Take([]udp.Packet) {
 
 func (stuckReader) Finish(bool) {}
 
-// The crowd never stops dialing. A host that is short of CPU can only make its handshakes fewer.
-func TestClientsHandshakesGetATenthOfAProcessThatIsBehindWithItsDatagrams(t *testing.T) {
-	const cost, begun = 5 * time.Millisecond, 16
-	authority, reader := assert.Must(trust.OpenAuthority(t.TempDir())), stuckReader{stuck: make(chan string, 1), freed: make(chan struct{})}
-	defer close(reader.freed)
-	var handshakes atomic.Int64
-	member := slowMember(t, authority, func(hello *tls.ClientHelloInfo) {
-		time.Sleep(cost)
-		handshakes.Add(1)
-	}, func(e *Endpoint) {
+// memberThatIsBehind is a slowMember with one slot for clients, in whose socket a client's datagram waits until the test ends.
+func memberThatIsBehind(t *testing.T, by *trust.Authority, compute func(*tls.ClientHelloInfo)) *peer {
+	reader := stuckReader{stuck: make(chan string, 1), freed: make(chan struct{})}
+	member := slowMember(t, by, compute, func(e *Endpoint) {
 		e.requests, e.handshakes = func(*udp.Socket, func()) Requests { return reader }, newHandshakeSlots(1)
 	})
+	t.Cleanup(func() { close(reader.freed) })
 	client := connect(t, "udp", member)
 	assert.Must(client.Write([]byte{1}))
 	next(t, reader.stuck)
 	assert.Must(client.Write([]byte{1}))
 	await(t, "the second datagram has waited", func() bool { return member.clientsWait() >= behindWait })
+	return member
+}
+
+func TestProcessThatIsBehindQueuesClientsBeforeTheirHellosAreParsedButNoPeer(t *testing.T) {
+	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
+	member := memberThatIsBehind(t, authority, func(*tls.ClientHelloInfo) {})
+	defer assert.Must(member.handshakes.others.Begin(t.Context(), "a crowd"))()
+
+	client := connect(t, "tcp", member)
+	assert.Must(client.Write(append([]byte{kindTLS}, make([]byte, 100)...))) // To parse this would fail at once.
+	await(t, "the client has been refused for want of a slot", func() bool { return member.pools.Dropped(ids.ShortOfHandshakes) > 0 })
+
+	server := certified(t, authority, anyPort, trust.Server, "")
+	await(t, "the server has the member's secrets", func() bool {
+		server.Send(member.Address(), nil)
+		return server.keyring.Informed()
+	})
+}
+
+// The crowd never stops dialing. A host that is short of CPU can only make its handshakes fewer.
+func TestClientsHandshakesGetATenthOfAProcessThatIsBehindWithItsDatagrams(t *testing.T) {
+	const cost, begun = 5 * time.Millisecond, 8
+	var handshakes atomic.Int64
+	member := memberThatIsBehind(t, assert.Must(trust.OpenAuthority(t.TempDir())), func(*tls.ClientHelloInfo) {
+		time.Sleep(cost)
+		handshakes.Add(1)
+	})
 
 	var crowd sync.WaitGroup
 	defer crowd.Wait()
