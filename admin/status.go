@@ -188,12 +188,10 @@ func (c *Client) outline(ctx context.Context, focus report.Focus) (report.Status
 	})
 }
 
-// storeOutline is outline for a caller that reads nothing of the tenants, and so may ask a store that does not serve them yet.
+// storeOutline is outline for a change that reads nothing of the tenants. It may be unconfirmed, or of a store that does not serve
+// yet, since the change must not wait for more than it needs itself.
 func (c *Client) storeOutline(ctx context.Context) (report.Status, error) {
-	return ofLeader(ctx, c, func(store hedged.Client) (report.Status, bool, error) {
-		seen, err := store.PatientOutline(ctx, report.Focus{})
-		return seen, !seen.Unconfirmed, err
-	})
+	return call(c, func(store hedged.Client) (report.Status, error) { return store.PatientOutline(ctx, report.Focus{}) })
 }
 
 func (c *Client) list(ctx context.Context, withTenants bool) (*listing.Listing, error) {
