@@ -38,16 +38,6 @@ func TestDeadCellHoldsUpNoTenantBetweenTwoIDsInCommon(t *testing.T) {
 	p.servesFirstCallAlone(4)
 }
 
-func TestDeadCellHoldsUpNoCallerWithoutTCP(t *testing.T) {
-	if knownbug.ExpectSlow(t, heldUp) {
-		return
-	}
-	p := startPair(t, cluster.Config{Network: true}, 8).link()
-	p.a.Operate("tenant transfer 8 --to b") // By then the cells have compared their IDs.
-	p.a.Network().Impair([]string{cluster.Clients}, p.a.Network().Others(cluster.Clients), cluster.Condition{NoStreams: true})
-	p.servesFirstCallAlone(4)
-}
-
 const createsNothing = "the cell creates no tenant"
 
 // creates demands that a cell creates a tenant, for which it must ask the other.

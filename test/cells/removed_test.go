@@ -1,0 +1,47 @@
+package cells
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+func TestAgentDoesNotAnswerForARemovedCellThatSentTenantsAndRunsOn(t *testing.T) {
+	if knownbug.ExpectSlow(t, `a caller of another cluster got`) {
+		return
+	}
+	p := startPair(t, cluster.Config{}, 4).link()
+	p.b.Operate("tenant create 50")
+	p.b.Operate("tenant transfer --all --to a")
+	p.a.Operate("cell remove b")
+	p.b.Operate("cell remove a --force")
+	p.b.Operate("tenant create 1")
+	expectRefusedAs(&fleet{Rig: p.a}, p.a.RunAgent(), p.b.OwnCluster())
+}
+
+func TestRunningClientFollowsATenantToACellThatWasBuiltAtARemovedOnesAddresses(t *testing.T) {
+	if knownbug.ExpectSlow(t, `neither served nor called moved`) {
+		return
+	}
+	p := startPair(t, cluster.Config{}, 4).link()
+	client := assert.Must(tso.Dial(rig.Deadline(t, rig.Patience), p.a.Store(), tso.WithCell(p.b.Store())))
+	defer client.Close()
+	p.a.Must(p.next(rig.Deadline(t, rig.Patience), client, 1))
+	p.a.Operate("tenant transfer --all --to b")
+	p.b.Operate("cell remove a")
+	rig.KillAll(p.a.Processes())
+	emptyDisks(p.a, false)
+	p.a.Operate("init --groups 3 --tenants 0")
+	p.a.Operate("cell add b %s", p.b.StoreFlag())
+	p.b.Operate("cell add new %s", p.a.StoreFlag())
+	p.b.Operate("tenant transfer 1 --to new")
+	err := p.next(rig.Deadline(t, rig.Promise), client, 1)
+	if _, moved := errors.AsType[*tso.MovedError](err); err != nil && !moved {
+		t.Errorf("the tenant is neither served nor called moved: %v", err)
+	}
+}
