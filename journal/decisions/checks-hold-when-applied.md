@@ -27,7 +27,7 @@ command, as late as it can be.
 | the members' builds, for a finalize | a member restarts from an older build | Read as the entry is proposed. Such a member stops at the entry, as it would just after it. |
 | `keepsRenewing` | the server starts again | It only words an objection. The catalog decides by its own record. |
 | witnesses and servers' files, for an init or a restore | another witness is heard | No rule can help: one that is heard just after the entry is the same case. |
-| a majority without a revoked key | another revocation | [It is checked again](../bugs/revocations-add-up.md). |
+| a majority without a revoked key | another revocation, or [a change of members](../bugs/revocation-counted-a-removed-member.md) | [It is checked again](../bugs/revocations-add-up.md). |
 | `admin`'s dry run before a delete | the record of a deleted tenant is dropped | The bound is read again after the entry, and its lack is `ErrNoBound`. |
 | the other cells' word on a new ID | a transfer | That belongs to the protocol of cells. |
 

@@ -49,6 +49,7 @@ that was heard and then died before it answered must be overruled by name. The r
 | The server restarts with other files | a race | It is asked again. |
 | A server of 0.4.0 exits, since the store is too new | passed | Holds. |
 | A running server of the old cluster is overruled as a witness | a race with its files | It is asked too, and holds. |
+| Such a server stops before the new store has formed | forgotten | Open. A store that has not formed asks nobody, so the server counts as one that it has never heard of. |
 | A file is damaged, of a newer format or slow; a directory cannot be listed | a line in a log | Holds, and the refusal names the file. |
 | A 33rd cluster, or too many advances | dropped | The store has room for twice what a server can have. More holds. |
 | Keys that two servers list are not yet revoked | the init won the race | Holds until they are committed. |
@@ -84,8 +85,8 @@ zone.
 
 - **KN8.** Its second half is [fixed](../bugs/file-from-fast-clocks-was-a-witness.md). Its first half needs release
   0.3.0 to rewrite a file, which drops the record of an overruling. No later build can tell that file from one whose
-  server had joined a replaced cluster by mistake, where the halt is right. It ends when no cluster can roll back to
-  0.3.0.
+  server had joined a replaced cluster by mistake, where the halt is right. The floor at version 5 now rules out
+  that rollback.
 - **R81 and R84.** A member now [starts afresh](../bugs/resumed-member-ignored-the-notice.md) when Linux announces a new
   generation ID. That narrows both, and ends neither.
 - **K73: a new signing key at each change of members.** Not built, since on paper it trades a halt for a wrong answer. A

@@ -163,6 +163,9 @@ func (m *Member) refuseIfOvertaken(op catalog.Operation) *catalog.Error {
 		if !m.caughtUp() || s.any(rival) || m.catalog.RevokedKeys.Revision > op.Basis.Revision {
 			return &catalog.Error{Problem: "another revocation may have come between", Next: "repeat the command", Superseded: true}
 		}
+		if m.duties.membership || op.Basis.Before(m.catalog.Membership.Since) {
+			return &catalog.Error{Problem: "the store's members may have changed meanwhile", Next: "repeat the command", Superseded: true}
+		}
 	}
 	return nil
 }

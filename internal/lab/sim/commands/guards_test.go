@@ -110,3 +110,19 @@ func TestRevocationIsCheckedAgainIfAnotherComesBetween(t *testing.T) {
 	s.Until("the one that was checked again ends", func() bool { return len(results) == 4 })
 	s.Expect(results[3] == nil, "it ended in %v", results[3])
 }
+
+func TestRevocationIsCheckedAgainIfTheMembersChangeMeanwhile(t *testing.T) {
+	s := scene.NewScenario(t, func(s *sim.Setup) { s.Clients = 1 })
+	checked := s.Catalog().Applied
+	s.Perform(scene.RemoveMember(s.Follower()))
+	s.Run(time.Second)
+	var results []error
+	op := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: sim.Origin.Add(time.Hour).UnixMilli()}}}
+	attemptNow(s, op, checked, func(err error) { results = append(results, err) })
+	s.Until("it ends", func() bool { return len(results) == 1 })
+	s.Expect(len(s.Catalog().RevokedKeys.Keys) == 0, "a revocation that counted a removed member ended in %v", results[0])
+
+	attemptNow(s, op, s.Catalog().Applied, func(err error) { results = append(results, err) })
+	s.Until("the one that was checked again ends", func() bool { return len(results) == 2 })
+	s.Expect(results[1] == nil, "it ended in %v", results[1])
+}
