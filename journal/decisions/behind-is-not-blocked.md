@@ -65,6 +65,10 @@ Six members of half a core each had 290 servers. Everything was killed for 5 s. 
 
 So the loop is gone, but these members stay nearly full, and the median is not back within twice what it was. That was not traced.
 
+Among 250 servers, the members were paused for 2 s, on a host that withheld up to 5% of the CPU. 0.4.0 still copied to 6 to 14 peers 22 s later, in
+both of its valid runs, and its median had gone from 1 ms to 228 and 1,924. The last build's was 1, 9 and 1 ms then, and had been 3 to 7 just
+before the pause. Of 15 servers that were sampled, five copied to one peer at that moment; the cause was not traced.
+
 "No notice at all while behind" was rejected, since a member that stays behind would then never serve a server whose UDP is really blocked.
 A silence of 1 s is asked for instead, with late datagrams counted. In the model in `core/fallback`, that ends the loop at 90% of a member's
 CPU, with links that get 90% of it and cost three datagrams a message. It does not if they get 95%, cost five, and the socket holds only half a
