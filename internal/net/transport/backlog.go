@@ -46,15 +46,18 @@ func (e *Endpoint) clientsWait() (wait time.Duration) {
 	return wait
 }
 
-// checkBehind looks at the clients' sockets, and reports whether their readers have lately been behind.
+// checkBehind looks at the clients' sockets, and reports whether their readers have lately been behind, and have not kept up since.
+// They do at once after a stall of a process that has CPU to spare.
 func (e *Endpoint) checkBehind() bool {
-	now, last := clock.Now(), clock.Instant(e.behindAt.Load())
+	now, wait := clock.Now(), e.clientsWait()
 	//plant:handshakes-never-yield cond = false
-	if !last.Within(behindWait, now) && e.clientsWait() >= behindWait {
-		last = now
+	if wait >= behindWait {
 		e.behindAt.Store(int64(now))
 	}
-	return last.Within(behindTime, now)
+	if wait >= yieldCheck {
+		e.queuedAt.Store(int64(now))
+	}
+	return clock.Instant(e.behindAt.Load()).Within(behindTime, now) && clock.Instant(e.queuedAt.Load()).Within(behindWait, now)
 }
 
 // helloStart has room for the names of protocols in a process's ClientHello.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
@@ -99,4 +100,14 @@ func TestPeerBacklogShowsOnlyWhatPeersDatagramsWaitFor(t *testing.T) {
 	receiver.Start()
 	receiver.expect(t, sender, "hello") // To look at it has not taken it.
 	await(t, "the backlog has gone", func() bool { return receiver.PeerBacklog().Wait == 0 })
+}
+
+// A stall leaves old datagrams in the socket of a process that has CPU to spare. Its clients' handshakes need not yield for long.
+func TestProcessIsBehindNoLongerOnceItsReadersHaveKeptUp(t *testing.T) {
+	receiver := listen(t, anyPort)
+	stalledAt := clock.Now().Add(-2 * behindWait)
+	receiver.behindAt.Store(int64(stalledAt))
+	if receiver.checkBehind() {
+		t.Error("it is behind though no datagram has waited since its stall")
+	}
 }
