@@ -43,6 +43,7 @@ The longest wait in a second was back under 70 ms by second 24. So the tail take
 - **That the server alone can do it.** It ends the collapse, but a refused dial still costs it a socket and a goroutine.
 - **That idle servers were the cause.** The two or three that are dismissed get few groups back for 30 s. That lengthens the recovery, but to cut
   no share did not end the loop.
+- **That a process which was behind stays so for a quarter of a second.** [One that only stalls does not.](../bugs/stalls-kept-newcomers-out.md)
 
 ### Left out
 

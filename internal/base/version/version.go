@@ -128,6 +128,37 @@ const (
 	Reinstatements = Fifth
 )
 
+// The rules that begin at the sixth version.
+const (
+	// InheritedPasts lets a cell take over the pasts of another's IDs, which it must do before it removes that cell.
+	InheritedPasts = Sixth
+
+	// OffersSkipDeleted lets the other tenants of a transfer go, though one has been deleted.
+	OffersSkipDeleted = Sixth
+
+	// OrderedLinks keeps a late `cell add` or `cell remove` from undoing a later one.
+	OrderedLinks = Sixth
+
+	// RestoresAwaitTrust has a restored cell wait for one that it trusts, and that does not trust it yet.
+	RestoresAwaitTrust = Sixth
+
+	// WaiversAskCells has a cell that gives up some commands as lost ask the others which tenants have moved, as a restore does.
+	WaiversAskCells = Sixth
+
+	// ArrivalsOutrunSteps keeps an arrival from waiting for clocks that have been set back.
+	ArrivalsOutrunSteps = Sixth
+
+	// GuardsInLog makes the catalog check an operator's command for slips when it applies the entry. Before, only the leader did, and
+	// earlier: see catalog/review.go.
+	GuardsInLog = Sixth
+
+	// AskedFiles spares a server from repeating what its files say, since every member asks for that.
+	AskedFiles = Sixth
+
+	// WrappedPD refuses timestamps to TiKV's client, unless it shows that it is wrapped or an operator admits it.
+	WrappedPD = Sixth
+)
+
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
 const MaxNameBytes = 64
 
