@@ -73,6 +73,9 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Rolling upgrades, and what a release keeps](decisions/upgrades.md)
 - [This build serves only at cluster version 4 or later](decisions/version-floor.md)
 - [Deleting the gates below cluster version 4](decisions/gates-below-the-floor.md)
+- [Raising the floor to cluster version 5](decisions/floor-at-five.md)
+- [One gate for all that is asked about tenants](decisions/gate-of-reads.md)
+- [Evidence that is unread holds the command](decisions/unread-evidence.md)
 
 ### Moving tenants
 
@@ -103,6 +106,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Commands in order, and of bounded size](decisions/commands.md) †
 - [Commands that arrive late](decisions/late-commands.md) †
 - [The store carries a command to its end](decisions/carried-commands.md)
+- [A check still holds when its entry is applied](decisions/checks-hold-when-applied.md)
+- [A cell takes over another's pasts before it stops asking that one](decisions/pasts.md)
 
 ### A request
 
@@ -134,6 +139,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A detour for TiKV's client](decisions/detour.md) †
 - [Slack for TiKV's client](decisions/pd-slack.md) †
 - [Real transactions, and moving a tenant out](decisions/banks.md)
+- [An agent knows its cluster in one place](decisions/agent-knows-one-cluster.md)
+- [An agent does not remember its cluster across a restart](decisions/agent-remembers-no-cluster.md)
 
 ### Security
 
@@ -145,6 +152,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A client believes the store above any server](decisions/verified-routes.md)
 - [Telling a client why it is refused](decisions/rejections.md)
 - [Safer defaults for what was called unfixable](decisions/safer-defaults.md)
+- [When a client gives up a mark](decisions/marks-and-thieves.md)
 
 ### The network
 
@@ -173,6 +181,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Clients that slow down](decisions/pace.md) (**superseded**)
 - [The overload that kept returning](decisions/returning-overload.md) †
 - [A busy fleet recovers from an outage](decisions/busy-recovery.md) †
+- [A process that is behind is not one whose UDP is blocked](decisions/behind-is-not-blocked.md)
 
 ### Measuring and watching
 
@@ -318,6 +327,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
 - [A primary that woke only for moments kept its groups under a long lease](bugs/woke-for-a-moment.md)
 - [One of many troubled servers was dismissed as if it had died alone](bugs/short-lease-among-troubled.md)
+- [Jitter alone moves tenants](bugs/jitter-moves-tenants.md) (**open**)
+- [The bound `min` stands still behind a resting primary](bugs/min-stands-still.md) (**open**)
+- [The only server in reach never serves if it keeps pausing](bugs/pausing-server-never-claims.md) (**open**)
+- [With a zone down, a member's reboot costs 2.2 s](bugs/reboot-beside-a-lost-zone.md) (**open**)
+- [A server that keeps stalling counts as well once it rests](bugs/resting-server-seems-well.md) (**open**)
+- [Stalls that all servers share move groups](bugs/shared-stalls-move-groups.md) (**open**)
+- [A drain or a restore gives groups to a sick server](bugs/sick-server-is-given-groups.md) (**open**)
+- [One slow member holds sealed tenants for 2 s](bugs/slow-member-holds-a-seal.md) (**open**)
+- [Short stalls made a nearly idle server keep new callers out](bugs/stalls-kept-newcomers-out.md)
 
 ### Elections, restarts and the members of the store
 
@@ -414,6 +432,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)
 - [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
 - [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md)
+- [Large batches run out while the store cannot save](bugs/batches-run-out.md) (**open**)
+- [The record of a failed disk outlives its need](bugs/diskless-record-outlives-its-need.md) (**open**)
+- [A member could overstate the room on its volume](bugs/free-room-in-the-wrong-unit.md)
+- [Concurrent creates passed the check for room](bugs/sharers-unchecked.md)
+- [A call for an unknown tenant hangs while the store cannot save](bugs/unknown-tenant-hangs.md) (**open**)
 
 ### Real time
 
@@ -460,6 +483,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
 - [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md)
 - [A member that restarted followed a wrong jump, or doubted a right one](bugs/jump-forgotten-by-a-restart.md)
+- [Greedy tenants that keep moving put their neighbours ahead](bugs/moves-renew-greed.md) (**open**)
 
 ### Copied memory
 
@@ -472,6 +496,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A mark of a lost command expired](bugs/marks-expired.md)
 - [A restart misjudged its witnesses' marks](bugs/restart-misjudged-marks.md)
 - [The store gave bounds that it did not know](bugs/bounds-guessed.md)
+- [A member went on from old memory though its kernel knew of the snapshot](bugs/resumed-member-ignored-the-notice.md)
 
 ### Backups and restores
 
@@ -538,6 +563,58 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore held a receipt that named a running cluster](bugs/receipt-named-a-running-cluster.md) (**limit** in part)
 - [A drill served callers that had learned its ID before the restore](bugs/empty-cluster-gave-its-id-away.md)
 - [One silent machine kept a restore from seeing the old cluster](bugs/silent-member-hid-the-old-cluster.md)
+- [A backup from a pipe skipped the operator's notes and receipts](bugs/backup-from-a-pipe.md)
+- [A comment swallowed the rest of a list of advances](bugs/comment-swallowed-advances.md)
+- [A file from fast clocks made a server a witness against its own cluster](bugs/file-from-fast-clocks-was-a-witness.md)
+- [A forgotten advance went back, though the operator's machine had made it](bugs/forgotten-advance.md)
+- [A restore's dry run passed where the restore was refused](bugs/restore-dry-run-passed.md)
+- [Older callers could still restore without a go-ahead](bugs/restore-without-a-go-ahead.md)
+- [A long list of revoked keys silenced every server's file](bugs/revoked-keys-silenced-the-files.md)
+- [The status names no copy while the store waits on three old ones](bugs/status-hides-old-copies.md) (**open**)
+- [Running callers do not follow a third restore of the first backup](bugs/third-restore-is-not-followed.md) (**open**)
+- [The libraries said "do not retry" during a restore](bugs/wrong-cluster-during-a-restore.md)
+
+### Several cells
+
+- [An agent answered under the ID of a cell that it lacked](bugs/agent-answered-for-any-linked-cell.md)
+- [An arrival waited for clocks that had been set back](bugs/arrival-after-step.md)
+- [A backup from before the first link brings back tenants that have left](bugs/backup-from-before-the-link.md) (**limit**)
+- [A cell was its own namesake](bugs/cell-was-its-own-namesake.md)
+- [One cut link between two cells' leaders strands tenants in transfer](bugs/cut-between-cells-leaders.md) (**open**)
+- [A tenant that has left waits while its destination is down](bugs/dead-destination-strands-tenants.md) (**limit**)
+- [First calls for a dead cell's tenants held up a healthy cell's](bugs/first-calls-filled-the-connection.md)
+- [A restore brought back a tenant whose ID another cell had taken](bugs/forgotten-deletion.md)
+- [A restore's advance did not cover a lost tenant in another cell](bugs/forgotten-elsewhere.md)
+- [A cell with tenants was removed, and still vouched for](bugs/full-cell-removed.md)
+- [A change of one cell's members made the other drop the addresses that it was given](bugs/given-addresses.md)
+- [With `--cluster`, an agent disowned its cell's founder while that was down](bugs/given-id-counted-as-heard.md)
+- [A late removal of a cell undid a later link](bugs/late-cell-remove.md)
+- [A fix made callers take a living cell for gone](bugs/live-cell-taken-for-gone.md)
+- [Marks outlived a restore into the spare cell](bugs/marks-outlived-a-regional-restore.md)
+- [A cell vouched for an ID whose namesake had gone to a third](bugs/moved-namesake.md)
+- [Moves between cells whose clocks differ add up to a lead](bugs/moves-add-up-to-a-lead.md) (**open**)
+- [A restarted agent knew nothing of cells and clusters that were gone](bugs/new-agent-knew-no-past.md)
+- [Replacing an authority cuts the links to other cells](bugs/new-authority-cuts-links.md) (**open**)
+- [Without TCP, one dead cell stopped all first calls](bugs/no-vouching-without-tcp.md)
+- [A repeated delete, --must-be-new and a dry run spoke for one cell alone](bugs/one-cells-word.md)
+- [An overruled loss undid one half of a transfer](bugs/overruled-move.md)
+- [The agent's readiness probe left a namesake's mark](bugs/probe-marked-a-namesake.md)
+- [Running callers do not follow a tenant to a cell at a removed one's addresses](bugs/rebuilt-cell-is-not-followed.md) (**open**)
+- [Records of moves between cells are never dropped](bugs/records-of-moves-pile-up.md) (**open**)
+- [An agent answers for a removed cell that runs on](bugs/removed-cell-is-answered-for.md) (**open** in part)
+- [A repeated delete gave the bound of the wrong cell](bugs/repeated-delete-took-the-first-cell.md)
+- [Callers noticed a cell's replacement only while looking for a tenant](bugs/replaced-cell-stayed-replaced.md)
+- [Retiring a cell sent its deleted tenants back](bugs/retired-pasts.md)
+- [A cell that returns to its replaced cluster cannot be linked again](bugs/returned-cell-stays-fenced.md) (**open**)
+- [A leader believed another cell's revoked keys](bugs/revoked-cell-was-believed.md)
+- [With a second cell, an agent failed calls in an ordinary failover](bugs/second-cell-shed-a-failover.md)
+- [A cell without servers took a healthy tenant](bugs/serverless-destination.md)
+- [A forced create, or a lost cell, sent advanced tenants back](bugs/silent-pasts.md)
+- [A transfer said that it was done, or would be, when it was not](bugs/transfer-said-done.md)
+- [A create that raced a transfer asked no other cell](bugs/unasked-create.md)
+- [After both cells were restored, a deleted ID could be created in neither](bugs/uncreatable-id.md)
+- [A restore did not wait for a cell that had yet to trust it](bugs/untrusting-cell.md)
+- [Adding a cell under a used name replaced another's trust](bugs/used-cell-name.md)
 
 ### Second stores, and clients that follow a change of members
 
@@ -576,6 +653,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Another cluster's refusal stopped an HTTP caller for good](bugs/final-refusal-from-another-cluster.md) (**open** in part)
 - [A library's client that asked only for bounds changed cluster unawares](bugs/bounds-bound-no-library.md)
 - [With aliases and one member down, the only cluster was "another cluster"](bugs/aliases-gave-wrong-cluster.md)
+- [One lagging member led a server into a stranger's cluster](bugs/lagging-member-misled-a-server.md)
+- [PD's services ignored the cluster that a call's metadata named](bugs/pd-ignored-the-named-cluster.md)
 
 ### Keys, tickets and revocation
 
@@ -621,6 +700,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A certificate that was appended in UTF-16 was not revoked](bugs/mixed-encodings.md)
 - [`Dial` failed in the middle of a renewal](bugs/start-during-a-renewal.md)
 - [A member gave useless tickets for days after its clock had been ahead](bugs/secret-from-the-future.md)
+- [A mistyped limit made a client for every tenant](bugs/limit-became-a-name.md)
+- [A revocation was confirmed before the servers' files had its key](bugs/mark-was-saved-without-its-key.md)
+- [Members that were certified by the guide lost the store's alias](bugs/new-members-lost-the-alias.md)
+- [An operator's client went on with its old key](bugs/operator-kept-its-old-key.md)
+- [A revocation counted a member that had just been removed](bugs/revocation-counted-a-removed-member.md)
+- [Any revocation lifted the guard against backward timestamps](bugs/revocation-lifted-the-guard.md)
+- [Two revocations could together leave the store no majority](bugs/revocations-add-up.md)
+- [Any user could enter the agent's socket as it started](bugs/socket-open-before-its-mode.md)
+- [Two stolen servers' keys can revoke any key in an empty store](bugs/two-servers-revoke-a-key.md) (**open**)
 
 ### Commands, status and events
 
@@ -667,6 +755,19 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A stale list exited 0](bugs/stale-list.md)
 - [A space in `--store` removed healthy members](bugs/list-cut-by-the-shell.md)
 - [A call to members that were all paused never gave up](bugs/paused-members-unreachable.md)
+- [`--above 0` was silently ignored](bugs/above-zero.md)
+- [A call of `admin` never gave up once one member had answered](bugs/admin-never-unreachable.md)
+- [The history lists backups that were never saved](bugs/backups-that-never-were.md) (**open**)
+- [A create of new tenants brought back one that was being deleted](bugs/create-overtakes-delete.md)
+- [A flood of creations pushes other commands out of the events](bugs/creations-push-out-commands.md) (**open**)
+- [A server behind a full port can still be taken for a failed one (open)](bugs/full-port-looks-quiet.md)
+- [IDs with grouped digits named other tenants](bugs/grouped-digits.md)
+- [`tso status` advised a restore on a newcomer's word](bugs/newcomer-speaks-for-the-store.md)
+- [The upgrade step for a program with an old `admin` did not work](bugs/old-admin-could-not-force.md)
+- [The refusal of TiKV's bare client can stop a wrapped one without warning](bugs/refusal-of-bare-clients-comes-unwarned.md) (**open**)
+- [A spare cluster pages while an agent knows it](bugs/spare-cluster-pages.md) (**open**)
+- [A store that did not know its tenants answered as if it did](bugs/store-answers-before-it-knows.md)
+- [Waits at a paused server leave no event](bugs/waits-missing-from-events.md) (**open**)
 
 ### The Go client's retries
 
@@ -682,6 +783,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
 - [A client whose round trips all take over 2 s is never served](bugs/round-trips-over-two-seconds.md) (**open** in part)
 - [A client dialled a second stream while its first was opening](bugs/second-dial-on-a-stale-reading.md)
+- [A client never forgets a server](bugs/client-forgets-no-server.md) (**open**)
 
 ### Transports and names
 
@@ -740,6 +842,13 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One client's idle health watches stopped all failover](bugs/idle-health-watches.md)
 - [One tenant's made-up milestones stalled other tenants' forwarded calls](bugs/made-up-milestones-stalled-forwarding.md)
 - [A key for a few tenants could take all of a server's room for waiting requests](bugs/seventeen-floods-filled-a-server.md)
+- [The leader sends more than a link queues](bugs/appends-outrun-the-link.md) (**open**)
+- [A member that fell behind was taken for blocked UDP, and the copies kept it behind](bugs/copies-keep-members-down.md)
+- [A full device queue is counted nowhere](bugs/device-drops-are-uncounted.md) (**open**)
+- [After a spell of starved servers, clients' dials kept the fleet down](bugs/dials-keep-servers-down.md)
+- [A server never caught up with a stream of large deltas](bugs/large-deltas-starved-a-view.md)
+- [A busy member had two processors for all its other work](bugs/two-processors.md)
+- [A relay's stream that brought nothing was kept](bugs/useless-relay-was-kept.md)
 
 ### Tenants' limits
 
@@ -812,6 +921,17 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [PARKED could follow the final response on a stream](bugs/parked-after-the-answer.md)
 - [TiKV's client can take 12 s if its member falls silent 3 s after its server](bugs/pd-poll-unheld-too-long.md) (**open**)
 - [Four slips gave a wrong value, and no error](bugs/slips.md)
+- [An abandoned change undid a later one](bugs/abandoned-change-undid-a-later-one.md)
+- [`NextAbove` called values out of reach that were not](bugs/ahead-for-a-value-in-reach.md)
+- [TiKV's bare client was served, and returned timestamp 0](bugs/bare-pd-client.md)
+- [An agent that fails every call raises no alert](bugs/failing-agent-raises-no-alert.md) (**open**)
+- [One tenant shut the others out of `NextAbove`](bugs/full-agent-refused-next-above.md)
+- [A log handler that called the client deadlocked it](bugs/log-under-the-lock.md)
+- [`--manage` had its own idea of the cluster](bugs/manager-had-its-own-cluster.md)
+- [`--manage` ignored a misspelt header, and chunks in HTTP/1.0](bugs/manager-ignored-input.md)
+- [`--manage` gave final answers in passing states](bugs/manager-made-outages-final.md)
+- [An HTTP caller at the last standby rouses no resting primary](bugs/plain-call-rouses-nobody.md) (**open**)
+- [`Recent` and `Validate` went by marks that were in doubt](bugs/recent-used-doubtful-marks.md)
 
 ### Deployment files and examples
 
@@ -853,6 +973,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One tenant ID could be alive in two linked cells](bugs/namesakes.md)
 - [Restores of cells that had forgotten a move lost the tenant's offset](bugs/forgotten-moves.md)
 - [The committee could confirm a move, or a command after a lull](bugs/committee-window.md)
+- [A test's stopped listener still took connections](bugs/listener-outlived-its-stop.md)
+- [The README named no operating system](bugs/no-word-on-systems.md)
+- [A scenario of a repeated restore failed under some seeds, on one build](bugs/repeated-restore-test-not-traced.md)
 
 ## Words that have changed
 
