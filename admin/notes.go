@@ -17,14 +17,21 @@ func (c *Client) submitAbove(ctx context.Context, req *tsov1.ChangeRequest, tena
 	if to == 0 || c.plan != nil {
 		return c.submit(ctx, req)
 	}
-	status, err := c.storeOutline(ctx)
+	withdraw, err := c.noteAdvance(ctx, tenants, to)
 	if err != nil {
 		return nil, err
 	}
-	withdraw := restore.OwnNotes().NoteAdvance(status.Store, convert.IDs[ids.TenantID](tenants), stamp.Timestamp(to))
 	done, err := c.submit(ctx, req)
 	if errors.Is(err, ErrRefused) || errors.Is(err, ErrNotServing) {
 		withdraw()
 	}
 	return done, err
+}
+
+func (c *Client) noteAdvance(ctx context.Context, tenants []tso.TenantID, to tso.Timestamp) (withdraw func(), _ error) {
+	status, err := c.storeOutline(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return restore.OwnNotes().NoteAdvance(status.Store, convert.IDs[ids.TenantID](tenants), stamp.Timestamp(to)), nil
 }

@@ -33,6 +33,10 @@ type Creation struct {
 	// Compared is false if the store could not tell which tenants existed, and the lists are then empty: too many changes
 	// came while this one was being retried, or it began below cluster version 3.
 	Compared bool
+	// Advanced start ahead, above AdvancedTo at most, since a linked cell that is restored, silent or lost may have had their IDs.
+	// Take a backup, as after any advance.
+	Advanced   []tso.TenantID
+	AdvancedTo tso.Timestamp
 }
 
 // CreateTenants makes tenants. One that was deleted continues above every timestamp that it had.
@@ -51,10 +55,15 @@ func (c *Client) CreateTenants(ctx context.Context, options CreateOptions, tenan
 		}
 	}
 	done, err := c.submitAbove(ctx, req, tenants, options.Above)
-	if !done.GetCompared() {
-		return Creation{}, err
+	var made Creation
+	if done.GetCompared() {
+		made = Creation{Created: except(create.Tenants, done.Unchanged), Existed: except(done.Unchanged, nil), Compared: true}
 	}
-	return Creation{except(create.Tenants, done.Unchanged), except(done.Unchanged, nil), true}, err
+	if len(done.GetAdvanced()) > 0 {
+		made.Advanced, made.AdvancedTo = except(done.Advanced, nil), tso.Timestamp(done.AdvancedTo)
+		_, _ = c.noteAdvance(ctx, made.Advanced, made.AdvancedTo) // The tenants exist, and a note is only one more witness.
+	}
+	return made, err
 }
 
 // DeleteOptions are the flags of `tso tenant delete`.

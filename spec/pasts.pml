@@ -59,7 +59,7 @@ inline dropBackup() { COPY(backup, nothing); saved = 0; restored = true; for (i 
 inline takeOver(c, d) {
 	if
 	:: kept(takes_over) && !C(c).has ->
-		C(c).offset = max(C(c).offset, C(d).offset); C(c).least = max(C(c).least, C(d).least);
+		C(c).offset = max(C(c).offset, (LEFT(d) -> 0 : C(d).offset)); C(c).least = max(C(c).least, C(d).least);
 		if :: C(c).to == d && C(d).number >= C(c).number -> C(c).number = C(d).number; C(c).to = (C(d).to == d -> c : C(d).to) :: else fi
 	:: else
 	fi;

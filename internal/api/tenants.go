@@ -18,6 +18,7 @@ func (s *adminService) describeTenants(ctx context.Context, response *tsov1.Chan
 	}
 	if outcome != nil {
 		response.Unchanged, response.Compared = numbers(outcome.Unchanged), outcome.Compared
+		response.Advanced, response.AdvancedTo = numbers(outcome.Advanced), uint64(outcome.AdvancedTo)
 	}
 	if op.Kind != catalog.Delete && (op.Kind != catalog.Create || outcome != nil) {
 		return nil

@@ -40,6 +40,10 @@ The test of cells' own load, on real processes, had no wrong answer under 19 fau
 - To drop a restored tenant because another cell has its ID "in use" would lose one whose ID is only reserved there, or has a forced namesake.
 - `omitzero` does not omit a struct that is encoded as an array. Two new fields reached logs of version 5, and 0.4.0 then could not start on them.
   A run of three cells of mixed builds found that. The test of released formats now does.
+- We took the cell's next probe for proof of every new tenant, and a lost cell's summary for something that one number
+  could pass on. A test of the fixes found both wrong. Headers now carry a count of gains, and the summaries: see
+  [losses.pml](../../spec/losses.pml). A flag for "has tenants" was rejected, since a late header would undo a
+  hand-over, and a tenant that came and went would not show.
 
 ## What it costs
 

@@ -37,7 +37,14 @@ func created(tenants []uint64, above stamp.Timestamp, done public.Creation) resu
 		}
 		lines = append(lines, existed+" existed already"+beyond)
 	}
-	return result{strings.Join(lines, "\n"), map[string]any{"done": true, "created": tenantsJSON(made), "existed": tenantsJSON(done.Existed)}}
+	fields := map[string]any{"done": true, "created": tenantsJSON(made), "existed": tenantsJSON(done.Existed)}
+	if len(done.Advanced) > 0 {
+		lines = append(lines, fmt.Sprintf("advanced %s to %s, since a cell that is restored, silent or lost may have got that far\n"+
+			"take a backup; a restore of an earlier one needs that value in --advanced-to",
+			report.Some("tenant", done.Advanced), withTime(stamp.Timestamp(done.AdvancedTo))))
+		fields["advanced"], fields["advanced_to"] = tenantsJSON(done.Advanced), strconv.FormatUint(uint64(done.AdvancedTo), 10)
+	}
+	return result{strings.Join(lines, "\n"), fields}
 }
 
 // deleted says what a `tenant delete` has done.

@@ -76,6 +76,8 @@ type Ledger struct {
 	Watermark   stamp.Timestamp `cbor:"11,keyasint"`
 	HighestPast stamp.Timestamp `cbor:"27,keyasint,omitempty" since:"3"` // Of all the Deletions so far.
 	Horizon     Horizon         `cbor:"4,keyasint"`
+	// Unrecorded, unless it is zero, is the watermark without the rises that have forgotten no tenant. See liftWatermark.
+	Unrecorded stamp.Timestamp `cbor:"179,keyasint,omitempty" since:"6"`
 
 	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool         `cbor:"13,keyasint"`

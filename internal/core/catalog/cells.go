@@ -46,9 +46,10 @@ type CellOperands struct {
 	Recollected []cells.Contact `cbor:"5,keyasint,omitempty"`
 
 	// Pasts are taken over by an Exchange. If it names a cell as To, Adopted are where its tenants have gone on to, and EmptiedAt
-	// replaces that cell's.
+	// and Gains replace that cell's.
 	Pasts     *cells.Pasts `cbor:"10,keyasint,omitempty" since:"6"`
 	EmptiedAt uint64       `cbor:"11,keyasint,omitempty" since:"6"`
+	Gains     uint64       `cbor:"15,keyasint,omitempty" since:"6"`
 	// Replaced are withheld tenants that an Exchange deletes, since their IDs have passed to another cell.
 	Replaced []ids.TenantID `cbor:"13,keyasint,omitempty" since:"6"`
 	// The leader says of the cell of a RemoveCell whether it has answered that it has tenants, or could not be asked.

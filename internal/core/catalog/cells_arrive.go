@@ -156,6 +156,7 @@ func (c *Catalog) withholdAgain() {
 		c.end(t, Outcome{Err: refuse("give it anew", "the %s was under way when the store went back", t.Kind)})
 	}
 	c.dropEnded()
+	c.Unrecorded = 0 // The lost entries may have had any tenant.
 	c.Cells.StartOver(c.host(), c.Owners)
 	c.populate(owners.Table{}, func(ids.GroupID) owners.List { return owners.List{} })
 	c.settleMoves()

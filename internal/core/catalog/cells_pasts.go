@@ -19,7 +19,15 @@ import (
 // forgotten returns a value that no ID has exceeded of which the catalog has no record. A restore has lost such records, and old
 // ones are dropped.
 func (c *Catalog) forgotten() stamp.Timestamp {
-	return min(max(c.Watermark+c.LeastOffset, c.Cells.Forgotten), stamp.Max)
+	return min(max(c.Watermark, cmp.Or(c.Unrecorded, c.Watermark)+c.LeastOffset, c.Cells.Forgotten), stamp.Max)
+}
+
+// liftWatermark raises the watermark for a reason that forgets no tenant of this cell.
+func (c *Catalog) liftWatermark(to stamp.Timestamp) {
+	if c.Version >= version.InheritedPasts && c.LeastOffset > 0 {
+		c.Unrecorded = cmp.Or(c.Unrecorded, c.Watermark)
+	}
+	c.Watermark = max(c.Watermark, to)
 }
 
 func (h host) Advances() (_ cells.Advances, kept bool) {
@@ -27,22 +35,25 @@ func (h host) Advances() (_ cells.Advances, kept bool) {
 	case h.Version < version.InheritedPasts:
 		return cells.Advances{}, false
 	case h.LeastOffset > 0:
-		return cells.Advances{IDs: ids.EveryTenant, Offset: max(h.LeastOffset, h.highestOffset)}, true
+		return cells.Advances{IDs: ids.EveryTenant, Offset: max(h.LeastOffset, h.highestOffset), Forgotten: h.Cells.Forgotten}, true
 	}
-	return cells.Advances{IDs: h.advancedIDs, Offset: h.highestOffset}, true
+	return cells.Advances{IDs: h.advancedIDs, Offset: h.highestOffset, Forgotten: h.Cells.Forgotten}, true
 }
 
 // guessedPast is a value that none of some IDs has exceeded, in a cell that cannot say more.
 type guessedPast struct {
 	ids  ids.Span
 	past stamp.Timestamp
+	// No other ID has exceeded both forgotten and clock. A new tenant needs nothing to pass the second.
+	forgotten, clock stamp.Timestamp
 }
 
 func guessPast(a cells.Advances, until stamp.Timestamp) guessedPast {
-	if a.Offset == 0 {
-		return guessedPast{}
+	g := guessedPast{forgotten: a.Forgotten, clock: until + usualLimit}
+	if a.Offset > 0 {
+		g.ids, g.past = a.IDs, min(g.clock+a.Offset, stamp.Max)
 	}
-	return guessedPast{a.IDs, min(until+usualLimit+a.Offset, stamp.Max)}
+	return g
 }
 
 // lostPasts returns a guess for each cell that was removed without a word.
@@ -58,6 +69,7 @@ func (c *Catalog) lostPasts() (all []guessedPast) {
 // highestOf returns the highest of the guesses that concern some tenants, or with nil any.
 func highestOf(guesses []guessedPast, tenants []ids.TenantID) (highest stamp.Timestamp) {
 	for _, g := range guesses {
+		highest = max(highest, g.forgotten)
 		if tenants == nil || slices.ContainsFunc(tenants, g.ids.Has) {
 			highest = max(highest, g.past)
 		}
@@ -67,9 +79,10 @@ func highestOf(guesses []guessedPast, tenants []ids.TenantID) (highest stamp.Tim
 
 // noteFate records what is known of a cell as it is removed, perhaps not for the first time.
 func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
+	ranOn := cell.RunsOn
 	cell.RunsOn, cell.Retired = operands.RunsOn, !operands.RunsOn && (cell.Retired || cell.IsEmptied())
-	if operands.Lost && !cell.Retired {
-		cell.LostAt = cmp.Or(cell.LostAt, c.Time)
+	if operands.Lost && !cell.Retired && (ranOn || cell.LostAt == 0) {
+		cell.LostAt = c.Time
 	}
 }
 
@@ -92,7 +105,7 @@ func (c *Catalog) PastsFrom(from cells.PastsFrom, creating int) *cells.Pasts {
 	for i := range s.Cells {
 		tenants += len(s.Cells[i].Leaving)
 	}
-	p := &cells.Pasts{Bound: max(c.Watermark, c.HighestPast), Least: c.LeastOffset, Forgotten: max(s.Forgotten, highestOf(c.lostPasts(), nil)), Tenants: uint64(tenants)}
+	p := &cells.Pasts{Bound: max(c.Watermark, c.HighestPast), Least: c.LeastOffset, Forgotten: s.Forgotten, Lost: c.Greeting(0).Header.Losses(), Tenants: uint64(tenants)}
 	for _, g := range c.inOrder {
 		if c.tenants[g.ID].Len() > 0 {
 			p.Bound = max(p.Bound, g.Ceiling)
@@ -105,6 +118,10 @@ func (c *Catalog) PastsFrom(from cells.PastsFrom, creating int) *cells.Pasts {
 	if len(p.Offsets) > cells.PastsPerPage {
 		p.Offsets, next.Tenant = p.Offsets[:cells.PastsPerPage], p.Offsets[cells.PastsPerPage].Tenant
 	}
+	p.Offsets = slices.DeleteFunc(p.Offsets, func(o cells.Offset) bool { // A tenant takes its offset along.
+		to := s.Moves.Of(o.Tenant).To
+		return to != cells.Here && s.Cells[to].Standing == cells.Linked
+	})
 	for next.Deletion = from.Deletion; int(next.Deletion) < len(c.Deletions) && len(p.Deletions) < cells.PastsPerPage; next.Deletion++ {
 		if d := c.Deletions[next.Deletion]; c.DeletedAt(d.Tenant) == d.At && s.Moves.Of(d.Tenant).To == cells.Here {
 			p.Deletions = append(p.Deletions, cells.Deletion{Tenant: d.Tenant, At: d.At})
@@ -124,13 +141,16 @@ func (c *Catalog) inherit(p *cells.Pasts) {
 	if base > max(c.Horizon.Time+Lead, c.Watermark) { // Further than a create may lift a group. The rest goes into the offsets.
 		base = max(c.Horizon.Time, c.Watermark)
 	}
-	c.Watermark = max(c.Watermark, base)
+	c.liftWatermark(base)
 	fold := func(past stamp.Timestamp) {
 		if past > c.forgotten() {
 			c.Cells.Forgotten = min(past, stamp.Max)
 		}
 	}
 	fold(max(p.Forgotten, p.Bound+p.Least))
+	for _, l := range c.Cells.TakeLosses(h, p.Lost) {
+		fold(highestOf([]guessedPast{guessPast(l.Advances, l.LostAt)}, nil))
+	}
 	isHere := func(t ids.TenantID) bool {
 		return h.Has(t) || c.Cells.Withheld.Has(t) || c.Cells.Expects(t) || c.announced[t]
 	}
@@ -161,7 +181,8 @@ func (c *Catalog) takePasts(operands *CellOperands) {
 	c.inherit(operands.Pasts)
 	if operands.To != cells.Here {
 		c.Cells.Redirect(operands.To, operands.Adopted)
-		c.Cells.Cells[operands.To].EmptiedAt = operands.EmptiedAt
+		cell := &c.Cells.Cells[operands.To]
+		cell.EmptiedAt, cell.Gains = operands.EmptiedAt, operands.Gains
 	}
 }
 
@@ -172,6 +193,9 @@ func (c *Catalog) CheckCanInherit(p *cells.Pasts) *Error {
 		return offset < o.Offset
 	}
 	ahead := p.Next != nil && p.Next.Tenant != 0 || slices.ContainsFunc(p.Offsets, lacks) || max(p.Bound+p.Least, p.Forgotten) > c.Time+cells.MaxLift
+	for _, l := range p.Lost {
+		ahead = ahead || highestOf([]guessedPast{guessPast(l.Advances, l.LostAt)}, nil) > c.Time+cells.MaxLift
+	}
 	if c.Version >= version.InheritedPasts || !ahead {
 		return nil
 	}
@@ -228,10 +252,14 @@ func (c *Catalog) CoverForgotten(p *Probed, op Operation) (exchanges []CellOpera
 	var offsets []cells.Offset
 	var lift, highest stamp.Timestamp
 	inherits, waits := c.Version >= version.InheritedPasts, false
+	p.Advanced, p.AdvancedTo = nil, 0
 	for i, tenant := range p.Tenants {
 		past := p.Forgotten
 		if !op.Force || op.To == 0 {
 			past = max(past, highestOf(p.Guessed, p.Tenants[i:i+1]))
+		}
+		if offset, _ := c.OffsetOf(tenant); offset > c.LeastOffset && past > max(op.To, c.Horizon.Time) { // Perhaps by an earlier attempt.
+			p.Advanced, p.AdvancedTo = append(p.Advanced, tenant), max(p.AdvancedTo, past)
 		}
 		switch floor := c.floorFor(tenant, past); {
 		case c.startsAbove(op, tenant, past):

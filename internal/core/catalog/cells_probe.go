@@ -32,7 +32,7 @@ func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool
 	}
 	h := c.host()
 	//plant:pasts-forgotten-untold drop
-	a.Forgotten = max(c.forgotten(), highestOf(c.lostPasts(), call.Probe))
+	a.Forgotten = c.forgotten()
 	for _, tenant := range call.Probe {
 		//plant:pasts-replaced-untold cond = false
 		if call.Restored && known && c.Owners.Of(tenant) != 0 && c.Cells.IsAloneWith(tenant, at) {
@@ -141,6 +141,23 @@ type Probed struct {
 	Forgotten stamp.Timestamp // The highest of any cell.
 	Past      stamp.Timestamp // The highest of any tenant that another cell has deleted.
 	Guessed   []guessedPast   // For the cells that are silent or lost.
+
+	// Advanced are the new tenants that start ahead though the operator has not asked for that, and AdvancedTo is how far at most.
+	// A restore from an earlier backup must be told of them.
+	Advanced   []ids.TenantID
+	AdvancedTo stamp.Timestamp
+}
+
+// Bound returns a value that none of the tenants has exceeded in any other cell.
+func (p *Probed) Bound() stamp.Timestamp {
+	bound := max(p.Past, p.Forgotten)
+	if len(p.Tenants) == 0 {
+		return bound
+	}
+	for _, g := range p.Guessed {
+		bound = max(bound, g.clock)
+	}
+	return max(bound, highestOf(p.Guessed, p.Tenants))
 }
 
 // Judge adds one cell's answer, or the reason that there is none.
@@ -160,6 +177,12 @@ func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.An
 		p.object(c.checkSilence(op, cell, failure))
 	}
 	p.Forgotten = max(p.Forgotten, a.Forgotten)
+	for _, l := range a.Header.Losses() {
+		guess := guessPast(l.Advances, l.LostAt)
+		if lost, known := c.Cells.WithID(l.ID); l.ID != c.Line() && !(known && c.Cells.Cells[lost].KnowsBetter()) && !slices.Contains(p.Guessed, guess) {
+			p.Guessed = append(p.Guessed, guess)
+		}
+	}
 	h := c.host()
 	for _, f := range a.Found {
 		//plant:cells-moved-to-itself value.term2 = f.Number > c.Cells.Moves.Of(f.Tenant).Number+0*c.Cells.Latest(h, f.Tenant)

@@ -121,7 +121,7 @@ func (c *Catalog) restart(r *Restart) {
 	c.change.groups = slices.DeleteFunc(c.change.groups, func(id ids.GroupID) bool { return c.Groups[id].Floor == floor })
 	// The reserve is kept for the next primaries. Put below the ceilings now, it would be skipped when they are promoted.
 	c.Horizon.AfterRestart = floor + restartReserve
-	c.Watermark = max(c.Watermark, floor)
+	c.liftWatermark(floor)
 	//plant:announced-left-out drop
 	//plant:announced-cancelled instead for tenant := range c.announced { c.setOffset(tenant, view.Offset{InUse: c.Offsets[tenant].InUse}) }
 	c.settleAnnounced()

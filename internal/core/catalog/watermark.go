@@ -25,6 +25,9 @@ func (c *Catalog) keepPast(tenants []ids.TenantID, closing stamp.Timestamp) {
 	for _, dropped := range c.Deletions[:excess] {
 		//plant:dropped-past drop
 		c.Watermark = max(c.Watermark, dropped.Past)
+		if c.Unrecorded != 0 {
+			c.Unrecorded = max(c.Unrecorded, dropped.Past)
+		}
 	}
 	c.Deletions = c.Deletions[excess:]
 	c.deletions.drop(excess)

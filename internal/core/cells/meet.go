@@ -93,9 +93,14 @@ func (s *State) header(h Host) Header {
 		header[i] = Listing{
 			Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked, Own: c.Common.Own, Theirs: c.Common.Theirs,
 		}
+		if c.LostAt != 0 {
+			header[i].Advances, header[i].LostAt = c.Advances, c.LostAt
+		}
 	}
 	header[Here].Contact = s.self(h)
-	header[Here].Advances, _ = h.Advances()
+	if advances, kept := h.Advances(); kept {
+		header[Here].Advances, header[Here].Gains = advances, s.gains()
+	}
 	return header
 }
 
@@ -161,6 +166,14 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 	if _, kept := h.Advances(); kept {
 		//plant:pasts-advances-unheard drop
 		c.Advances = c.Advances.Join(sender.Advances)
+		if sender.Gains > c.Gains { // It may have asked nobody, or had the tenant from a third cell [reopens].
+			c.EmptiedAt = 0
+		}
+		if slices.ContainsFunc(header, func(l Listing) bool { return l.ID == s.Cells[Here].ID && l.Removed }) { // No call will end its offers.
+			h.Unreserved(c.Reserved)
+			c.Reserved = nil
+		}
+		s.TakeLosses(h, header)
 	}
 	return t, nil
 }
@@ -297,6 +310,6 @@ func (s *State) IsNews(h Host, header Header) bool {
 	_, _ = trial.meet(inert{h}, header)
 	return !slices.EqualFunc(s.Cells, trial.Cells, func(a, b Cell) bool {
 		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members) &&
-			a.Common == b.Common && a.Advances == b.Advances
+			a.Common == b.Common && a.Advances == b.Advances && a.LostAt == b.LostAt && a.EmptiedAt == b.EmptiedAt && len(a.Reserved) == len(b.Reserved)
 	})
 }

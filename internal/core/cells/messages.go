@@ -20,8 +20,10 @@ type Listing struct {
 	// These are as in the sender's Common with the cell.
 	Own    ids.Span `cbor:"5,keyasint,omitzero"`
 	Theirs ids.Span `cbor:"6,keyasint,omitzero"`
-	// Advances are only in the sender's own listing.
-	Advances Advances `cbor:"7,keyasint,omitzero" since:"6"`
+	// Advances are in the sender's own listing, and in that of a cell with a LostAt. Gains are only in its own.
+	Advances Advances        `cbor:"7,keyasint,omitzero" since:"6"`
+	LostAt   stamp.Timestamp `cbor:"8,keyasint,omitempty" since:"6"`
+	Gains    uint64          `cbor:"9,keyasint,omitempty" since:"6"`
 }
 
 // Call is what one cell's leader says to another's. One with no Turn is a greeting, which only tells who and where the cells are.
@@ -178,7 +180,7 @@ func (a *Answer) Check() error {
 func (h Header) valid() bool {
 	for i, l := range h {
 		repeats := slices.ContainsFunc(h[:min(i, MaxCells)], func(earlier Listing) bool { return earlier.ID == l.ID })
-		if i >= MaxCells || repeats || l.ID == 0 || l.Generation >= maxGeneration || l.Floor > stamp.Max || !validOffset(l.Advances.Offset) ||
+		if i >= MaxCells || repeats || l.ID == 0 || l.Generation >= maxGeneration || max(l.Floor, l.LostAt) > stamp.Max || !l.Advances.valid() ||
 			l.Name != "" && CheckName(l.Name) != nil || !validAddresses(l.Members) {
 			return false
 		}

@@ -62,3 +62,27 @@ func TestMovesBetweenCellsWhoseClocksDifferAddUpToNoLead(t *testing.T) {
 		t.Errorf("the tenant is %d ms ahead for good", offset/stamp.Millisecond)
 	}
 }
+
+func TestTenantGoesOnAboveAnAdvanceThatItsLostCellToldNobodyOf(t *testing.T) {
+	if knownbug.Expect(t, `below an earlier one`) {
+		return
+	}
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	a.must(advance(1, w.now+hour))
+	w.ask(1, true)
+	w.lose(a, b)
+	b.createsAgain(1)
+}
+
+func TestReservationEndsThoughTheRemovedCellHearsNoMoreOfItsSource(t *testing.T) {
+	if knownbug.Expect(t, `still in use`) {
+		return
+	}
+	w := newWorld(t, 1, 0, 0, 0).linkAll()
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	w.reserve(a, b, 1)
+	a.must(remove("b", true))
+	w.heal(b, c)
+	c.retire(b)
+}

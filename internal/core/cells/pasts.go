@@ -26,6 +26,9 @@ type Pasts struct {
 	Offsets   []Offset        `cbor:"4,keyasint,omitempty"`
 	Deletions []Deletion      `cbor:"5,keyasint,omitempty"`
 
+	// Lost are the cells of which the sender has only a summary.
+	Lost Header `cbor:"8,keyasint,omitempty"`
+
 	// Tenants counts those that the cell has, is creating, or has a move of under way.
 	Tenants uint64     `cbor:"6,keyasint,omitempty"`
 	Next    *PastsFrom `cbor:"7,keyasint,omitempty"` // Nil on the last page.
@@ -42,7 +45,7 @@ type Deletion struct {
 const PastsPerPage = pageRecords
 
 func (p *Pasts) valid() bool {
-	return p == nil || max(p.Bound, p.Forgotten) <= stamp.Max && validOffsets(&Page{Least: p.Least, Offsets: p.Offsets}) &&
+	return p == nil || max(p.Bound, p.Forgotten) <= stamp.Max && validOffsets(&Page{Least: p.Least, Offsets: p.Offsets}) && (len(p.Lost) == 0 || p.Lost.valid()) &&
 		len(p.Deletions) <= PastsPerPage && !slices.ContainsFunc(p.Deletions, func(d Deletion) bool { return d.Tenant == 0 || d.At == 0 })
 }
 
@@ -56,11 +59,52 @@ func (c *Cell) IsEmptied() bool { return c.EmptiedAt == c.Traffic() && len(c.Res
 type Advances struct {
 	IDs    ids.Span        `cbor:"1,keyasint"`
 	Offset stamp.Timestamp `cbor:"2,keyasint"`
+	// Forgotten is that of the cell's State, and concerns every ID.
+	Forgotten stamp.Timestamp `cbor:"3,keyasint,omitempty"`
 }
+
+func (a Advances) valid() bool { return validOffset(a.Offset) && a.Forgotten <= stamp.Max }
 
 // Join returns what covers both.
 func (a Advances) Join(other Advances) Advances {
-	return Advances{IDs: a.IDs.Join(other.IDs), Offset: max(a.Offset, other.Offset)}
+	return Advances{IDs: a.IDs.Join(other.IDs), Offset: max(a.Offset, other.Offset), Forgotten: max(a.Forgotten, other.Forgotten)}
+}
+
+// gains rises whenever a tenant is created here, or arrives.
+func (s *State) gains() uint64 {
+	gains := s.Creations
+	for i := range s.Cells {
+		gains += s.Cells[i].Received
+	}
+	return gains
+}
+
+// Losses returns the listings of the cells that are lost.
+func (h Header) Losses() Header {
+	return slices.DeleteFunc(slices.Clone(h), func(l Listing) bool { return l.LostAt == 0 })
+}
+
+// KnowsBetter reports whether this cell needs no summary of another, since it asks that one or has all its pasts.
+func (c *Cell) KnowsBetter() bool { return c.Standing == Linked || c.Retired }
+
+// TakeLosses keeps the summaries that another cell has of lost ones, so that they outlive it. It returns those that it has no room for.
+func (s *State) TakeLosses(h Host, from Header) (left Header) {
+	for _, l := range from.Losses() {
+		if l.ID == s.Cells[Here].ID {
+			continue
+		}
+		at, err := s.meetOther(h, l)
+		if err != nil {
+			left = append(left, l)
+			continue
+		}
+		c := &s.Cells[at]
+		c.Advances = c.Advances.Join(l.Advances)
+		if !c.KnowsBetter() {
+			c.LostAt = max(c.LostAt, l.LostAt)
+		}
+	}
+	return left
 }
 
 // Redirect takes in where some tenants went on to from a cell, while that is still the latest that this one knows of them.

@@ -16,7 +16,7 @@ import (
 // inherit takes over another cell's pasts, as a leader does.
 func (c *cell) inherit(other *cell) {
 	at, _ := c.Cells.WithID(other.id)
-	last := catalog.CellOperands{Pasts: new(cells.Pasts), To: at, EmptiedAt: c.Cells.Cells[at].Traffic()}
+	last := catalog.CellOperands{Pasts: new(cells.Pasts), To: at, EmptiedAt: c.Cells.Cells[at].Traffic(), Gains: other.Greeting(0).Header[0].Gains}
 	for next := (&cells.PastsFrom{Tenant: 1}); next != nil; {
 		answer := &cells.Answer{Header: other.Greeting(0).Header, Pasts: other.PastsFrom(*next, 0)}
 		assert.NoError(answer.Check())

@@ -46,7 +46,7 @@ func (s *State) Valid() bool {
 		}
 	}
 	return !slices.ContainsFunc(s.Cells, func(c Cell) bool {
-		return !validAddresses(c.Members) || !validOffset(c.Advances.Offset) || len(c.Leaving)+len(c.Reserved)+c.Offered.Len() > 0
+		return !validAddresses(c.Members) || !c.Advances.valid() || len(c.Leaving)+len(c.Reserved)+c.Offered.Len() > 0
 	})
 }
 

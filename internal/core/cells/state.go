@@ -67,9 +67,11 @@ type Cell struct {
 
 	// EmptiedAt is its Traffic when this cell took over its pasts and found it empty, or zero. See pasts.go.
 	EmptiedAt uint64 `cbor:"8,keyasint,omitempty" since:"6"`
+	// Gains are those of its header at that time. A header with more ends EmptiedAt.
+	Gains uint64 `cbor:"53,keyasint,omitempty" since:"6"`
 	// RunsOn says that it answered, and had tenants, when it was removed. It is not gone, whatever the operator has said.
 	RunsOn bool `cbor:"9,keyasint,omitempty" since:"6"`
-	// Retired says that it was empty when it was removed. LostAt is when it was removed, if it could not be asked.
+	// Retired says that it was empty when it was removed. LostAt is when this cell or another removed it, if it could not be asked.
 	Retired bool            `cbor:"50,keyasint,omitempty" since:"6"`
 	LostAt  stamp.Timestamp `cbor:"51,keyasint,omitempty" since:"6"`
 	// Advances covers all that its headers have said. It stands in for the cell's pasts while those are out of reach.
@@ -139,6 +141,8 @@ type State struct {
 
 	// Forgotten is a value that no ID has exceeded whose past this cell has taken over without a record of its own.
 	Forgotten stamp.Timestamp `cbor:"9,keyasint,omitempty" since:"6"`
+	// Creations counts the commands that have created tenants here.
+	Creations uint64 `cbor:"10,keyasint,omitempty" since:"6"`
 }
 
 // IsZero lets an encoder leave out the state of a cell that is alone.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"sync"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -43,6 +44,7 @@ func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance)
 		return 0, err
 	}
 	defer peer.disconnect()
+	gains := uint64(math.MaxUint64)
 	for next := (&cells.PastsFrom{Tenant: 1}); next != nil; {
 		answer, err := peer.ask(ctx, cells.Call{Pasts: next})
 		if err == nil && answer.Pasts == nil {
@@ -51,7 +53,7 @@ func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance)
 		if err != nil {
 			return 0, unreachedError{err}
 		}
-		tenants, next = max(tenants, answer.Pasts.Tenants), answer.Pasts.Next
+		tenants, gains, next = max(tenants, answer.Pasts.Tenants), min(gains, answer.Header[0].Gains), answer.Pasts.Next
 		if tenants > 0 && how != evenIfOccupied {
 			return tenants, nil
 		}
@@ -66,7 +68,7 @@ func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance)
 	if err != nil || tenants > 0 {
 		return tenants, err
 	}
-	return 0, n.takePasts(ctx, catalog.CellOperands{Pasts: new(cells.Pasts), To: peer.at, EmptiedAt: peer.Traffic()})
+	return 0, n.takePasts(ctx, catalog.CellOperands{Pasts: new(cells.Pasts), To: peer.at, EmptiedAt: peer.Traffic(), Gains: gains})
 }
 
 // redirect asks a cell what has become of the tenants that went there.
@@ -121,7 +123,7 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 		return nil
 	})
 	owesAnswer := len(cell.Leaving) > 0 || cell.AskFrom != 0 // The catalog refuses that in its own words.
-	if err != nil || cell.ID == 0 || op.Force && dryRun || !op.Force && (cell.Standing != cells.Linked || owesAnswer) {
+	if err != nil || cell.ID == 0 || op.Force && dryRun || !op.Force && (cell.Standing != cells.Linked && !cell.RunsOn || owesAnswer) {
 		return err
 	}
 	how := ifEmpty

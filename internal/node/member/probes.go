@@ -90,7 +90,7 @@ func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcom
 			return catalog.Outcome{}, probed.Refusal
 		case probed.Refusal == nil || !probed.Refusal.Busy:
 			// The intent must outlast the entry, even if the operator gives up.
-			return n.submit(n.Running, func(now clock.Instant, request catalog.RequestID) error {
+			outcome, err := n.submit(n.Running, func(now clock.Instant, request catalog.RequestID) error {
 				if !n.probes.intents[own] {
 					return n.member.NotLeader() // Another leader may have told a cell meanwhile that the IDs are free.
 				}
@@ -99,6 +99,8 @@ func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcom
 				}
 				return n.member.Submit(now, request, probed.With(op))
 			})
+			outcome.Advanced, outcome.AdvancedTo = probed.Advanced, probed.AdvancedTo
+			return outcome, err
 		case !dial.Sleep(ctx, callPause/4):
 			return catalog.Outcome{}, ctx.Err()
 		}
@@ -136,7 +138,7 @@ func (n *Node) Consult(ctx context.Context, op catalog.Operation) (past stamp.Ti
 		case err != nil:
 			return 0, err
 		case probed.Refusal == nil, probed.Refusal.Busy && op.Kind == catalog.Create: // The command itself would wait.
-			return max(probed.Past, probed.Forgotten), nil
+			return probed.Bound(), nil
 		case !probed.Refusal.Busy || !dial.Sleep(ctx, callPause):
 			return 0, probed.Refusal
 		}

@@ -1623,7 +1623,11 @@ type ChangeResponse struct {
 	// When the first of the other tenants was deleted, as a timestamp.
 	DeletedAt uint64 `protobuf:"varint,82,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
 	// False for a change that began below cluster version 3, where an empty `unchanged` says nothing.
-	Compared      bool `protobuf:"varint,83,opt,name=compared,proto3" json:"compared,omitempty"`
+	Compared bool `protobuf:"varint,83,opt,name=compared,proto3" json:"compared,omitempty"`
+	// The tenants of a CreateTenants that start ahead, and above which value, since a linked cell that is restored, silent
+	// or lost may have had their IDs. That counts as an advance.
+	Advanced      []uint64 `protobuf:"varint,84,rep,packed,name=advanced,proto3" json:"advanced,omitempty"`
+	AdvancedTo    uint64   `protobuf:"varint,85,opt,name=advanced_to,json=advancedTo,proto3" json:"advanced_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1709,20 @@ func (x *ChangeResponse) GetCompared() bool {
 		return x.Compared
 	}
 	return false
+}
+
+func (x *ChangeResponse) GetAdvanced() []uint64 {
+	if x != nil {
+		return x.Advanced
+	}
+	return nil
+}
+
+func (x *ChangeResponse) GetAdvancedTo() uint64 {
+	if x != nil {
+		return x.AdvancedTo
+	}
+	return 0
 }
 
 // Init makes groups 1 to `groups` on the registered servers, and tenants 1 to `tenants`.
@@ -3583,7 +3601,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\vremove_cell\x18\xab\x01 \x01(\v2\x1d.ledgerline.tso.v1.RemoveCellH\x00R\n" +
 	"removeCell\x12P\n" +
 	"\x10transfer_tenants\x18\xac\x01 \x01(\v2\".ledgerline.tso.v1.TransferTenantsH\x00R\x0ftransferTenantsB\v\n" +
-	"\toperation\"\xc3\x01\n" +
+	"\toperation\"\x80\x02\n" +
 	"\x0eChangeResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x14\n" +
@@ -3592,7 +3610,10 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aunknown\x18Q \x03(\x04R\aunknown\x12\x1d\n" +
 	"\n" +
 	"deleted_at\x18R \x01(\x04R\tdeletedAt\x12\x1a\n" +
-	"\bcompared\x18S \x01(\bR\bcompared\"8\n" +
+	"\bcompared\x18S \x01(\bR\bcompared\x12\x1a\n" +
+	"\badvanced\x18T \x03(\x04R\badvanced\x12\x1f\n" +
+	"\vadvanced_to\x18U \x01(\x04R\n" +
+	"advancedTo\"8\n" +
 	"\x04Init\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\x04R\x06groups\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\"k\n" +

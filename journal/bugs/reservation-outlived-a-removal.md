@@ -1,0 +1,12 @@
+# A reservation outlived the removal of its cell
+
+Date: 2027-01-10. See [the decision](../decisions/pasts.md).
+
+- **Found by** the test of the fixes of cells, on real processes.
+- **How it showed.** A cell removed another to which it had an offer open. That one kept the ID reserved, so it "had 1
+  tenant", and a third cell could not remove it (VC8).
+- **Cause.** Only the source's next call ended a reservation, and a removal ends the calls.
+- **Fix.** The removed cell still greets the other. A header that lists it as removed ends that cell's reservations.
+- **Cost.** None. **Still open** if the removed cell can no longer hear the other, as under separate authorities.
+- **Tests.** `TestRemovedCellEndsTheReservationsOfTheOneThatRemovedIt`. Expected to fail:
+  `TestReservationEndsThoughTheRemovedCellHearsNoMoreOfItsSource`.

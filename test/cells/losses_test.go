@@ -1,0 +1,51 @@
+package cells
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/test/rig"
+)
+
+func TestRemovalOfACellThatRanOnIsRepeatedOnlyByForce(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 3).link()
+	p.b.Operate("cell remove a --force")
+	rig.Rejects(t, p.b.Cluster, "cell remove a", "cell a has 3 tenants")
+	rig.KillAll(p.a.Processes())
+	rig.Rejects(t, p.b.Cluster, "cell remove a", "cannot be asked whether it is empty")
+	p.b.Operate("cell remove a --force")
+	p.b.Operate("cell remove a")
+}
+
+func TestBoundOfADeleteCoversALostCell(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 1).link()
+	p.b.Operate("tenant create 50")
+	p.b.Operate("tenant delete 50")
+	p.a.Operate("tenant create 50")
+	p.deleteAhead(50)
+	p.a.Operate("tenant transfer 1 --to b") // Cell b has heard of the advance by now.
+	rig.KillAll(p.a.Processes())
+	p.b.Operate("cell remove a --force")
+	p.expectBound(p.b, 50)
+}
+
+func TestRestoreIsHeldToAnAdvanceThatACreateMadeByItself(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 3).link()
+	p.deleteAhead(1)
+	p.a.Operate("tenant transfer 3 --to b") // Cell b has heard of the advance by now.
+	rig.KillAll(p.a.Processes())
+	p.b.Operate("cell remove a --force")
+	backup := p.b.TakeBackup()
+	p.b.Prints("tenant create 1 700", "advanced tenant 1 to")
+	rig.KillAll(p.b.Processes())
+	notes := p.b.OperatorHome() + ".kept"
+	p.b.Must(os.Rename(p.b.OperatorHome(), notes))
+	emptyDisks(p.b, false)
+	p.b.Must(os.Rename(notes, p.b.OperatorHome()))
+	rig.Rejects(t, p.b.Cluster, fmt.Sprintf(rig.RestoreCommand, backup, "none"), "would go back")
+}
