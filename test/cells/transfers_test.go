@@ -82,7 +82,8 @@ func TestDestinationThatRefusesOrIsDownStopsNobody(t *testing.T) {
 	rig.Eventually(t, "the stores have finished", func() bool { c := cellsOf(p.a)[0]; return c.Offered+c.Leaving == 0 })
 	p.serves(p.b, 3)
 	p.serves(p.a, 4)
-	p.b.Operate("tenant create 5 --must-be-new --force") // It has been deleted, and must not be here.
+	rig.Rejects(t, p.b.Cluster, "tenant create 5 --must-be-new", "tenant 5 was deleted in cell a")
+	p.b.Operate("tenant create 5 --must-be-new --above %d", inAnHour())
 }
 
 func TestStoresEmptyACellThoughLeadersAndWholeCellsDie(t *testing.T) {
