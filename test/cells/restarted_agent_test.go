@@ -85,3 +85,22 @@ func TestRemovedCellThatRunsOnIsNeitherGivenUpNorAnsweredFor(t *testing.T) {
 		t.Errorf("while its cell is paused, a tenant got %v", err)
 	}
 }
+
+func TestNewAgentServesTheCallersOfACellWhoseHeirIsRetiredToo(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 1).link()
+	first, c := p.a.OwnCluster(), p.startEmpty()
+	c.Operate("init --groups 1 --tenants 0")
+	for name, other := range map[string]*rig.Rig{"a": p.a, "b": p.b} {
+		other.Operate("cell add c %s", c.StoreFlag())
+		c.Operate("cell add %s %s", name, other.StoreFlag())
+	}
+	p.a.Operate("tenant transfer --all --to b")
+	p.b.Operate("cell remove a")
+	c.Operate("cell remove a")
+	rig.KillAll(p.a.Processes())
+	p.b.Operate("tenant transfer --all --to c")
+	c.Operate("cell remove b")
+	rig.KillAll(p.b.Processes())
+	expectServedAs(&fleet{Rig: c}, c.RunAgent(), first)
+}

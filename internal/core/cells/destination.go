@@ -75,6 +75,7 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 	moves = slices.DeleteFunc(moves, func(r Record) bool { return r.Move.To != Here || s.isOwn(h, r.Tenant) })
 	c.Received += uint64(s.learn(h, moves, call.Floor, s.Rank))
 	s.doubtArrivals(call.Header, moves)
+	s.noteGivers(h, moves)
 	s.reserve(h, t, call, a)
 	h.Settle()
 	for _, r := range moves {
@@ -83,6 +84,20 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 		}
 	}
 	return ""
+}
+
+// noteGivers marks the cells that some arriving tenants have been in. Their callers may still name those.
+func (s *State) noteGivers(h Host, moves []Record) {
+	if _, kept := h.Advances(); !kept {
+		return
+	}
+	var visited uint64
+	for _, r := range moves {
+		visited |= r.Move.Visited
+	}
+	for i := 1; i < len(s.Cells); i++ {
+		s.Cells[i].Gave = s.Cells[i].Gave || visited>>i&1 == 1
+	}
 }
 
 // isOwn reports whether a tenant has always been here, so that no other cell's word may change it. Only a restore can make a cell

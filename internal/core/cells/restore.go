@@ -24,7 +24,7 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	for _, c := range s.Cells {
 		saved.Cells = append(saved.Cells, Cell{
 			Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), Unsure: s.unsure(&c),
-			RunsOn: c.RunsOn, Retired: c.Retired, LostAt: c.LostAt, Advances: c.Advances,
+			Gave: c.Gave, RunsOn: c.RunsOn, Retired: c.Retired, LostAt: c.LostAt, Advances: c.Advances,
 		})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
 		for _, d := range c.Leaving {

@@ -69,6 +69,8 @@ type Cell struct {
 	EmptiedAt uint64 `cbor:"8,keyasint,omitempty" since:"6"`
 	// Gains are those of its header at that time. A header with more ends EmptiedAt.
 	Gains uint64 `cbor:"53,keyasint,omitempty" since:"6"`
+	// Gave says that a tenant which has been there has arrived here, perhaps by way of other cells.
+	Gave bool `cbor:"54,keyasint,omitempty" since:"6"`
 	// RunsOn says that it answered, and had tenants, when it was removed. It is not gone, whatever the operator has said.
 	RunsOn bool `cbor:"9,keyasint,omitempty" since:"6"`
 	// Retired says that it was empty when it was removed. LostAt is when this cell or another removed it, if it could not be asked.
