@@ -12,16 +12,24 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // The calls that deal with another cell leave notes on this machine, to which a restore is held: see restore.Notes.
+
+func (c *Client) outlineWithCell(ctx context.Context, name string) (report.Status, error) {
+	return c.storeOutline(ctx, func(seen report.Status) bool {
+		_, found := seen.LinkedCell(name)
+		return found
+	})
+}
 
 // noteLink notes the link to a cell, and the offsets of some tenants that are about to go there.
 func (c *Client) noteLink(ctx context.Context, name string, going []tso.TenantID) error {
 	if c.plan != nil {
 		return nil
 	}
-	outline, err := c.storeOutline(ctx)
+	outline, err := c.outlineWithCell(ctx, name)
 	other, found := outline.LinkedCell(name)
 	if err != nil || !found {
 		return err
@@ -48,7 +56,7 @@ func (c *Client) noteLink(ctx context.Context, name string, going []tso.TenantID
 // noteRemoval runs the removal of a cell, and notes what that cell could have told this one's next restore. If it has yet to tell
 // the last, and is to be given up, that restore must have covered the note.
 func (c *Client) noteRemoval(ctx context.Context, name string, force bool, remove func() error) error {
-	status, err := c.storeOutline(ctx)
+	status, err := c.outlineWithCell(ctx, name)
 	if err != nil {
 		return err
 	}

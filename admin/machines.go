@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 
 	hedged "github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -79,7 +80,7 @@ func (c *Client) ForgetReplaced(ctx context.Context) error {
 // FinalizeUpgrade raises the cluster's version to the newest that all its processes can run. No older build can join
 // afterwards, and nothing can undo it.
 func (c *Client) FinalizeUpgrade(ctx context.Context) error {
-	status, err := c.storeOutline(ctx)
+	status, err := c.storeOutline(ctx, func(seen report.Status) bool { return seen.Store.ClusterVersion != 0 })
 	if err == nil {
 		_, err = call(c, func(store hedged.Client) (none struct{}, _ error) {
 			return none, store.CheckNoUnwrapped(ctx, status.Store)

@@ -188,10 +188,13 @@ func (c *Client) outline(ctx context.Context, focus report.Focus) (report.Status
 	})
 }
 
-// storeOutline is outline for a change that reads nothing of the tenants. It may be unconfirmed, or of a store that does not serve
-// yet, since the change must not wait for more than it needs itself.
-func (c *Client) storeOutline(ctx context.Context) (report.Status, error) {
-	return call(c, func(store hedged.Client) (report.Status, error) { return store.PatientOutline(ctx, report.Focus{}) })
+// storeOutline is outline for a change that reads nothing of the tenants, and so may ask a store that does not serve them yet. It
+// does without a leader's word if another member's has enough, since on slow disks a store can commit and confirm no status.
+func (c *Client) storeOutline(ctx context.Context, enough func(report.Status) bool) (report.Status, error) {
+	return ofLeader(ctx, c, func(store hedged.Client) (report.Status, bool, error) {
+		seen, err := store.PatientOutline(ctx, report.Focus{})
+		return seen, !seen.Unconfirmed || enough(seen), err
+	})
 }
 
 func (c *Client) list(ctx context.Context, withTenants bool) (*listing.Listing, error) {

@@ -61,7 +61,7 @@ func (c *Client) CreateTenants(ctx context.Context, options CreateOptions, tenan
 	}
 	if len(done.GetAdvanced()) > 0 {
 		made.Advanced, made.AdvancedTo = except(done.Advanced, nil), tso.Timestamp(done.AdvancedTo)
-		_, _ = c.noteAdvance(ctx, made.Advanced, made.AdvancedTo) // The tenants exist, and a note is only one more witness.
+		_, _, _ = c.noteAdvance(ctx, made.Advanced, made.AdvancedTo) // The tenants exist, and a note is only one more witness.
 	}
 	return made, err
 }

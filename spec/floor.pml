@@ -84,7 +84,7 @@ init {
 end:
 	do
 	:: atomic { /* In a blackout, any disk may give way to an earlier one. */
-		phase == 0 && blackouts < 3 ->
+		phase == 0 && blackouts < 4 ->
 		blackouts++; disband(); phase = 1;
 		for (i : 0 .. members - 1) {
 			build[i] = DOWN;

@@ -13,6 +13,10 @@ Date: 2027-01-10. Part of R9, which the review of the known issues showed to be 
   - The first rule demanded what `--advanced-to TENANT=TARGET` gives. But for a day after any outage a backup counts advances from before that
     outage, so it would have refused a backup that had the advance. The rule now compares leads.
 - **A wrong step.** A store that does not serve yet refuses with another error, which left the note behind (VO6): `TestAnAdvanceThatAStoreRefusesBeforeItsInitLeavesNoNote`.
+- **Two more.** To let a change go on without a confirmed status, the note took any member's, and an empty member's names no cluster (VZ1). It now
+  takes a leader's, or that of a member with groups: `TestAnAdvanceIsNotedForItsClusterThoughAnEmptyMemberAnswersFirst`. And an empty store at the same
+  addresses could refuse a retry, which withdrew the note of an advance that had taken effect (VZ2). The change now goes only to the cluster that the
+  note names: `TestAnEmptyStoreAtTheSameAddressesWithdrawsNoNote`. The last test of the fixes found both.
 - **The same elsewhere.** Only the commands noted links, transfers and removals of cells. That code moved into `admin` too:
   `TestProgramThatMovedTenantsLeavesTheNotesThatHoldARestore`.
 - **Cost.** One more round trip and two syncs for each such command, and a small file that is kept for good. No file is written for a target

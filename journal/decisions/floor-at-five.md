@@ -31,7 +31,8 @@ version 4 would join them. A log below the floor is read again after 5 s, or lat
 
 Heartbeats now carry the catalog's version, so the next floor needs none of this.
 
-`spec/floor.pml` has two more rules, `reads_log` and `by_era`, and 148,193 states. Dropping any of its nine gives a wrong answer, or
+`spec/floor.pml` has two more rules, `reads_log` and `by_era`, and 372,231 states. It needs a fourth blackout: with three, as it was first
+committed, neither new rule was missed when dropped, and CI said so. Dropping any of its nine gives a wrong answer, or
 breaks the way back. Dropping `not_below` is the old rule.
 
 ## What went, and what stays

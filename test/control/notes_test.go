@@ -52,3 +52,50 @@ func TestAnAdvanceThatAStoreRefusesBeforeItsInitLeavesNoNote(t *testing.T) {
 		t.Errorf("it left %v", notes)
 	}
 }
+
+// expectNote demands a note of an advance in a cluster.
+func expectNote(r *rig.Rig, cluster string) {
+	r.T.Helper()
+	if notes, _ := filepath.Glob(filepath.Join(r.OperatorHome(), "tso", "advance-"+cluster+"-*")); len(notes) == 0 {
+		r.T.Errorf("there is no note of an advance in cluster %s", cluster)
+	}
+}
+
+func TestAnAdvanceIsNotedForItsClusterThoughAnEmptyMemberAnswersFirst(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartBare(t, cluster.Config{})
+	own, empty := r.OwnCluster().Hex(), r.Members()[0]
+	rig.KillAll(r.Members())
+	r.Must(os.RemoveAll(empty.DataDir))
+	r.Must(empty.Start())
+	wait := r.Begin("tenant advance 1 --to %d --timeout 40s", stamp.At(time.Now().Add(time.Hour)))
+	time.Sleep(6 * time.Second) // The command's first look gives up on a leader.
+	r.Restart(r.Members()[1:]...)
+	wait()
+	expectNote(r, own)
+}
+
+// The advance may have taken effect before its cluster was lost.
+func TestAnEmptyStoreAtTheSameAddressesWithdrawsNoNote(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartBare(t, cluster.Config{MemberFlags: []string{"--lease", "3s"}})
+	own, ended := r.OwnCluster().Hex(), make(chan error)
+	for _, server := range r.Servers() { // The advance then waits for its primary.
+		server.Pause()
+	}
+	go func() {
+		_, err := r.Run(t.Context(), rig.Words("tenant advance 1 --to %d --timeout 12s", stamp.At(time.Now().Add(time.Hour)))...)
+		ended <- err
+	}()
+	rig.Eventually(t, "the advance is noted", func() bool {
+		notes, _ := filepath.Glob(filepath.Join(r.OperatorHome(), "tso", "advance-*"))
+		return len(notes) > 0
+	})
+	rig.KillAll(r.Processes())
+	for _, member := range r.Members() {
+		r.Must(os.RemoveAll(member.DataDir))
+		r.Must(member.Start())
+	}
+	<-ended
+	expectNote(r, own)
+}

@@ -174,6 +174,9 @@ func (o certOptions) issue(cmd *cobra.Command, identities []trust.Identity) erro
 		}
 		if id.Role == trust.Store && len(o.aliases) == 0 {
 			requests[i].Aliases = earlierAliases(issued, id)
+			if len(requests[i].Aliases) > 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s also gets the earlier names %s; give --aliases for others.\n", id.Name, strings.Join(requests[i].Aliases, ", "))
+			}
 		}
 	}
 	dirs, err := authority.IssueAll(requests...)

@@ -46,6 +46,15 @@ func (c Client) Remembering() Client {
 	return c
 }
 
+// Only returns a client that calls no cluster but one, whatever comes to its addresses.
+func (c Client) Only(cluster ids.ClusterID) Client {
+	if c.target != nil && c.target.configured == cluster {
+		return c
+	}
+	c.Cluster, c.target = cluster, nil
+	return c.Remembering()
+}
+
 // chosen returns the cluster that was chosen for want of one that has had all the addresses, or zero.
 func (t *target) chosen() ids.ClusterID {
 	t.mu.Lock()
