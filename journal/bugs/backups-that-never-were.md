@@ -7,4 +7,5 @@ bugs took the time.
   done".
 - **Cause,** by reading. A member records the event when it hands out the bytes.
 - **A possible fix,** not made. Let internal reads say so, and word the event as a reading.
-- **Test,** marked as expected to fail. `TestDryRunOfACellsRemovalRecordsNoBackup`.
+- **Fixed in part.** A dry run of a removal reads no backup now: `TestDryRunOfACellsRemovalRecordsNoBackup`.
+- **Test,** marked as expected to fail. `TestBackupThatCannotBeSavedIsNotListedAsDone`.

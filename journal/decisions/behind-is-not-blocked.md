@@ -94,3 +94,23 @@ The ranges overlap, but the worst runs are the new build's. The 639 ms was in th
 
 In trouble, blocked UDP is found 0.75 s later by a process that is behind. A client under TLS that reaches members by UDP, and servers only by
 TCP, tries four paused processes in 7 s, where it took 4. A new client of a process that is behind may wait seconds for its handshake.
+
+The test of the fixes measured that (VL2). With UDP to all servers blocked, and TCP to ten of twelve silent once connected, calls took 11 s in three
+runs of ten, where 0.4.0's took 6.2 s at most. That is listed under B25. To count only servers' datagrams would undo the hold in just the collapse that
+it is for, where only the members answer.
+
+## The whole landing, beside 0.4.0
+
+At 6f7fbb72, with [the later change for stalls](../bugs/stalls-kept-newcomers-out.md), in turn with 0.4.0 and in the same shape. No answer was wrong.
+
+| | 0.4.0 | now |
+|---|---|---|
+| 600,000 a second: median, ms | 1.54, 1.29, 1.19 | 1.26, 1.18, 1.22 |
+| p99 | 10.5, 13.6, 8.0 | 7.6, 7.5, 11.9 |
+| longest | 31, 62, 25 | 27, 29, 48 |
+| a server's µs a request | 15.8, 16.4, 16.7 | 16.6, 16.2, 16.7 |
+| the store's | 6.4, 6.9, 7.0 | 7.0, 7.1, 7.1 |
+| a zone is killed at 400,000: longest wait, ms | 444, 88, 81 | 100, 85, 80 |
+
+This time the outlier was 0.4.0's, in the run in which the host withheld most CPU. The starved servers recovered in three runs of three: from 16 s
+after the starvation's end, no call waited over 99 ms.

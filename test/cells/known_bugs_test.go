@@ -122,15 +122,23 @@ func TestRunningClientFollowsAThirdRestoreOfTheFirstBackup(t *testing.T) {
 }
 
 func TestDryRunOfACellsRemovalRecordsNoBackup(t *testing.T) {
-	if knownbug.ExpectSlow(t, `the history lists a backup`) {
-		return
-	}
 	p := startPair(t, cluster.Config{}, 4).link()
 	p.a.Operate("cell remove b --dry-run")
 	for _, r := range []*rig.Rig{p.a, p.b} {
 		if events := r.Operate("events"); strings.Contains(events, "backup") {
 			t.Errorf("the history lists a backup, and none was saved:\n%s", events)
 		}
+	}
+}
+
+func TestBackupThatCannotBeSavedIsNotListedAsDone(t *testing.T) {
+	if knownbug.ExpectSlow(t, `the history lists a backup`) {
+		return
+	}
+	r := rig.StartBare(t, cluster.Config{})
+	rig.Rejects(t, r.Cluster, "backup "+t.TempDir()+"/unmounted/tso.backup", "unmounted")
+	if events := r.Operate("events"); strings.Contains(events, "backup: done") {
+		t.Errorf("the history lists a backup, and none was saved:\n%s", events)
 	}
 }
 
