@@ -615,6 +615,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [After both cells were restored, a deleted ID could be created in neither](bugs/uncreatable-id.md)
 - [A restore did not wait for a cell that had yet to trust it](bugs/untrusting-cell.md)
 - [Adding a cell under a used name replaced another's trust](bugs/used-cell-name.md)
+- [A cell that was once emptied never counted as lost](bugs/emptied-for-good.md) (**limit** in part)
+- [A removal that was repeated without force kept no summary](bugs/plain-repeat-of-a-removal.md)
+- [A delete's bound left out a lost cell](bugs/delete-ignored-a-lost-cell.md)
+- [A lost cell's summary reached other cells as one number, or not at all](bugs/summary-was-not-shared.md)
+- [A create advanced a tenant without saying so](bugs/create-advanced-in-silence.md) (**limit** in part)
+- [A restore's bound came back at each restart of its store](bugs/restores-bound-moved.md)
+- [A reservation outlived the removal of its cell](bugs/reservation-outlived-a-removal.md) (**open** in part)
+- [Emptying one cell held a third cell's restore to its tenants' advances](bugs/bystander-took-living-offsets.md)
+- [A second retirement stranded the first cell's callers](bugs/second-retirement.md)
 
 ### Second stores, and clients that follow a change of members
 
@@ -704,7 +713,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A revocation was confirmed before the servers' files had its key](bugs/mark-was-saved-without-its-key.md)
 - [Members that were certified by the guide lost the store's alias](bugs/new-members-lost-the-alias.md)
 - [An operator's client went on with its old key](bugs/operator-kept-its-old-key.md)
-- [A revocation counted a member that had just been removed](bugs/revocation-counted-a-removed-member.md)
+- [A revocation counted a member that had just been removed](bugs/revocation-counted-a-removed-member.md) (**open** in part)
 - [Any revocation lifted the guard against backward timestamps](bugs/revocation-lifted-the-guard.md)
 - [Two revocations could together leave the store no majority](bugs/revocations-add-up.md)
 - [Any user could enter the agent's socket as it started](bugs/socket-open-before-its-mode.md)
@@ -760,7 +769,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The history lists backups that were never saved](bugs/backups-that-never-were.md) (**open**)
 - [A create of new tenants brought back one that was being deleted](bugs/create-overtakes-delete.md)
 - [A flood of creations pushes other commands out of the events](bugs/creations-push-out-commands.md) (**open**)
-- [A server behind a full port can still be taken for a failed one (open)](bugs/full-port-looks-quiet.md)
+- [A server behind a full port can still be taken for a failed one](bugs/full-port-looks-quiet.md) (**open**)
 - [IDs with grouped digits named other tenants](bugs/grouped-digits.md)
 - [`tso status` advised a restore on a newcomer's word](bugs/newcomer-speaks-for-the-store.md)
 - [The upgrade step for a program with an old `admin` did not work](bugs/old-admin-could-not-force.md)

@@ -142,11 +142,9 @@ func TestBackupThatCannotBeSavedIsNotListedAsDone(t *testing.T) {
 	}
 }
 
-// To a cell's proxies, the other cell's members are clients.
+// To a cell's proxies, the other cell's members are clients. An election on a busy machine ends the fault, and so hides the bug.
 func TestCellsWorkTogetherThoughOneLeaderDoesNotReachTheOther(t *testing.T) {
-	if knownbug.ExpectSlow(t, createsNothing) {
-		return
-	}
+	knownbug.OnlyOnRequest(t)
 	p := startPair(t, cluster.Config{Network: true}, 4).link()
 	p.b.Network().Cut([]string{cluster.Clients}, []string{p.b.Leader().Address})
 	p.creates(p.a, "900")

@@ -103,7 +103,8 @@ func (l *leasing) measureLongSteps(ctx context.Context) error {
 		return err
 	}
 	l.takeCounts()
-	if err := l.cluster.Init(ctx, l.Groups, l.Tenants); err != nil {
+	// The holders have no files, and no link on which to say so.
+	if _, err := l.cluster.Run(ctx, "init", "--overrule", "--groups", fmt.Sprint(l.Groups), "--tenants", fmt.Sprint(l.Tenants)); err != nil {
 		return err
 	}
 	if _, err := l.cluster.Status(ctx); err != nil {
