@@ -16,12 +16,9 @@ import (
 // sharedRaiseInterval is half of a server's own. An entry's news waits for the server's next round, and must come before its own raise is due.
 const sharedRaiseInterval = time.Second / 2
 
-// handleIdleness acts on what a renewal says of its own server's idleness, and of another's.
+// handleIdleness acts on what a renewal says of its own server's idleness.
 func (m *Member) handleIdleness(c *contact, renew *grant.Renewal) {
 	c.passed = renew.Idleness.Passed
-	if awaited := m.detector.Find(renew.Idleness.Awaited); awaited != nil {
-		m.rouse(awaited)
-	}
 	if c.Resting(m.now) && m.servers().Record(c.Server) != nil && !c.load.Arrived.Within(time.Second-lease.Rest, m.now) {
 		load := msg.Load{Server: c.Address}
 		for _, group := range slices.Sorted(m.catalog.GroupsLedBy(c.Address)) {

@@ -127,6 +127,7 @@ func TestOverrulingThatComesOnceTheStoreServesSilencesNoMemberLater(t *testing.T
 		s.Run(time.Second)
 		heal := s.CutOff(good)
 		scene.Each(s.Others(good, s.Clients[0]), (*sim.Machine).PowerOff)
+		s.Run(100 * sim.Milli) // No server's mark is still on its way to tell of the advance.
 		old.SwapDisk(disks)
 		clear(s.Judge.Terms)
 		clear(s.Judge.Checksums)
