@@ -43,7 +43,8 @@ func (s *Server) Idle() bool {
 	return !s.lastAsked.Within(s.config.IdleAfter, s.now) && s.pacingLease() >= lease.AdaptiveCap
 }
 
-// rouse makes an idle server's next routine round due at once. Unless a request comes, it is idle again in a tenth of the usual time.
+// rouse makes an idle server's next routine round due at once. Unless a request comes, it is idle again within a tenth of the usual time.
+// That is drawn at random, or servers that are roused together would rest in step, and members be slow to see that a zone is silent.
 func (s *Server) rouse() {
 	r := &s.current.rest
 	if !r.idle {
@@ -51,7 +52,7 @@ func (s *Server) rouse() {
 	}
 	r.idle, s.ticked = false, 0
 	if !s.lastAsked.Within(s.config.IdleAfter, s.now) {
-		s.lastAsked = s.now.Add(s.config.IdleAfter/10 - s.config.IdleAfter)
+		s.lastAsked = s.now.Add(s.config.IdleAfter/10 - s.config.IdleAfter - time.Duration(s.config.Rand.Int64N(int64(lease.Rest))))
 	}
 }
 

@@ -135,6 +135,18 @@ func TestFailedServerOfALargeFleetIsReplacedThoughNobodyCalls(t *testing.T) {
 	f.Expect(f.Catalog().Leads(resting[0].Address) == 0, "%v still leads", resting[0])
 }
 
+// The wait for an init to be saved rouses the servers that have missed its delta.
+func TestLargeFleetDoesNotRestInStepAfterAnInit(t *testing.T) {
+	f := newLargeFleet(t)
+	f.form()
+	f.Run(2 * time.Second)
+	for range 14 { // Two rests.
+		clear(f.renewals)
+		f.Run(50 * sim.Milli)
+		f.Expect(len(f.renewals) < 2*many/5, "%d servers renewed within 50 ms", len(f.renewals))
+	}
+}
+
 func TestCallersOfALargeFleetsLostZoneAreServedWithinHalfASecond(t *testing.T) {
 	for _, name := range []string{"killed", "powered off"} {
 		t.Run(name, func(t *testing.T) {
