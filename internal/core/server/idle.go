@@ -52,7 +52,7 @@ func (s *Server) rouse() {
 	}
 	r.idle, s.ticked = false, 0
 	if !s.lastAsked.Within(s.config.IdleAfter, s.now) {
-		s.lastAsked = s.now.Add(s.config.IdleAfter/10 - s.config.IdleAfter - time.Duration(s.config.Rand.Int64N(int64(lease.Rest))))
+		s.lastAsked = s.now.Add(s.config.IdleAfter/10 - s.config.IdleAfter - time.Duration(s.config.Rand.Int64N(int64(s.config.IdleAfter/30))))
 	}
 }
 

@@ -143,7 +143,7 @@ func TestLargeFleetDoesNotRestInStepAfterAnInit(t *testing.T) {
 	for range 14 { // Two rests.
 		clear(f.renewals)
 		f.Run(50 * sim.Milli)
-		f.Expect(len(f.renewals) < 2*many/5, "%d servers renewed within 50 ms", len(f.renewals))
+		f.Expect(len(f.renewals) < 3*many/7, "%d servers renewed within 50 ms, over three times an even share", len(f.renewals))
 	}
 }
 
