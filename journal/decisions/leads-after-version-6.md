@@ -1,0 +1,36 @@
+# Leads that the first fixes under cluster version 6 left
+
+Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reproduced. This has what was only seen, read or not run.
+
+## Wrong answers that are still open
+
+VA8, CN8, CE2, KN5, and the remainders of VC2, CL1 and R9. They go first.
+
+## Overload
+
+- A dismissed server gets few groups back for 30 s. LI1's tail is 14 s, LI2's median stays near 20 ms, and clients of 0.4.0 take 16 s to recover.
+- No test in CI has the whole loop of either collapse. P285 and P350 have no test.
+- With a server stopped for 20 ms in every 40, the longest wait of 2,400 HTTPS callers was 633 ms, and 70 ms at 0.4.0. That is one run of each.
+- A client with many dead primaries spends its tokens on them: see [the fleet that rested in step](../bugs/resting-in-step-after-a-command.md).
+- The benchmark of the peak last ran at 6f7fbb72, before the fixes of rousing.
+
+## Restores and commands
+
+- A witness that stops before a new store forms is not waited for. `tenant list` of 0.4.0 is empty at a store that is not served.
+- A dry run passes when a noted cell is down. `restore /dev/stdin` has no good place for its receipt. `TSO_DRY` is ignored.
+- The remedies of K73, KN34 and I4 were judged only on paper. The notice of a resumed machine has not met a real hypervisor.
+
+## Cells
+
+- `init --tenants` after `cell add` asks no cell. The hand-over at the end of `transfer --all` can fail under load, with a warning.
+- Read only: a late header that lists a cell as removed could end its reservations after a new link. A restored cell does not take over
+  offsets at or below its `LeastOffset`, and `Unrecorded` may not cover them.
+- Each test of these fixes found more, and the code grew by over a quarter. The guesses about a lost cell's past want one simpler rule.
+- The agent's rules have no model in spec/.
+
+## Checks
+
+- The outside check has not run on these changes.
+- These have no independent test yet: the fixes of rousing, of the objection to a new leader's log, and the last fixes of cells.
+- `TestRemovalJustAfterARevocationLeavesTheStoreAMajority` has never been seen to fail. Only a script of real commands has shown VZ3.
+- `TestEmptyingACellWaitsForTenantsThatHaveLeft` and `TestOperatorWhoReachesOneMemberIsToldHowToGetABackup` each failed once on overloaded cores, untraced.
