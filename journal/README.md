@@ -255,6 +255,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What the outside check excuses, and what CI leaves out](decisions/strict-judges.md)
 - [The simulator's judge decides when a hung disk is no excuse](decisions/hung-disk-judge.md)
 - [Leads that 0.3.0 leaves untried](decisions/leads-left.md)
+- [Leads that the first fixes under cluster version 6 left](decisions/leads-after-version-6.md)
 
 ### The code and its tests
 
@@ -336,6 +337,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A drain or a restore gives groups to a sick server](bugs/sick-server-is-given-groups.md) (**open**)
 - [One slow member holds sealed tenants for 2 s](bugs/slow-member-holds-a-seal.md) (**open**)
 - [Short stalls made a nearly idle server keep new callers out](bugs/stalls-kept-newcomers-out.md)
+- [A large fleet rested in step after a command](bugs/resting-in-step-after-a-command.md)
+- [An idle server's own renewal undid its rousing](bugs/resting-server-undid-its-rousing.md)
 
 ### Elections, restarts and the members of the store
 
@@ -985,6 +988,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A test's stopped listener still took connections](bugs/listener-outlived-its-stop.md)
 - [The README named no operating system](bugs/no-word-on-systems.md)
 - [A scenario of a repeated restore failed under some seeds, on one build](bugs/repeated-restore-test-not-traced.md)
+- [A scenario restarted the store while a server's mark was still on its way](bugs/test-not-sure-that-a-mark-was-gone.md)
 
 ## Words that have changed
 
