@@ -985,6 +985,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A test's stopped listener still took connections](bugs/listener-outlived-its-stop.md)
 - [The README named no operating system](bugs/no-word-on-systems.md)
 - [A scenario of a repeated restore failed under some seeds, on one build](bugs/repeated-restore-test-not-traced.md)
+- [A new leader's log overtook its heartbeat, and the store halted](bugs/log-overtakes-heartbeat.md)
 
 ## Words that have changed
 

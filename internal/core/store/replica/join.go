@@ -176,7 +176,7 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 	case wire.Foreign(c.Cluster, r.cluster) || !c.Membership.Includes(&r.latest):
 		return // The sender is of a second store, and has yet to hear so.
 	//plant:only-log-given-up term2 = false
-	case (r.life.InRaft() || hasNonce) && r.keepsLogFrom(image, c):
+	case (r.life.InRaft() || hasNonce) && r.keepsLogFrom(from, image, c):
 		return
 	case r.life.InRaft(): // Raft's term must never fall, and a vote in that term must not be forgotten.
 		if image.HardState.GetTerm() <= r.log.Term() {
@@ -188,7 +188,7 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 			r.latest = c.Membership // This member's disk was of a lost era: see ofLostEra.
 		}
 	default:
-		r.compareWith(image, c)
+		r.compareWith(from, image, c)
 		r.copyPartner(image, c)
 		return
 	}

@@ -71,7 +71,7 @@ func (r *Replica) catalogForMarks(last ids.Position) *catalog.Catalog {
 
 // keepsLogFrom reports whether this member must not give up its log for another member's. If it has proof of its own, it also
 // halts the others. The catalog is that of the image's commit index.
-func (r *Replica) keepsLogFrom(image raftlog.Image, c *catalog.Catalog) bool {
+func (r *Replica) keepsLogFrom(from *peers.Peer, image raftlog.Image, c *catalog.Catalog) bool {
 	if c.Cluster != r.catalog.Cluster {
 		return false
 	}
@@ -80,6 +80,10 @@ func (r *Replica) keepsLogFrom(image raftlog.Image, c *catalog.Catalog) bool {
 	}
 	theirs := replayWhole(c, image.Entries)
 	if r.provesLossIn(theirs) && (len(r.peers.Committing()) == 0 || r.hasAdvanceBeyond(theirs)) {
+		// A new leader's log can overtake the heartbeat which says that it commits. This member asks again, and decides then.
+		if from.Heartbeat.Last.Term < storage.LastOf(image).Term && !r.hasAdvanceBeyond(theirs) {
+			return true
+		}
 		mark := r.catalog.Mark()
 		r.hearsay.kept = keptLog{mark: mark, from: storage.LastOf(image)}
 		r.shareLoss(&msg.Loss{Witness: r.config.Self, Mark: mark})
@@ -103,13 +107,13 @@ func (r *Replica) holderOfLogToCompare() *peers.Peer {
 }
 
 // compareWith objects to such a log, if it lacks an advance.
-func (r *Replica) compareWith(image raftlog.Image, c *catalog.Catalog) {
+func (r *Replica) compareWith(from *peers.Peer, image raftlog.Image, c *catalog.Catalog) {
 	era := ids.EraOf(c.Applied.Term)
 	if era <= r.catalog.Era { // It may be a late copy of this member's own past.
 		return
 	}
 	//plant:only-log-given-up term2 = false
-	objects := r.hasAdvanceBeyond(c) && r.keepsLogFrom(image, c)
+	objects := r.hasAdvanceBeyond(c) && r.keepsLogFrom(from, image, c)
 	if !objects {
 		r.hearsay.compared = max(r.hearsay.compared, era)
 	}

@@ -236,6 +236,18 @@ func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T
 	s.Served()
 }
 
+// The member that remembers the addition asks the new leader for its log, and gets it before the leader's heartbeat.
+func TestNewLeadersLogThatOvertakesItsHeartbeatHaltsNoStore(t *testing.T) {
+	s := scene.NewScenario(t)
+	remembers := []*sim.Machine{s.Leader()}
+	s.LoseAnAddition()
+	scene.Each(s.Clients, (*sim.Machine).PowerOff)
+	scene.Each(s.Clients, (*sim.Machine).Start)
+	s.Disturb(remembers, s.Members, sim.Noise{Lag: 20 * sim.Milli, Only: func(m *msg.Message) bool { return m != nil && m.Join != nil }})
+	s.Disturb(s.Members, remembers, sim.Noise{Lag: 50 * sim.Milli, Only: func(m *msg.Message) bool { return m != nil && m.Heartbeat != nil }})
+	s.Served()
+}
+
 // To such a client, the store looks just like a second one that old disks have started.
 func TestClientThatHeardOfAnAdditionIsServedThoughTwoOldDisksLoseIt(t *testing.T) {
 	if knownbug.Expect(t, `not served`) {
