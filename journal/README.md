@@ -989,6 +989,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The README named no operating system](bugs/no-word-on-systems.md)
 - [A scenario of a repeated restore failed under some seeds, on one build](bugs/repeated-restore-test-not-traced.md)
 - [A scenario restarted the store while a server's mark was still on its way](bugs/test-not-sure-that-a-mark-was-gone.md)
+- [A new leader's log overtook its heartbeat, and the store halted](bugs/log-overtakes-heartbeat.md)
 
 ## Words that have changed
 
