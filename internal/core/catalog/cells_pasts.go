@@ -79,10 +79,9 @@ func highestOf(guesses []guessedPast, tenants []ids.TenantID) (highest stamp.Tim
 
 // noteFate records what is known of a cell as it is removed, perhaps not for the first time.
 func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
-	ranOn := cell.RunsOn
 	cell.RunsOn, cell.Retired = operands.RunsOn, !operands.RunsOn && (cell.Retired || cell.IsEmptied())
-	if operands.Lost && !cell.Retired && (ranOn || cell.LostAt == 0) {
-		cell.LostAt = c.Time
+	if operands.Lost && !cell.Retired { // It may have served until now, though it was silent at an earlier removal too.
+		cell.LostAt = max(cell.LostAt, c.Time)
 	}
 }
 
@@ -118,10 +117,6 @@ func (c *Catalog) PastsFrom(from cells.PastsFrom, creating int) *cells.Pasts {
 	if len(p.Offsets) > cells.PastsPerPage {
 		p.Offsets, next.Tenant = p.Offsets[:cells.PastsPerPage], p.Offsets[cells.PastsPerPage].Tenant
 	}
-	p.Offsets = slices.DeleteFunc(p.Offsets, func(o cells.Offset) bool { // A tenant takes its offset along.
-		to := s.Moves.Of(o.Tenant).To
-		return to != cells.Here && s.Cells[to].Standing == cells.Linked
-	})
 	for next.Deletion = from.Deletion; int(next.Deletion) < len(c.Deletions) && len(p.Deletions) < cells.PastsPerPage; next.Deletion++ {
 		if d := c.Deletions[next.Deletion]; c.DeletedAt(d.Tenant) == d.At && s.Moves.Of(d.Tenant).To == cells.Here {
 			p.Deletions = append(p.Deletions, cells.Deletion{Tenant: d.Tenant, At: d.At})

@@ -179,7 +179,7 @@ func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.An
 	p.Forgotten = max(p.Forgotten, a.Forgotten)
 	for _, l := range a.Header.Losses() {
 		guess := guessPast(l.Advances, l.LostAt)
-		if lost, known := c.Cells.WithID(l.ID); l.ID != c.Line() && !(known && c.Cells.Cells[lost].KnowsBetter()) && !slices.Contains(p.Guessed, guess) {
+		if lost, known := c.Cells.WithID(l.ID); l.ID != c.Line() && !(known && c.Cells.Cells[lost].KnowsBetter(l.Advances)) && !slices.Contains(p.Guessed, guess) {
 			p.Guessed = append(p.Guessed, guess)
 		}
 	}

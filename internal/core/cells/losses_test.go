@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
 )
 
 var errDown = errors.New("down")
@@ -183,11 +184,52 @@ func TestRemovedCellEndsTheReservationsOfTheOneThatRemovedIt(t *testing.T) {
 	c.retire(b)
 }
 
-func TestBystanderTakesOverNoOffsetOfATenantThatLivesOn(t *testing.T) {
+func TestOffsetOfARetiredCellsTenantOutlivesAnHeirThatSentNoSummary(t *testing.T) {
 	w := newWorld(t, 1, 0, 0, 0).linkAll()
 	a, b, c := w.cells[0], w.cells[1], w.cells[2]
 	a.must(advance(1, w.now+hour))
+	w.ask(1, true)
 	w.transfer(a, b, 1)
-	c.inherit(a)
-	c.expectNoOffset(1)
+	c.retire(a)
+	w.lose(a)
+	heir, _ := c.Cells.WithID(b.id)
+	c.Cells.Cells[heir].Advances = cells.Advances{} // As with a cell below version 6.
+	w.lose(b, c)
+	c.createsAgain(1)
+}
+
+func TestRepeatedRemovalCoversWhatALostCellServedMeanwhile(t *testing.T) {
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	a.must(advance(1, w.now+hour))
+	w.heal()
+	removal := remove("a", true)
+	removal.Cell.Lost = true
+	b.must(removal)
+	w.pass(hour / 2)
+	w.ask(1, true)
+	w.lose(a, b)
+	b.createsAgain(1)
+}
+
+func TestRetiredCellThatGetsATenantCanBeLost(t *testing.T) {
+	for _, heard := range []string{"itself", "a third cell"} {
+		t.Run(heard, func(t *testing.T) {
+			w := newWorld(t, 0, 0, 0, 0).linkAll()
+			a, b, c := w.cells[0], w.cells[1], w.cells[2]
+			b.retire(a)
+			a.forces(create(1), errDown)
+			a.must(advance(1, w.now+hour))
+			w.ask(1, true)
+			if heard == "itself" {
+				w.deliver(letter{from: a, to: b, call: a.Greeting(b.id)})
+				w.lose(c, b)
+				w.lose(a, b)
+			} else {
+				w.deliver(letter{from: a, to: c, call: a.Greeting(c.id)})
+				w.lose(a, c, b)
+			}
+			b.createsAgain(1)
+		})
+	}
 }

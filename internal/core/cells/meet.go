@@ -167,7 +167,7 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 		//plant:pasts-advances-unheard drop
 		c.Advances = c.Advances.Join(sender.Advances)
 		if sender.Gains > c.Gains { // It may have asked nobody, or had the tenant from a third cell [reopens].
-			c.EmptiedAt = 0
+			c.EmptiedAt, c.Retired = 0, false
 		}
 		if slices.ContainsFunc(header, func(l Listing) bool { return l.ID == s.Cells[Here].ID && l.Removed }) { // No call will end its offers.
 			h.Unreserved(c.Reserved)
@@ -310,6 +310,7 @@ func (s *State) IsNews(h Host, header Header) bool {
 	_, _ = trial.meet(inert{h}, header)
 	return !slices.EqualFunc(s.Cells, trial.Cells, func(a, b Cell) bool {
 		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members) &&
-			a.Common == b.Common && a.Advances == b.Advances && a.LostAt == b.LostAt && a.EmptiedAt == b.EmptiedAt && len(a.Reserved) == len(b.Reserved)
+			a.Common == b.Common && a.Advances == b.Advances && a.LostAt == b.LostAt && a.EmptiedAt == b.EmptiedAt && a.Retired == b.Retired &&
+			len(a.Reserved) == len(b.Reserved)
 	})
 }

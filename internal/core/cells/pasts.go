@@ -84,8 +84,11 @@ func (h Header) Losses() Header {
 	return slices.DeleteFunc(slices.Clone(h), func(l Listing) bool { return l.LostAt == 0 })
 }
 
-// KnowsBetter reports whether this cell needs no summary of another, since it asks that one or has all its pasts.
-func (c *Cell) KnowsBetter() bool { return c.Standing == Linked || c.Retired }
+// KnowsBetter reports whether this cell needs no summary of another, since it asks that one or has all its pasts. A summary
+// that says more than was known of a retired cell shows that it has run on.
+func (c *Cell) KnowsBetter(summary Advances) bool {
+	return c.Standing == Linked || c.Retired && c.Advances.Join(summary) == c.Advances
+}
 
 // TakeLosses keeps the summaries that another cell has of lost ones, so that they outlive it. It returns those that it has no room for.
 func (s *State) TakeLosses(h Host, from Header) (left Header) {
@@ -99,10 +102,10 @@ func (s *State) TakeLosses(h Host, from Header) (left Header) {
 			continue
 		}
 		c := &s.Cells[at]
-		c.Advances = c.Advances.Join(l.Advances)
-		if !c.KnowsBetter() {
-			c.LostAt = max(c.LostAt, l.LostAt)
+		if !c.KnowsBetter(l.Advances) {
+			c.Retired, c.LostAt = false, max(c.LostAt, l.LostAt)
 		}
+		c.Advances = c.Advances.Join(l.Advances)
 	}
 	return left
 }
