@@ -622,7 +622,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A create advanced a tenant without saying so](bugs/create-advanced-in-silence.md) (**limit** in part)
 - [A restore's bound came back at each restart of its store](bugs/restores-bound-moved.md)
 - [A reservation outlived the removal of its cell](bugs/reservation-outlived-a-removal.md) (**open** in part)
-- [Emptying one cell held a third cell's restore to its tenants' advances](bugs/bystander-took-living-offsets.md)
+- [Emptying one cell held a third cell's restore to its tenants' advances](bugs/bystander-took-living-offsets.md) (**open**)
+- [An offset was left to an heir that sent no summary](bugs/heir-without-a-summary.md)
+- [A repeated removal kept the first one's date](bugs/repeated-removal-kept-its-date.md)
+- [A cell that was once retired never counted as lost](bugs/retired-for-good.md)
+- [A create noted its highest advance for all its tenants](bugs/create-noted-the-highest-advance.md) (**open**)
 - [A second retirement stranded the first cell's callers](bugs/second-retirement.md)
 
 ### Second stores, and clients that follow a change of members

@@ -6,8 +6,7 @@ Date: 2027-01-10. See [the decision](../decisions/pasts.md).
 - **How it showed.** After `transfer --all` between two cells, a third's restore with `--advanced-to none` was refused,
   for a tenant that lived on elsewhere (VC9).
 - **Cause.** Every linked cell took over all offsets, also those of tenants that had taken theirs along.
-- **Fix.** Pages of pasts leave out the tenants that have gone to a linked cell. [pasts.pml](../../spec/pasts.pml)
-  passes without them.
-- **Cost.** Every cell still takes over the offsets of deleted tenants, as it must. So the guide asks for a backup of
-  each.
-- **Tests.** `TestBystanderTakesOverNoOffsetOfATenantThatLivesOn`.
+- **Fix.** None: it is **open**. Pages of pasts left out the tenants that had gone to a linked cell, and
+  [pasts.pml](../../spec/pasts.pml) passes without them. That [sent a tenant back](heir-without-a-summary.md), and was
+  undone. The guide asks for a backup of each cell.
+- **Tests.** `TestBystanderTakesOverNoOffsetOfATenantThatLivesOn`, which is expected to fail.
