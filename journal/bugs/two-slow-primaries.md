@@ -25,3 +25,6 @@ Date: 2027-01-09. Found by an independent test of the clients (CA3, CA5).
 - **A test of what is open.** `TestEveryClientLeavesErraticServersThatAreCutOffThoughOnlyStreamsReachTheRest` is expected
   to fail. It has 400 quiet clients, and replies that take 0 to 1.2 s, which is twice the episode's range. Under six
   seeds, 19 to 35 clients are late. With the episode's range and 100 clients, the longest wait was 9.96 s.
+- **Still late with two tenants (2027-01-10).** `TestClientLeavesTwoSlowPrimariesThatAreCutOffThoughOnlyStreamsReachTheRest`
+  waits 10 to 12 s under 5 seeds of 200 at 159d6021, and 3 of 200 since. A new random draw in servers made seed 1 one of those. It is CA5,
+  so the test is now marked with it, and fails for a wait of 12 s. To take the draw out of small fleets would only have hidden it again.

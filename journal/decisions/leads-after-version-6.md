@@ -4,7 +4,8 @@ Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reprod
 
 ## Wrong answers that are still open
 
-VA8, CN8, CE2, KN5, and the remainders of VC2, CL1 and R9. They go first.
+VA8, CN8, CE2, KN5, and the remainders of VC2, CL1 and R9. They go first. An advance in a cell below version 6 also has no cover if that
+cell is lost. That was only read, and has no test.
 
 ## Overload
 
@@ -31,6 +32,6 @@ VA8, CN8, CE2, KN5, and the remainders of VC2, CL1 and R9. They go first.
 ## Checks
 
 - The outside check has not run on these changes.
-- These have no independent test yet: the fixes of rousing, of the objection to a new leader's log, and the last fixes of cells.
+- These have had only a short independent test: the fixes of rousing, of the objection to a new leader's log, and the last fixes of cells.
 - `TestRemovalJustAfterARevocationLeavesTheStoreAMajority` has never been seen to fail. Only a script of real commands has shown VZ3.
 - `TestEmptyingACellWaitsForTenantsThatHaveLeft` and `TestOperatorWhoReachesOneMemberIsToldHowToGetABackup` each failed once on overloaded cores, untraced.

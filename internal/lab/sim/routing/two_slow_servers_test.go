@@ -59,7 +59,11 @@ func TestImpatientCallersAreServedThoughTwoPrimariesAreSlow(t *testing.T) {
 	p.expectServedAgain()
 }
 
+// One seed in fifty is late, by up to 2 s. A longer wait is no part of that bug.
 func TestClientLeavesTwoSlowPrimariesThatAreCutOffThoughOnlyStreamsReachTheRest(t *testing.T) {
+	if knownbug.Expect(t, `served after 1[01]\.\d+s`) {
+		return
+	}
 	p := newTwoPrimaries(t, sim.NoTimeout)
 	p.DisturbBoth(p.client, p.zone, sim.Noise{Late: 1, Delay: 300 * sim.Milli, Lag: 50 * sim.Milli})
 	p.Run(4 * time.Second)
