@@ -8,4 +8,8 @@ Date: 2027-01-10. See [the decision](../decisions/pasts.md).
 - **Cause.** Only a new link ended `Retired`, and the summaries of a retired cell were ignored.
 - **Fix.** It ends when the cell says that it has gained a tenant, or when another's summary of it says more than was
   known.
-- **Tests.** `TestRetiredCellThatGetsATenantCanBeLost`.
+- **The same before the removal.** The test of that fix sent a tenant back in a cell that was down meanwhile, and still counted the
+  lost one as emptied. It joined the summary first, and then retired that cell. A summary that says more now ends `EmptiedAt` too.
+  This second fix has had no independent test.
+- **Lead, only read.** An advance that lies wholly within the old summary still shows nothing. A lost cell's listing could carry its `Gains`.
+- **Tests.** `TestRetiredCellThatGetsATenantCanBeLost` and `TestEmptiedCellThatGetsATenantUnheardIsLostAndNotRetired`.

@@ -13,7 +13,8 @@ cell is lost. That was only read, and has no test.
 - No test in CI has the whole loop of either collapse. P285 and P350 have no test.
 - With a server stopped for 20 ms in every 40, the longest wait of 2,400 HTTPS callers was 633 ms, and 70 ms at 0.4.0. That is one run of each.
 - A client with many dead primaries spends its tokens on them: see [the fleet that rested in step](../bugs/resting-in-step-after-a-command.md).
-- The benchmark of the peak last ran at 6f7fbb72, before the fixes of rousing.
+- Three runs of the peak in turn on 32 cores, 124ed0dca against 159d6021: the longest wait was 34 to 45 ms against 31 to 53 when calm, and
+  94 to 130 against 83 to 556 when a zone is lost.
 
 ## Restores and commands
 

@@ -233,3 +233,17 @@ func TestRetiredCellThatGetsATenantCanBeLost(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptiedCellThatGetsATenantUnheardIsLostAndNotRetired(t *testing.T) {
+	w := newWorld(t, 0, 0, 0, 0).linkAll()
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	b.inherit(a)
+	a.forces(create(1), errDown)
+	a.must(advance(1, w.now+hour))
+	w.ask(1, true)
+	w.deliver(letter{from: a, to: c, call: a.Greeting(c.id)})
+	w.lose(a, c)
+	w.deliver(letter{from: c, to: b, call: c.Greeting(b.id)})
+	w.lose(a, b)
+	b.createsAgain(1)
+}

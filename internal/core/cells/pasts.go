@@ -105,7 +105,9 @@ func (s *State) TakeLosses(h Host, from Header) (left Header) {
 		if !c.KnowsBetter(l.Advances) {
 			c.Retired, c.LostAt = false, max(c.LostAt, l.LostAt)
 		}
-		c.Advances = c.Advances.Join(l.Advances)
+		if all := c.Advances.Join(l.Advances); all != c.Advances { // It has run on since it was found empty.
+			c.Advances, c.EmptiedAt = all, 0
+		}
 	}
 	return left
 }
