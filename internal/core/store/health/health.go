@@ -69,11 +69,6 @@ const (
 	// its relief: steps would go on until the other servers were overloaded.
 	cut    = 0.75
 	cutGap = 200 * time.Millisecond
-	// leastShare is next to nothing, but lets shares be compared if all have fallen.
-	leastShare = 0.01
-	// A share stays down for rest, and would then rise from nothing to an even one in regrowth. Only load can show whether a weak
-	// machine has recovered, and each overshoot costs a spell of queueing. A low share costs nothing until the others need room.
-	rest, regrowth = 30 * time.Second, 10 * time.Second
 
 	// ReliefTime is how long the balancer is given to take load from a server that has too much.
 	ReliefTime = 3 * time.Second
@@ -88,26 +83,18 @@ type Server struct {
 	Patient      bool          // The store has used up its allowance of quick dismissals.
 	Busy         bool          // It serves so many requests that they could be the cause of its trouble.
 
-	Sick                         bool
-	weak, slow                   bool
-	queueing, weakness, slowness spell
-	reprieved                    clock.Instant // When it fell sick, if load may have been the cause.
-	dismissedSick                clock.Instant // When it last lost its groups while it was sick.
-	overloaded                   clock.Instant // When most servers last had a queue.
+	Sick               bool
+	weak, slow         bool
+	weakness, slowness spell
+	reprieved          clock.Instant // When it fell sick, if load may have been the cause.
+	overloaded         clock.Instant // When most servers last had a queue.
 
-	withheld   float64 // The part of an even share that it is not given.
-	unbearable float64 // The part of that which it has failed under, and does not get back before it has rested.
-	pace       float64 // Its Rate over the median, at the last judgement.
-	lowered    clock.Instant
-	struck     clock.Instant // When it last fell from a whole share. Two weak servers must not end each other's rests by overshooting.
-	usualRate  float64       // The average of Rate, over about the last second in which it had no queue.
+	portion
+	usualRate float64 // The average of Rate, over about the last second in which it had no queue.
 
 	judged   clock.Instant
 	returned clock.Instant // When it was last judged after a gap.
 }
-
-// Share is the part of an even share of the load that the server should have.
-func (s *Server) Share() float64 { return 1 - s.withheld }
 
 // String gives an operator the evidence against the server, or "" if it is used in full.
 func (s *Server) String() string {
@@ -125,19 +112,6 @@ func (s *Server) String() string {
 	return ""
 }
 
-// NoteDismissed takes in that the server has lost its groups, for whatever reason. It may be in trouble only under load, which
-// it cannot show while it is idle. One that is sick for the second time would otherwise be given groups in each quiet spell.
-func (s *Server) NoteDismissed(now clock.Instant) {
-	relapsed := s.Sick && s.dismissedSick.Within(rest, now)
-	if s.Sick {
-		s.dismissedSick = now
-	}
-	if relapsed || s.Busy && (s.Sick || s.Queue > harmlessQueue) {
-		s.setShare(now, leastShare)
-		s.unbearable = max(1-cut*s.pace, 0)
-	}
-}
-
 // Verdict is what a judgement asks of the store.
 type Verdict struct {
 	Dismiss []int // Indexes of the servers that should lead nothing.
@@ -153,9 +127,8 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 	usual := normOf(servers)
 	v.Full = usual.Queue > harmlessQueue
 	well, sick := make([]int, 0, len(servers)), 0
-	struck := slices.MaxFunc(servers, func(a, b *Server) int { return cmp.Compare(a.struck, b.struck) }).struck
 	for i, s := range servers {
-		if s.examine(now, usual, struck) {
+		if s.examine(now, usual) {
 			well = append(well, i)
 		}
 	}
@@ -163,11 +136,6 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 		stalls := s.Stalled > usual.stallLimit()
 		if stalls && !s.Sick && s.Busy && carriesFarMore(i, well, load) {
 			s.reprieved = now
-		}
-		if s.queueing.follow(now, s.Busy && (stalls || s.Queue > usual.queueLimit(s)), s.Queue) >= cutGap {
-			s.queueing = spell{now, s.Queue}
-			s.setShare(now, min(s.Share(), cut*s.pace))
-			v.Cut = true
 		}
 		s.Sick = s.Sick || stalls || s.weak || s.slow
 		if s.Sick {
@@ -181,22 +149,21 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 			v.Dismiss = append(v.Dismiss, i)
 		}
 	}
+	v.Cut = apportion(now, servers, well, usual)
 	if sick > len(well) {
 		v.Dismiss = nil
 	}
 	return v
 }
 
-// examine finds out whether a server is weak or slow, or has recovered, and returns whether it is well. Struck is when any
-// server last fell from a whole share.
-func (s *Server) examine(now clock.Instant, usual norm, struck clock.Instant) (well bool) {
+// examine finds out whether a server is weak or slow, or has recovered, and returns whether it is well.
+func (s *Server) examine(now clock.Instant, usual norm) (well bool) {
 	elapsed := min(now.Sub(cmp.Or(s.judged, now)), cutGap) // Time in which it was away does not count.
 	if elapsed > glance {
 		s.returned = now
 	}
 	s.judged = now
 	rate, limit := float64(s.Rate), usual.queueLimit(s)
-	s.pace = (rate + 1) / (float64(usual.Rate) + 1)
 	if s.Queue <= harmlessQueue {
 		s.usualRate += (rate - s.usualRate) * elapsed.Seconds()
 	}
@@ -211,12 +178,7 @@ func (s *Server) examine(now clock.Instant, usual norm, struck clock.Instant) (w
 		return false
 	}
 	s.Sick, s.weak, s.reprieved = false, false, 0
-	if s.Queue > harmlessQueue {
-		return false
-	}
-	rested := !s.lowered.Within(rest, now) || struck.Sub(s.lowered) > ReliefTime
-	s.regrow(elapsed, rested, usual.crowded)
-	return true
+	return s.Queue <= harmlessQueue
 }
 
 // hasBacklog reports whether a healthy server might now be doing other work than to read requests. To dismiss it would pass
@@ -241,23 +203,6 @@ func (s *spell) follow(now clock.Instant, troubled bool, queue time.Duration) ti
 		*s = spell{now, queue}
 	}
 	return now.Sub(s.began)
-}
-
-func (s *Server) setShare(now clock.Instant, share float64) {
-	if s.withheld == 0 {
-		s.struck = now
-	}
-	s.withheld, s.lowered = 1-max(share, leastShare), now
-}
-
-// regrow credits a server with some time in which it has been well.
-func (s *Server) regrow(elapsed time.Duration, rested, urgent bool) {
-	if rested {
-		s.unbearable = 0
-	} else if !urgent {
-		return
-	}
-	s.withheld = max(s.withheld-float64(elapsed)/float64(regrowth), min(s.unbearable, s.withheld))
 }
 
 func carriesFarMore(server int, others []int, load func(int) uint64) bool {

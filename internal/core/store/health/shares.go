@@ -1,0 +1,83 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+)
+
+const (
+	// leastShare is next to nothing, but lets shares be compared if all have fallen.
+	leastShare = 0.01
+	// A share stays down for rest, and would then rise from nothing to an even one in regrowth. Only load can show whether a weak
+	// machine has recovered, and each overshoot costs a spell of queueing. A low share costs nothing until the others need room.
+	rest, regrowth = 30 * time.Second, 10 * time.Second
+)
+
+// portion is how much load a server should have, and why.
+type portion struct {
+	withheld   float64 // The part of an even share that it is not given.
+	unbearable float64 // The part of that which it has failed under, and does not get back before it has rested.
+	pace       float64 // Its Rate over the median, at the last judgement.
+	lowered    clock.Instant
+	struck     clock.Instant // When it last fell from a whole share. Two weak servers must not end each other's rests by overshooting.
+
+	queueing      spell
+	dismissedSick clock.Instant // When it last lost its groups while it was sick.
+	apportioned   clock.Instant
+}
+
+// Share is the part of an even share of the load that the server should have.
+func (s *Server) Share() float64 { return 1 - s.withheld }
+
+// NoteDismissed takes in that the server has lost its groups, for whatever reason. It may be in trouble only under load, which
+// it cannot show while it is idle. One that is sick for the second time would otherwise be given groups in each quiet spell.
+func (s *Server) NoteDismissed(now clock.Instant) {
+	relapsed := s.Sick && s.dismissedSick.Within(rest, now)
+	if s.Sick {
+		s.dismissedSick = now
+	}
+	if relapsed || s.Busy && (s.Sick || s.Queue > harmlessQueue) {
+		s.setShare(now, leastShare)
+		s.unbearable = max(1-cut*s.pace, 0)
+	}
+}
+
+// apportion brings the servers' shares up to date, and returns whether one has fallen. Well has the indexes of those that are.
+func apportion(now clock.Instant, servers []*Server, well []int, usual norm) (fallen bool) {
+	struck := slices.MaxFunc(servers, func(a, b *Server) int { return cmp.Compare(a.struck, b.struck) }).struck
+	for _, i := range well {
+		s := servers[i]
+		elapsed := min(now.Sub(cmp.Or(s.apportioned, now)), cutGap) // Time in which it was away does not count.
+		rested := !s.lowered.Within(rest, now) || struck.Sub(s.lowered) > ReliefTime
+		s.regrow(elapsed, rested, usual.crowded)
+	}
+	for _, s := range servers {
+		s.apportioned, s.pace = now, float64(s.Rate+1)/float64(usual.Rate+1)
+		troubled := s.Busy && (s.Stalled > usual.stallLimit() || s.Queue > usual.queueLimit(s))
+		if s.queueing.follow(now, troubled, s.Queue) >= cutGap {
+			s.queueing, fallen = spell{now, s.Queue}, true
+			s.setShare(now, min(s.Share(), cut*s.pace))
+		}
+	}
+	return fallen
+}
+
+func (s *Server) setShare(now clock.Instant, share float64) {
+	if s.withheld == 0 {
+		s.struck = now
+	}
+	s.withheld, s.lowered = 1-max(share, leastShare), now
+}
+
+// regrow credits a server with some time in which it has been well.
+func (s *Server) regrow(elapsed time.Duration, rested, urgent bool) {
+	if rested {
+		s.unbearable = 0
+	} else if !urgent {
+		return
+	}
+	s.withheld = max(s.withheld-float64(elapsed)/float64(regrowth), min(s.unbearable, s.withheld))
+}
