@@ -183,3 +183,19 @@ func TestReportsThatDoNotBelongTogetherAreRefused(t *testing.T) {
 		t.Error("read a report that was cut short")
 	}
 }
+
+func TestLongestWaitOfASampleReachesTheTailOnlyIfTheSampleIsLarge(t *testing.T) {
+	var calls []history.Call
+	for i := range uint64(1000) {
+		due, wait := time.Duration(i)*ms, ms
+		if i%100 == 0 {
+			wait = 100 * ms
+		}
+		calls = append(calls, answered(1+i, 1, due, due+wait))
+	}
+	report, all := reportOf(t, 0, exact, roomy, calls...), Window{To: 1}
+	// Half of all samples of 69 calls have one of the slowest hundredth.
+	if few, many := report.LongestOf(60, all), report.LongestOf(80, all); few > 2*ms || many != 100*ms {
+		t.Errorf("the longest of 60 calls is %v, and of 80 %v; want 1ms and 100ms", few, many)
+	}
+}

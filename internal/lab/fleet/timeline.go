@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math"
 	"time"
 
 	"github.com/ledgerline/tso/internal/lab/bench"
@@ -41,6 +42,11 @@ func (s *span) merge(other span, step int) {
 
 func (s span) wait(fraction float64) time.Duration {
 	return min(s.Waits.percentile(fraction), s.Longest)
+}
+
+// LongestOf returns the median of the longest wait among so many of a window's calls, drawn at random.
+func (r *Report) LongestOf(calls int, w Window) time.Duration {
+	return sum(r.Timeline[w.From:w.To]).wait(math.Pow(0.5, 1/float64(calls)))
 }
 
 func sum(spans []span) (total span) {
