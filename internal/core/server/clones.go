@@ -52,6 +52,7 @@ func (s *Server) followExclusive() {
 		c.fenced, c.views = c.views[0].view, c.views[1:]
 	}
 	if c.fenced != before && s.hasSealAfter(before) {
+		c.closing.fencedAt = s.now
 		s.confirmSeals()
 		s.renew()
 	}

@@ -13,6 +13,7 @@ import (
 
 // closing is the state of an incarnation's reports.
 type closing struct {
+	fencedAt     clock.Instant    // When a seal last became safe to confirm.
 	sealsChecked clock.Instant    // When confirmSeals last ran.
 	final        *catalog.Closing // Of every group that the incarnation led when it stopped.
 	taken        catalog.Taken    // It goes with every renewal, in case the incarnation fails and makes no report.
@@ -30,7 +31,8 @@ func (s *Server) reportOn(groups map[ids.GroupID]*primary, match func(ids.GroupI
 	return report
 }
 
-// confirmSeals tells the store of the seals that this server may confirm, if it has any.
+// confirmSeals tells the store of the seals that this server may confirm, if it has any. Their tenants wait meanwhile, and a
+// member that grants at once may be slow at all else. So the word goes to every member, and the leader takes the first copy.
 func (s *Server) confirmSeals() {
 	s.current.closing.sealsChecked = s.now
 	//plant:unregistered-fence,unregistered-old-fence,report-beside-copy value = s.view.Changed.Revision
@@ -41,13 +43,17 @@ func (s *Server) confirmSeals() {
 	})
 	//plant:unregistered-fence,unregistered-old-fence cond = $ || s.current.holder == nil
 	if len(report.Taken) > 0 {
-		s.propose(catalog.Proposal{Fenced: upTo, Closing: report})
+		for _, m := range s.store.voters() {
+			//plant:seal-confirmed-upstream before if m != s.store.upstream { continue }
+			s.proposeTo(m, catalog.Proposal{Fenced: upTo, Closing: report})
+		}
 	}
 }
 
-// confirmSealsAgain repeats a confirmation that has had no effect.
+// confirmSealsAgain repeats a confirmation that has had no effect: after one interval between renewals, and then ever less often.
 func (s *Server) confirmSealsAgain() {
-	if !s.current.closing.sealsChecked.Within(proposalInterval, s.now) {
+	c := &s.current.closing
+	if !c.sealsChecked.Within(min(max(c.sealsChecked.Sub(c.fencedAt), s.interval()), proposalInterval), s.now) {
 		s.confirmSeals()
 	}
 }

@@ -27,6 +27,7 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	}
 	if result.Delta != nil {
 		m.publish(result.Delta)
+		m.tellAwaited(&result)
 	}
 	if len(result.Outcomes) > 0 && m.Leading() {
 		m.confirmSaved()

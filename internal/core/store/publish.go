@@ -57,8 +57,7 @@ func (m *Member) tellFollowers(d *view.Delta) {
 		if !c.follower.Follows {
 			continue
 		}
-		// A primary that has just confirmed a seal waits for the transfer's end, which may not name it.
-		if c.follower.Confirmed() || concerned[c.Address] || c.fencedAt.Within(fenceInterval, m.now) {
+		if c.follower.Confirmed() || concerned[c.Address] {
 			m.sendNew(c)
 		}
 		// A dismissed server that is running takes a new incarnation, and would get every delta twice.

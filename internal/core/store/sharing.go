@@ -23,6 +23,7 @@ func (m *Member) share(p *catalog.Proposal) {
 		m.proposeShared()
 	}
 	s.waiting, s.length = append(s.waiting, *p), s.length+length
+	m.duties.noteRepeatable(&catalog.Command{Proposal: p})
 	if s.underWay {
 		m.tickAt = min(m.tickAt, m.now.Add(tickInterval)) // An idle member ticks less often.
 		return
@@ -34,7 +35,12 @@ func (m *Member) share(p *catalog.Proposal) {
 func (m *Member) proposeShared() {
 	waiting := m.duties.sharing.waiting
 	m.duties.sharing = sharing{}
-	if len(waiting) > 0 {
-		m.duties.sharing.underWay = m.propose(&catalog.Command{Proposal: &waiting[0], Sharers: waiting[1:]})
+	if len(waiting) == 0 {
+		return
+	}
+	command := &catalog.Command{Proposal: &waiting[0], Sharers: waiting[1:]}
+	m.duties.sharing.underWay = m.propose(command)
+	if !m.duties.sharing.underWay {
+		m.duties.forgetRepeatable(command)
 	}
 }

@@ -4,6 +4,7 @@ const (
 	closingCeiling = "TestPlannedChangeCarriesTheClosingCeiling"
 	carriesTaken   = "TestPlannedChangeCarriesAllThatWasTaken"
 	shiftsNoTime   = "TestPlannedChangeShiftsNoTenantsTime"
+	noSlowMember   = "TestChangeWaitsForNoSingleSlowMember"
 	deletedAhead   = "TestTenantDeletedAheadPassesItsLeadOnlyToItself"
 )
 
@@ -26,6 +27,14 @@ var closingBugs = []bug{
 		caughtBy("internal/core/server", "TestReportWaitsForAnExclusiveRoundAndCoversParkedValues"),
 	plant("report-sent-once", "a closing report is not repeated").
 		caughtBy(simulator+"commands", shiftsNoTime),
+	plant("seal-confirmed-upstream", "a seal is confirmed through one member").
+		caughtBy(simulator+"commands", noSlowMember),
+	plant("carry-by-upstream", "the end of a seal reaches its primaries through one member").
+		caughtBy(simulator+"commands", noSlowMember),
+	plant("carry-copied-once", "the leader's copy of a seal's end is not repeated").
+		caughtBy(simulator+"commands", "TestLostCopyOfASealsEndIsRepeated"),
+	plant("every-confirmation-logged", "each member's copy of a confirmation enters the log").
+		caughtBy(simulator+"commands", "TestConfirmationEntersTheLogOnce"),
 	plant("deletion-bound", "the bound of a deletion leaves out a closing ceiling that is ahead").
 		caughtBy("internal/core/catalog", deletedAhead),
 	plant("dropped-past", "a deleted tenant's closing ceiling is dropped without lifting the watermark").

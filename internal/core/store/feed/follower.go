@@ -74,6 +74,16 @@ func (f *Feed) SendNew(now clock.Instant, c *catalog.Catalog, to *Follower, inte
 	return f.send(now, c, to, ids.Later(to.View, to.sent), interval)
 }
 
+// Copy returns all the deltas that a server has not confirmed, whoever has sent them already. It returns none if their transit time
+// is over a limit, since a copy would then only compete with the original.
+func (f *Feed) Copy(c *catalog.Catalog, to *Follower, limit time.Duration) []*msg.Message {
+	deltas, ok := f.deltasAfter(c, to.View)
+	if !ok || f.Transit(c, to.View) > limit {
+		return nil
+	}
+	return batchAll(deltas, to.Address)
+}
+
 // CatchUp is like SendNew, but also repeats the deltas that can no longer be on their way.
 func (f *Feed) CatchUp(now clock.Instant, c *catalog.Catalog, to *Follower, interval time.Duration) []*msg.Message {
 	if now < to.resendAt {
@@ -82,7 +92,7 @@ func (f *Feed) CatchUp(now clock.Instant, c *catalog.Catalog, to *Follower, inte
 	return f.send(now, c, to, to.View, interval)
 }
 
-func (f *Feed) send(now clock.Instant, c *catalog.Catalog, to *Follower, from ids.Position, interval time.Duration) (messages []*msg.Message) {
+func (f *Feed) send(now clock.Instant, c *catalog.Catalog, to *Follower, from ids.Position, interval time.Duration) []*msg.Message {
 	deltas := f.prepareDeltas(c, from)
 	if len(deltas) == 0 {
 		return nil
@@ -96,9 +106,13 @@ func (f *Feed) send(now clock.Instant, c *catalog.Catalog, to *Follower, from id
 		to.resendAt = now.Add(max(interval, to.backoff(now)))
 	}
 	to.resendAt, to.sent = to.resendAt.Add(f.Transit(c, from)), c.Changed
+	return batchAll(deltas, to.Address)
+}
+
+func batchAll(deltas []encoded, server ids.Address) (messages []*msg.Message) {
 	for len(deltas) > 0 {
 		var message *msg.Message
-		message, deltas = batch(deltas, to.Address)
+		message, deltas = batch(deltas, server)
 		messages = append(messages, message)
 	}
 	return messages

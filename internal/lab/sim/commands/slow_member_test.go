@@ -7,16 +7,12 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 // Each follower in turn grants leases at once, but takes 2 s over servers' proposals, as when its lock is crowded.
 func TestHandoverWaitsForNoSingleSlowMember(t *testing.T) {
-	if knownbug.Expect(t, `a caller waited`) {
-		return
-	}
 	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive))
 	s.Run(2 * time.Second)
 	calls := len(s.Judge.Calls)

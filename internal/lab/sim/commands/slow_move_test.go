@@ -1,0 +1,122 @@
+package commands
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+// sealingChanges each seal tenant 1, which is in the first group.
+var sealingChanges = map[string]func(s scene.Scenario) catalog.Operation{
+	"move": func(scene.Scenario) catalog.Operation { return scene.Move(2, 1) },
+	"merge": func(scene.Scenario) catalog.Operation {
+		return catalog.Operation{Kind: catalog.Merge, Groups: []ids.GroupID{1}, Target: 2}
+	},
+	"split": func(scene.Scenario) catalog.Operation {
+		return catalog.Operation{Kind: catalog.Split, Groups: []ids.GroupID{1}, Tenants: []ids.TenantID{1}}
+	},
+	"handover": func(s scene.Scenario) catalog.Operation { return scene.Handover(1, s.Standby(1)) },
+	"drain": func(s scene.Scenario) catalog.Operation {
+		return catalog.Operation{Kind: catalog.Drain, Server: s.Primary(1).Address}
+	},
+	"advance": func(s scene.Scenario) catalog.Operation { return s.Advance(1, time.Second) },
+	"delete":  func(scene.Scenario) catalog.Operation { return scene.Remove(1) },
+}
+
+func proposals(m *msg.Message) bool { return m != nil && m.Proposal != nil }
+
+func allButLeases(m *msg.Message) bool { return m != nil && !m.AboutLease() }
+
+// longestWaitThrough keeps each client asking for tenant 1 during a change. A slowness begins when the tenant's primary stops serving it.
+func longestWaitThrough(s scene.Scenario, change catalog.Operation, slowDown func(primary *sim.Machine)) (longest time.Duration) {
+	asking, open := true, 0
+	var ask func(*sim.Machine)
+	ask = func(client *sim.Machine) {
+		began := s.Now()
+		open++
+		client.Call(1, 1, sim.RecoveryLimit).Then = func(*sim.Call) {
+			open, longest = open-1, max(longest, s.Now()-began)
+			if asking {
+				s.After(s.About(2*sim.Milli), func() { ask(client) })
+			}
+		}
+	}
+	for _, client := range s.Clients {
+		s.Get(client, 1)
+		ask(client)
+	}
+	s.Run(100 * sim.Milli)
+	primary := s.Primary(1)
+	s.Begin(change)
+	s.Until("the primary sees the seal", func() bool {
+		return primary.Process.(*sim.TimestampServer).View().Groups[1].Seal.Revision != 0
+	})
+	slowDown(primary)
+	s.Run(time.Second)
+	asking = false
+	s.Until("the calls end", func() bool { return open == 0 })
+	return longest
+}
+
+// slowMembers each leave a follower's grants on time, so that it still looks well to the servers.
+var slowMembers = map[string]func(s scene.Scenario, slow []*sim.Machine){
+	"takes proposals late": func(s scene.Scenario, slow []*sim.Machine) {
+		s.Disturb(s.Servers, slow, sim.Noise{Lag: 2 * time.Second, Only: proposals})
+	},
+	"sends deltas late": func(s scene.Scenario, slow []*sim.Machine) {
+		s.Disturb(slow, s.Servers, sim.Noise{Lag: 2 * time.Second, Only: scene.Deltas})
+	},
+	"is late with all else": func(s scene.Scenario, slow []*sim.Machine) {
+		s.DisturbBoth(slow, s.Others(slow...), sim.Noise{Lag: 150 * sim.Milli, Only: allButLeases})
+	},
+}
+
+// A lease is far more than the round and the entry that a change takes here.
+func TestChangeWaitsForNoSingleSlowMember(t *testing.T) {
+	for cause, slowDown := range slowMembers {
+		for name, change := range sealingChanges {
+			for follower := range 3 {
+				t.Run(cause+"/"+name, func(t *testing.T) {
+					s := newPunctualScenario(t)
+					longest := longestWaitThrough(s, change(s), func(*sim.Machine) { slowDown(s, s.Followers()[follower:follower+1]) })
+					t.Logf("longest wait: %v", longest)
+					s.Expect(longest <= lease.Min, "a caller waited %v", longest)
+				})
+			}
+		}
+	}
+}
+
+// No upstream's deltas get through, and nor does the leader's first copy.
+func TestLostCopyOfASealsEndIsRepeated(t *testing.T) {
+	s := newPunctualScenario(t)
+	longest := longestWaitThrough(s, sealingChanges["split"](s), func(primary *sim.Machine) {
+		s.Disturb(s.Members, []*sim.Machine{primary}, sim.Noise{Lag: 5 * slowness, Only: sim.Connections})
+		s.After(20*sim.Milli, s.Disturb(s.Members, []*sim.Machine{primary}, sim.Noise{Loss: 1, Only: scene.Deltas}))
+	})
+	s.Expect(longest <= s.Setup.Lease/2, "a caller waited %v", longest)
+}
+
+func TestConfirmationEntersTheLogOnce(t *testing.T) {
+	s := newPunctualScenario(t)
+	s.Disturb(s.Servers, s.Followers()[:1], sim.Noise{Lag: 20 * sim.Milli, Only: proposals}) // Its copy comes after the entry.
+	const handovers = 20
+	before := s.Catalog().Applied.Revision
+	began := s.Now()
+	for range handovers {
+		s.Perform(scene.Handover(1, s.Standby(1)))
+	}
+	s.Run(50 * sim.Milli)
+	raises := len(s.Servers) * int(1+(s.Now()-began)/time.Second)
+	entries := int(s.Catalog().Applied.Revision - before)
+	s.Expect(entries <= 2*handovers+raises, "%d handovers took %d entries", handovers, entries)
+}
+
+// slowness is less than the scenario's lease, so a slow primary keeps that.
+const slowness = 150 * sim.Milli
