@@ -5,23 +5,23 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/distance"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // Primaries are brought to their clients' zone. A client that has not been told its zone names its nearest server instead,
-// whose zone the primary knows. It does so only if other servers are clearly further away.
+// whose zone the primary knows. It does so only if other servers are further away than noise can explain:
+// see package distance.
 //
 // Most clients measure all that they need from their own requests. One with few tenants may ask in only one zone, so now and
 // then it probes a standby, since standbys are in the others. It need not if no server could be much nearer than the primary.
 
 const (
-	// One quick reply shows that a server is near. It takes farSamples slow ones to show that it is far, and not just busy.
-	farSamples = 16
 	// Servers are compared after so many samples, or after one for each server if that is more.
 	compareEvery = 8
 	// A client sends one probe for probeEvery samples, and maxProbes in a survey. That is enough for one group's standbys.
 	probeEvery = 128
-	maxProbes  = ids.GroupSize * farSamples
+	maxProbes  = ids.GroupSize * distance.Enough
 	// surveyLife is how long samples are kept. An address may pass to a server in another zone.
 	surveyLife = 10 * time.Minute
 )
@@ -34,10 +34,10 @@ type survey struct {
 	named           bool          // These samples, and not only earlier ones, have shown a nearest server.
 }
 
-// distance is what the survey knows of one server.
-type distance struct {
-	least           time.Duration // Of its round trips.
-	samples, probes int
+// surveyed is what the survey knows of one server.
+type surveyed struct {
+	distance.Trips
+	probes int
 }
 
 // noteDistance takes in the first reply to a datagram, if a server sent it without parking the request.
@@ -49,52 +49,33 @@ func (c *Core) noteDistance(g *datagram, reply *wire.Reply) {
 	if s.began.TryReset(surveyLife, c.now) {
 		s.probes, s.named = 0, false
 		for _, server := range c.known {
-			server.distance = distance{}
+			server.distance = surveyed{}
 		}
-	}
-	if d.samples == 0 || took < d.least {
-		d.least = max(took, 0)
 	}
 	if g.probes {
 		s.unanswered = 0
 	}
-	d.samples++
+	d.Add(took)
 	s.samples++
 	if s.samples%max(compareEvery, len(c.known)) == 0 {
 		c.compareDistances()
 	}
-	mayBeFar, lossy := d.least >= wire.LeastDistance, c.budget.tokens < maxTokens
+	mayBeFar, lossy := d.Least >= wire.LeastDistance, c.budget.tokens < maxTokens
 	if t := g.entries[0].tenant; t != nil && s.samples%probeEvery == 0 && mayBeFar && !lossy {
 		c.probeStandby(t)
 	}
 }
 
-// compareDistances names the nearest server, if a third of those with enough samples are far. In two zones or more, half are.
+// compareDistances names the nearest server, if the servers are apart.
 func (c *Core) compareDistances() {
-	var nearest *destination
-	for _, d := range c.known {
-		if d.distance.samples > 0 && (nearest == nil || d.distance.least < nearest.distance.least) {
-			nearest = d
-		}
-	}
-	farFrom := nearest.distance.least + max(nearest.distance.least, wire.LeastDistance)
-	judged, far := 0, 0
-	for _, d := range c.known {
-		if d.distance.samples < farSamples {
-			continue
-		}
-		judged++
-		if d.distance.least >= farFrom {
-			far++
-		}
-	}
+	found := distance.Compare(c.known, func(d *destination) *distance.Trips { return &d.distance.Trips })
 	switch {
-	case far > 0 && 3*far >= judged:
-		c.zone, c.survey.named = nearest.tag, true
-	case far == 0 && c.survey.named: // Those that seemed far were only busy.
+	case found.Apart():
+		c.zone, c.survey.named = c.known[found.Nearest].tag, true
+	case found.Far == 0 && c.survey.named: // Those that seemed far were only busy.
 		c.zone = 0
-	case c.zone != 0: // Once its primaries have come to it, a client seldom asks a far server.
-		c.zone = nearest.tag
+	case c.zone != 0 && found.Nearest >= 0: // Once its primaries have come to it, a client seldom asks a far server.
+		c.zone = c.known[found.Nearest].tag
 	}
 }
 
@@ -108,7 +89,7 @@ func (c *Core) probeStandby(t *tenant) {
 	}
 	var to *destination
 	for _, d := range t.Members[min(1, len(t.Members)):] {
-		wanted := d.distance.samples < farSamples && d.named == byStore && !d.suspect()
+		wanted := !d.distance.Known() && d.named == byStore && !d.suspect()
 		if wanted && (to == nil || d.distance.probes < to.distance.probes) {
 			to = d
 		}

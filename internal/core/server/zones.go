@@ -4,10 +4,13 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/distance"
 	"github.com/ledgerline/tso/internal/core/homes"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
+
+const noiseMemory = 8
 
 // clientZones is what a server knows of where its requests come from. It tells the balancer, which brings primaries to
 // their clients.
@@ -16,7 +19,8 @@ type clientZones struct {
 	byTag   map[uint16]uint16
 	ofPeer  map[msg.Peer]uint16
 	tenants homes.Tracker
-	basis   zonesBasis // Of the two maps.
+	basis   zonesBasis    // Of the two maps.
+	noise   time.Duration // How long requests usually wait in queues: an average over about noiseMemory reports.
 
 	local, crossing uint64 // The requests that have been reported, from this server's zone and from others.
 }
@@ -43,13 +47,25 @@ func (s *Server) zoneOf(p *pending) uint16 {
 	return 0
 }
 
-// learnZones makes byTag and ofPeer anew from the view, if that has changed.
+// zonesAreApart reports whether a client's nearest server can say anything of its zone. Otherwise the client has only measured
+// load, or would gain nothing if this server's tenants went elsewhere.
 //
-// A round of renewals crosses between zones. If even that can be quicker than wire.LeastDistance, then a client that finds one
-// server the nearest has only measured load, or would gain nothing if this server's tenants went elsewhere.
+// A round of renewals crosses between zones, so they are no further apart than its quickest. But zones that are only names
+// have slow rounds too. A distance shows in that some members are nearer than others. A server whose zone has no member
+// cannot see that, so it is also enough that queues are too short to pass for such a distance.
+func (s *Server) zonesAreApart() bool {
+	crossing := min(s.traffic.queue.quickest, s.traffic.queue.quickestBefore)
+	if crossing < wire.LeastDistance {
+		return false
+	}
+	return s.census.zones.noise < crossing/2 || distance.Compare(s.store.members, func(m *member) *distance.Trips { return &m.trips }).Apart()
+}
+
+// learnZones runs at each report. It makes byTag and ofPeer anew from the view, if that has changed.
 func (s *Server) learnZones() {
 	z := &s.census.zones
-	apart := min(s.traffic.queue.quickest, s.traffic.queue.quickestBefore) >= wire.LeastDistance
+	z.noise += (s.traffic.queue.wait - z.noise) / noiseMemory
+	apart := s.zonesAreApart()
 	basis := zonesBasis{s.marks.changed, apart}
 	if basis == z.basis {
 		return

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -23,6 +24,29 @@ func TestARequestsZoneIsTheOneThatItNamesOrThatOfItsNearestServer(t *testing.T) 
 		s.learnZones()
 		if got := s.zoneOf(&pending{Request: wire.Request{Zone: wire.ZoneTag(c.names)}}); got != wire.ZoneTag(c.want) {
 			t.Errorf("%+v: got zone %d", c, got)
+		}
+	}
+}
+
+// Clients of every release name a nearest server, and noise that follows load can mislead the best of them.
+func TestAmidNoiseANearestServerCountsOnlyIfSomeMembersAreNearerThanOthers(t *testing.T) {
+	for apart, want := range map[time.Duration]string{0: "", 2 * time.Millisecond: "west"} {
+		s, noise := beginBusy(t), rand.New(rand.NewPCG(1, 2))
+		s.config.Zone = "east"
+		for range 10 {
+			for range 100 {
+				s.at = s.at.Add(10 * time.Millisecond)
+				var round time.Duration
+				for i, m := range s.store.members {
+					round = time.Millisecond/2 + time.Duration(min(i, 1))*apart + time.Duration(noise.ExpFloat64()*float64(10*time.Millisecond))
+					m.noteDistance(round)
+				}
+				s.traffic.queue.add(s.at, round)
+			}
+			s.learnZones()
+		}
+		if got := s.zoneOf(&pending{Request: wire.Request{Zone: wire.ZoneTag("west1")}}); got != wire.ZoneTag(want) {
+			t.Errorf("with zones %v apart, got zone %d; want that of %q", apart, got, want)
 		}
 	}
 }

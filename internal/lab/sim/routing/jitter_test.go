@@ -6,16 +6,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 // The zones are only names: every path has the same latency, and every client's replies get the same jitter.
 func TestJitterAloneMovesNoTenant(t *testing.T) {
-	if knownbug.ExpectSlow(t, `a move for no gain`) {
-		return
-	}
 	size := sim.Size{Servers: 30, Groups: 240, Tenants: 1200, Clients: 12}
 	w := sim.NewWorld(sim.Setup{Size: size, Seed: *scene.ScenarioSeed, Members: 6, Zones: 3, Latency: sim.Milli / 2, Sync: sim.Milli, Lease: time.Second})
 	s := scene.Scenario{World: w, T: t}
