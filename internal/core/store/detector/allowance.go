@@ -60,8 +60,8 @@ func (j Judge) noteReturn(c *Server) {
 }
 
 // chooseSuspects lists the doubted servers that even a patient member suspects, and the rest if the allowance covers them all.
-// If they are too many, only those that have stopped together are listed: see together.go.
-func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) []ids.Incarnation {
+// If they are too many, only those that have stopped together are listed: see together.go. Next is when those will be, or never.
+func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) (_ []ids.Incarnation, next clock.Instant) {
 	used, undecided := j.allowanceUsed()
 	// An overload may outlast the memory of the dismissals that it began with.
 	if used >= allowance || j.allowanceSpent.Within(sharedMemory, j.now) && j.sharedTrouble == j.now {
@@ -91,11 +91,12 @@ func (j Judge) chooseSuspects(doubted []*Server, fleet fleetHealth) []ids.Incarn
 	case !spent:
 		stopped := j.stoppedTogether(quick, undecided)
 		j.expectsFailover = len(stopped) > 0
-		if j.silentTogether(stopped, fleet) {
-			suspects = append(suspects, stopped...)
+		if at := j.silentTogetherAt(stopped, fleet); at > j.now {
+			return incarnationsOf(suspects), at
 		}
+		suspects = append(suspects, stopped...)
 	}
-	return incarnationsOf(suspects)
+	return incarnationsOf(suspects), clock.Never
 }
 
 // leaseBorne returns the length of lease by which a server's silence is judged. A far server gets at least its

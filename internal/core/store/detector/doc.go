@@ -38,8 +38,9 @@
 //	                patience might have kept them. Until 10 s after      allowance.go
 //	                that and any shared trouble that follows. Or over
 //	                three would be dismissed in 1 s
-//	stopped         the last alone holds; they went from health to       suspect them all after 120 ms: see
-//	together        silence, and at least as many servers are calm       together.go
+//	stopped         the last alone holds; they went from health to       suspect them all after 120 ms, or two
+//	together        silence, and at least as many servers are calm       leases if a member has stopped too:
+//	                                                                     see together.go
 //	holds up        for 500 ms its view has been behind, or it has been  suspect
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal that a claim awaits

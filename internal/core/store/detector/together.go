@@ -3,6 +3,7 @@ package detector
 import (
 	"slices"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/view"
@@ -13,8 +14,12 @@ import (
 // A lost server stops abruptly, in good health, and the others stay calm.
 
 // togetherSilence is borne of servers that stop together. It is several leases, since a needless failover of so many costs more than
-// one server's. The store needs about as long to elect a leader, if that was lost with them.
+// one server's, and they may all have stalled over the same work.
 const togetherSilence = 4 * lease.Min
+
+// NoteSilentMember takes in that another member has just fallen silent. It does none of the servers' work, so if they have stopped
+// with it, the cause is the place that they share.
+func (d *Detector) NoteSilentMember(now clock.Instant) { d.silentMember = now }
 
 // lastSeenHealthy reports whether a server's latest renewals showed no trouble.
 func (c *Server) lastSeenHealthy() bool { return c.Ready && c.bad <= degradedMargin }
@@ -60,10 +65,19 @@ func (j Judge) stoppedTogether(doubted []*Server, justDismissed int) []*Server {
 	return stopped
 }
 
-// silentTogether reports whether servers that have stopped together have been borne for long enough. They are all suspected at
-// one moment, so that they share their log entries.
-func (j Judge) silentTogether(stopped []*Server, fleet fleetHealth) bool {
-	return slices.ContainsFunc(stopped, func(c *Server) bool { return j.silenceOf(c, fleet) >= togetherSilence })
+// silentTogetherAt returns when servers that have stopped together will have been borne for long enough. They are all suspected at
+// one moment, so that they share their log entries. If a member has stopped too, they get two leases: the store needs about that long
+// to replace a leader. On machines whose delays have made leases long, that is no sooner.
+func (j Judge) silentTogetherAt(stopped []*Server, fleet fleetHealth) clock.Instant {
+	at := clock.Never
+	for _, c := range stopped {
+		borne := togetherSilence
+		if j.silentMember == j.now {
+			borne = min(borne, 2*j.LeaseOf(c, j.Record(c)))
+		}
+		at = min(at, j.now.Add(borne-j.silenceOf(c, fleet)))
+	}
+	return at
 }
 
 // ExpectsFailover reports whether some servers had stopped together, at the last judgement. The store will soon need a leader then.

@@ -47,6 +47,11 @@ func (t *Table) Grants(p *Peer) bool { return t.Voter(p) || t.Reachable(p) && p.
 // HeardLately is a stricter test than reachable, for what a heartbeat says about health.
 func (t *Table) HeardLately(p *Peer) bool { return p.Heard.Within(DirectTimeout+t.distance/2, t.now) }
 
+// FallingSilent reports whether p was heard lately, but its next heartbeat is well overdue.
+func (t *Table) FallingSilent(p *Peer) bool {
+	return p != t.Self && t.HeardLately(p) && !p.Heard.Within(HeartbeatInterval*3/2+t.distance/2, t.now)
+}
+
 // Timely reports whether a message was sent since both p and this member last started, and less than limit before p's latest
 // heartbeat. A call for votes that was meant for an earlier life could add this member's vote to one that another has forgotten.
 func (t *Table) Timely(p *Peer, sent msg.Origin, limit time.Duration) bool {

@@ -49,6 +49,12 @@ func (r *Replica) leaderTimeout() time.Duration {
 	return electionTimeout + patience
 }
 
+// secondsSilence reports whether this member gives up its leader at the call of a candidate that has. Each counts from the last
+// message that reached it, and those differ a little. A call that came just too early would waste its turn.
+func (r *Replica) secondsSilence() bool {
+	return !r.Leading() && r.FailoverWaits() && !r.role.quietSince.Within(r.leaderTimeout()-raftHeartbeatInterval/2, r.now)
+}
+
 // restartIsGathered reports whether every member has just entered this member's restart, and none has been called to vote. There is
 // then no leader whose silence must be waited out, and no latecomer whose later era would undo the election. The connections
 // must be prompt, or the calls of many short turns would arrive together, and split the vote.

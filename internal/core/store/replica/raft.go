@@ -164,6 +164,9 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 		if message.GetType() == pb.MsgPreVote && r.outranksRival(from, last) {
 			return
 		}
+		if message.GetType() == pb.MsgPreVote && r.secondsSilence() {
+			_ = r.node.ForgetLeader()
+		}
 		if message.GetType() == pb.MsgPreVote && r.withdrawsFor(last) {
 			r.role.withdrawn = true
 		}
