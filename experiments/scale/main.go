@@ -35,6 +35,7 @@ var (
 	groups    = flag.Int("groups", 20000, "how many groups")
 	tenants   = flag.Int("tenants", 10_000_000, "how many tenants tso init makes")
 	random    = flag.Int("random", 0, "how many more to create with random IDs")
+	bulk      = flag.Int("bulk", 10_000_000, "how many to create with random IDs under the load, in the step bulk")
 	rate      = flag.Float64("rate", 2000, "calls a second")
 	births    = flag.Float64("births", 1000, "tenants created a second, in the step churn")
 	busy      = flag.Float64("busy", 1, "the share of the servers that get calls")
@@ -77,14 +78,15 @@ func strike(victims []*cluster.Process, then func(*cluster.Process)) {
 	all.Wait()
 }
 
-func start() {
+// launch starts a cluster with no groups, and returns how long it took to start its processes.
+func launch(dir string) time.Duration {
 	var err error
-	config := cluster.Config{Binary: *binary, Dir: *dir, Members: members, Servers: *servers, Zones: 3, Secure: true, ServerProcs: 1}
+	config := cluster.Config{Binary: *binary, Dir: dir, Members: members, Servers: *servers, Zones: 3, Secure: true, ServerProcs: 1}
 	fleet, err = cluster.New(config)
 	check(err)
 	operator, err = admin.New(fleet.Store(), admin.WithCertificates(fleet.Credentials().Dir()))
 	check(err)
-	w := watch()
+	began := time.Now()
 	for i, p := range fleet.Processes() {
 		p.Env = append(p.Env, "TSO_PPROF="+profilerOf(i))
 		if *files != "" {
@@ -101,8 +103,14 @@ func start() {
 			}
 		}
 	}
-	launched := time.Since(w.began)
+	launched := time.Since(began)
 	awaitServers()
+	return launched
+}
+
+func start() {
+	w := watch()
+	launched := launch(*dir)
 	registered := time.Since(w.began)
 	check(fleet.Init(ctx, *groups, *tenants))
 	createRandom(*random)

@@ -29,6 +29,11 @@ var steps = map[string]func(time.Duration){
 	"blackout": blackout,
 	"commands": commands,
 	"churn":    churn,
+	"bulk":     large(createInBulk),
+	"above":    large(createAbove),
+	"merge":    large(mergeMost),
+	"behind":   large(fallBehind),
+	"restore":  restore,
 }
 
 func settle(lasts time.Duration) {

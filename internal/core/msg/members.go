@@ -28,6 +28,8 @@ type Raft struct {
 	// acknowledged, or zero.
 	Subject ids.Position
 	Data    []byte
+
+	loaded *loadedRaft
 }
 
 // Reserve asks a member to keep places in the log for a leader's next entries, and for no others.

@@ -56,12 +56,12 @@ func (l leaf) group(row int) ids.GroupID {
 	return ids.GroupID(least + l.number(headerBytes+(row+1)*l.rowBytes(), width))
 }
 
-// search returns a tenant's row. The tenant must not be before the first. The argument next is the first tenant of the next leaf,
-// or zero if there is none.
+// search returns a tenant's row, or else the row that it would take. The tenant must not be before the first. The argument next is
+// the first tenant of the next leaf, or zero if that is not known.
 func (l leaf) search(tenant, next ids.TenantID) (row int, found bool) {
 	rows, distance := l.rows(), uint64(tenant-l.first())
 	if l[tenantWidthAt] == 0 {
-		return int(distance), distance < uint64(rows)
+		return int(min(distance, uint64(rows))), distance < uint64(rows)
 	}
 	if next == 0 {
 		next = l.last()
@@ -81,7 +81,7 @@ func (l leaf) search(tenant, next ids.TenantID) (row int, found bool) {
 			row = max(row-stride, (low+high)/2)
 		}
 	}
-	return 0, false
+	return low, false
 }
 
 // unpack appends the leaf's rows to a list.
@@ -142,6 +142,42 @@ func pack(rows []Row) leaf {
 		at += int(groupWidth)
 	}
 	return l
+}
+
+// withNew returns what pack would make of l and some sorted rows, if that only copies l's bytes around theirs. Otherwise it returns
+// nil. Random IDs nearly always fit so, a few to a leaf, and this is several times quicker than unpacking the others.
+func (l leaf) withNew(rows []Row) leaf {
+	if l == nil || l.rows() < minRows || l.rows()+len(rows) > maxRows {
+		return nil
+	}
+	first, least := l.first(), ids.GroupID(binary.BigEndian.Uint64(l[leastGroupAt:]))
+	tenantWidth, groupWidth, size := l[tenantWidthAt], l[groupWidthAt], l.rowBytes()
+	// New rows could make the tenants or the groups of any other leaf consecutive.
+	if tenantWidth < 2 || groupWidth == 0 || groupWidth == 1 && l.group(0) < l.group(1) && l.group(1) < l.group(2) {
+		return nil
+	}
+	for i, row := range rows {
+		inOrder := row.Tenant > first && (i == 0 || row.Tenant > rows[i-1].Tenant)
+		if !inOrder || row.Group < least || widthOf(uint64(row.Tenant-first)) > tenantWidth || widthOf(uint64(row.Group-least)) > groupWidth {
+			return nil
+		}
+	}
+	longer, rest := header(first, least, l.rows()+len(rows), tenantWidth, groupWidth, 0)[:headerBytes], l[headerBytes:]
+	for _, row := range rows {
+		before, exists := l.search(row.Tenant, 0)
+		if exists {
+			return nil
+		}
+		kept := len(rest) - (l.rows()-before)*size
+		longer, rest = append(longer, rest[:kept]...), rest[kept:]
+		longer = appendNumber(appendNumber(longer, uint64(row.Tenant-first), tenantWidth), uint64(row.Group-least), groupWidth)
+	}
+	return append(longer, rest...)
+}
+
+// appendNumber appends a number of 1 to 8 bytes.
+func appendNumber(to leaf, n uint64, width byte) leaf {
+	return binary.BigEndian.AppendUint64(to, n<<(64-8*width))[:len(to)+int(width)]
 }
 
 func widthOf(n uint64) byte { return byte(bits.Len64(n)+7) / 8 }

@@ -58,6 +58,11 @@ func (t Table) Len() int { return t.rows }
 // Bytes is about the size of the table's encoding.
 func (t Table) Bytes() int { return t.bytes }
 
+// Is reports, in no time, whether two tables are copies of one. It is false for a table of one leaf.
+func (t Table) Is(other Table) bool {
+	return t.root.branch != nil && t.root.branch == other.root.branch
+}
+
 // Of returns the group that owns a tenant, or zero.
 func (t Table) Of(tenant ids.TenantID) ids.GroupID {
 	n, next := t.root, ids.TenantID(0)
@@ -168,6 +173,10 @@ func (e *editor) edit(to []node, n node, changes []Row) []node {
 }
 
 func (e *editor) editLeaf(to []node, l leaf, changes []Row) []node {
+	if longer := l.withNew(changes); longer != nil {
+		e.rows, e.bytes = e.rows+len(changes), e.bytes+len(longer)-len(l)
+		return append(to, node{leaf: longer})
+	}
 	var room [maxRows]Row
 	old, merged := e.drop(room[:0], l), slices.Grow(e.merged[:0], maxRows+len(changes))
 	for i, change := range changes {

@@ -2,8 +2,8 @@
 // servers, sends servers the catalog's changes as deltas, and rejoins the other members after every start.
 //
 // Like every core it does no I/O. The shell hands a Member one event at a time, with the time, and then sends the
-// messages in Outbox and saves the batch from TakeWrites. Renewals alone do not wait for their turn: the shell hands
-// them to Member.Grants at any time.
+// messages in Outbox and saves the batch from TakeWrites. It runs the job from TakeJob beside later events. Renewals
+// alone do not wait for their turn: the shell hands them to Member.Grants at any time.
 //
 // This package has the leader's duties, and what servers, clients and operators may ask of a member. The rest is in the packages
 // below it, each of which has its own state and imports nothing from here:

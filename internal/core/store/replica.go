@@ -18,6 +18,8 @@ type (
 	Witness = witness.Witness
 	// Succession is what a member of a restored cluster says to the members of the cluster that it replaces.
 	Succession = witness.Succession
+	// Job is the applying of a slow entry, which the shell does outside any event.
+	Job = replica.Job
 )
 
 // SupersedeInterval is how often it should say so.
@@ -87,6 +89,16 @@ func (m *Member) TakeWrites() []raftlog.Write { return m.replica.TakeWrites() }
 func (m *Member) Saved(now clock.Instant) {
 	m.begin(now)
 	m.replica.Saved()
+	m.replica.Settle()
+}
+
+// TakeJob returns a job for the shell to Run and then to pass to FinishJob, or nil. There is one at a time.
+func (m *Member) TakeJob() *Job { return m.replica.TakeJob() }
+
+// FinishJob takes in the result of a job that has run.
+func (m *Member) FinishJob(now clock.Instant, job *Job) {
+	m.begin(now)
+	m.replica.FinishJob(job)
 	m.replica.Settle()
 }
 

@@ -36,7 +36,7 @@ func (b bug) caughtByOutage() bug {
 }
 
 func allBugs() []bug {
-	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, timeBugs, gatherBugs, boundsBugs, clientBugs, cellBugs, commandBugs)
+	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, timeBugs, gatherBugs, boundsBugs, clientBugs, cellBugs, commandBugs, workBugs)
 }
 
 func (b bug) isCalled(pattern string) bool {

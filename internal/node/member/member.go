@@ -70,7 +70,7 @@ func Run(ctx context.Context, network node.Network, dir string, config store.Con
 	binary.BigEndian.PutUint64(config.MilestoneKey[:8], entropy.Uint64())
 	binary.BigEndian.PutUint64(config.MilestoneKey[8:], entropy.Uint64())
 	config.BuildName = version.Name()
-	config.ReplayClock = clock.Now
+	config.ReplayClock, config.IsSlow = clock.Now, (*catalog.Catalog).IsSlowToApply
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -168,6 +168,9 @@ func (n *Node) takeEffects() {
 	if writes := m.TakeWrites(); writes != nil {
 		n.writes <- writes
 	}
+	if job := m.TakeJob(); job != nil {
+		go n.runJob(job)
+	}
 	for _, outcome := range m.Outcomes {
 		n.conclude(outcome.Request, submission{outcome: outcome})
 	}
@@ -180,6 +183,11 @@ func (n *Node) takeEffects() {
 			n.conclude(request, submission{err: m.NotLeader()})
 		}
 	}
+}
+
+func (n *Node) runJob(job *store.Job) {
+	job.Run()
+	n.Do(func(now clock.Instant) { n.member.FinishJob(now, job) })
 }
 
 // distrustRevoked keeps what a key has said in renewals from lowering any ceiling, once this process refuses that key. It

@@ -53,7 +53,7 @@ func (r *Replica) takeSnapshot(from *peers.Peer, image raftlog.Image) {
 	if leader == nil || leader == r.peers.Self || !r.vouchesFor(from, applied) {
 		return
 	}
-	if r.log.Idle() && r.log.Last().Revision < applied.Revision && !r.role.wantsLog {
+	if r.log.Idle() && !r.lagsCommits() && r.log.Last().Revision < applied.Revision && !r.role.wantsLog {
 		r.stepNode(&pb.Message{Type: pb.MsgSnap.Enum(), From: &leader.ID, To: &r.peers.Self.ID, Term: r.log.Hard().Term, Snapshot: image.Snapshot})
 	}
 }

@@ -2,8 +2,8 @@
 // to survive members that forget: joining (join.go), restarts of the store (restart.go, eras.go), and the rules for
 // clones (clones.go). It also tells the grant path when the member may grant (grants.go).
 //
-// Other members' messages and encoded commands go in. Applied entries come out, through a StateMachine. A replica knows nothing of
-// what the commands are for: it judges no server, and proposes nothing by itself.
+// Other members' messages and encoded commands go in. Applied entries come out, through a StateMachine (apply.go). A replica knows
+// nothing of what the commands are for: it judges no server, and proposes nothing by itself.
 //
 // Its owner begins each event with Advance, and ends it with Settle. Start reading at Step and Tick in this file, and at package
 // life, which lists the states of a member.

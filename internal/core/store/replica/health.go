@@ -39,7 +39,8 @@ func (r *Replica) leadsInVain() bool {
 	saves := func(p *peers.Peer) bool {
 		return p != r.peers.Self && r.peers.Reachable(p) && p.Heartbeat.SyncTime < peers.StallLimit/2 && r.log.Holds(p.Heartbeat.Committed)
 	}
-	return r.Leading() && (r.stalled() || r.keepsGroupsVacant()) && r.peers.Count(saves) >= r.peers.Majority()
+	//plant:stuck-job-leads drop term2.term3
+	return r.Leading() && (r.stalled() || r.keepsGroupsVacant() || r.jobIsStuck()) && r.peers.Count(saves) >= r.peers.Majority()
 }
 
 // keepsGroupsVacant reports whether groups wait for a primary, and a commit is well overdue. Their tenants have already spent

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -124,10 +127,13 @@ func (r *Replica) sendLog(p *peers.Peer) {
 	r.sendPeer(p, withImage(&msg.Message{JoinReply: []byte{}}, image, func(m *msg.Message, w raftlog.Write) { m.JoinReply = raftlog.Encode(w) }))
 }
 
-// Prepare loads the log in a large JoinReply. A shell may call it outside any event, to spare the member that work.
+// Prepare loads a large snapshot, or the log in a large JoinReply. A shell may call it outside any event, to spare the member that work.
 func Prepare(self ids.Address, message *msg.Message) {
 	if d := message.Detour; d != nil && d.To == self && d.Message != nil {
 		message = d.Message
+	}
+	if sent := message.Raft; sent != nil && len(sent.Data) >= msg.MinLargeBytes {
+		prepareRaft(sent)
 	}
 	if len(message.JoinReply) < msg.MinLargeBytes {
 		return
@@ -139,6 +145,18 @@ func Prepare(self ids.Address, message *msg.Message) {
 	if c, err := storage.Replay(image); err == nil {
 		message.SetLoaded(image, c)
 	}
+}
+
+func prepareRaft(sent *msg.Raft) {
+	message := new(pb.Message)
+	if proto.Unmarshal(sent.Data, message) != nil {
+		return
+	}
+	var c *catalog.Catalog
+	if message.GetType() == pb.MsgSnap {
+		c, _ = catalog.Load(message.GetSnapshot().GetData()) // The member meets the error again, if it needs the snapshot.
+	}
+	sent.SetLoaded(message, c)
 }
 
 // handleJoinReply installs another member's log, if it holds this member's nonce or must replace this member's log.
@@ -156,6 +174,7 @@ func (r *Replica) handleJoinReply(from *peers.Peer, message *msg.Message) {
 		return
 	}
 	if err == nil && !shunned && r.life.InRaft() && !r.yieldsTo(image) {
+		r.offered = offered{image.Snapshot, c}
 		r.takeSnapshot(from, image)
 		return // This member does not need the whole log, which could take seconds to load.
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -9,7 +11,22 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store/peers"
+	"github.com/ledgerline/tso/internal/core/store/storage"
 )
+
+// offered is a snapshot that Raft has been given in this event, and its catalog if the shell has loaded that: see Prepare.
+type offered struct {
+	snapshot *pb.Snapshot
+	catalog  *catalog.Catalog
+}
+
+// load returns the catalog of a snapshot that Raft has accepted.
+func (o offered) load(accepted *pb.Snapshot) (*catalog.Catalog, error) {
+	if o.catalog != nil && o.catalog.Applied == storage.PositionOf(accepted.GetMetadata()) && bytes.Equal(o.snapshot.GetData(), accepted.Data) {
+		return o.catalog, nil
+	}
+	return catalog.Load(accepted.Data)
+}
 
 // persist queues one of Raft's own writes. A new commit index alone is not worth a sync.
 func (r *Replica) persist(request *pb.Message) {
@@ -25,7 +42,7 @@ func (r *Replica) persist(request *pb.Message) {
 	var next *catalog.Catalog
 	if request.Snapshot != nil {
 		var err error
-		next, err = catalog.Load(request.Snapshot.Data)
+		next, err = r.offered.load(request.Snapshot)
 		r.stopIfTooNew(err)
 		if r.failure != nil {
 			return

@@ -30,6 +30,8 @@ const (
 
 	maxAppendBytes     = 1 << 20
 	maxAppendsInFlight = 256
+	// maxBytesInFlight is half of what a link queues. The link would drop the rest, and Raft would encode it again.
+	maxBytesInFlight = 4 << 20
 )
 
 // role is this member's place in the present term.
@@ -49,6 +51,7 @@ type role struct {
 	wantsLog bool // This member has asked the leader of a later era for its whole log, and asks until the log comes.
 
 	unreserved reserve.Queue // Used only while this member leads.
+	backlog    backlog
 }
 
 // startRaft makes this member take part in Raft, with the log that it has loaded.
@@ -70,6 +73,7 @@ func (r *Replica) startRaft() {
 		DisableProposalForwarding: true,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxInflightMsgs:           maxAppendsInFlight,
+		MaxInflightBytes:          maxBytesInFlight,
 		MaxUncommittedEntriesSize: reserve.MaxBytes,
 
 		// This package logs elections itself, so the library's log is discarded. Its panics still carry their text.
@@ -114,7 +118,8 @@ func (r *Replica) tickRaft() {
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
 	yields := r.diskLags() && r.role.quietSince.Within(peers.StallLimit, r.now)
 	//plant:memory-voter-counts drop term2
-	if myTurn && r.writtenOffVoter() == nil && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) {
+	//plant:campaigns-behind drop term8
+	if myTurn && r.writtenOffVoter() == nil && !yields && !r.awaitsSlowVote() && r.log.Idle() && !r.stale() && r.electable(r.log.Term(), r.log.Last()) && !r.lagsCommits() {
 		r.role.campaigned, r.role.withdrawn = r.now, false
 		_ = r.node.Campaign()
 	}
@@ -140,8 +145,15 @@ func (r *Replica) tickLeader() {
 
 // stepRaft hands another member's message to Raft, unless it is late or one of the store's own rules forbids it.
 func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
-	message := new(pb.Message)
-	if !r.life.InRaft() || proto.Unmarshal(sent.Data, message) != nil || message.GetFrom() != from.ID || message.GetTo() != r.peers.Self.ID {
+	message, loaded := sent.Loaded()
+	if message == nil {
+		message = new(pb.Message)
+		if proto.Unmarshal(sent.Data, message) != nil {
+			return
+		}
+	}
+	r.offered = offered{message.GetSnapshot(), loaded}
+	if !r.life.InRaft() || message.GetFrom() != from.ID || message.GetTo() != r.peers.Self.ID {
 		return
 	}
 	// The late messages of a leader that is gone would put off both an election and a restart.
@@ -174,6 +186,10 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 		// anyway. If a stalled leader woke between the two votes, the store would be left with none.
 		if message.GetType() == pb.MsgVote && message.GetTerm() > r.log.Term() {
 			_ = r.node.ForgetLeader()
+		}
+	case pb.MsgTimeoutNow:
+		if r.lagsCommits() {
+			return
 		}
 	case pb.MsgPreVoteResp:
 		if r.role.withdrawn && !message.GetReject() {
@@ -218,7 +234,8 @@ func (r *Replica) noteLeaderMessage(leader *peers.Peer, message *pb.Message) boo
 	case pb.MsgApp:
 		return !r.log.Full()
 	case pb.MsgSnap:
-		return r.log.Idle()
+		//plant:snapshot-overtakes-backlog drop term2
+		return r.log.Idle() && !r.lagsCommits()
 	}
 	return true
 }

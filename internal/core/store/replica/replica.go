@@ -49,6 +49,7 @@ type Config struct {
 	BuildName    string
 	CompactBytes int
 	ReplayClock  func() clock.Instant
+	IsSlow       func(*catalog.Catalog, *catalog.Command) bool
 	MilestoneKey ids.MilestoneKey
 	Rand         *rand.Rand
 	Log          *slog.Logger
@@ -73,6 +74,9 @@ type Replica struct {
 	log     storage.Log
 	node    *raft.RawNode // Nil outside Raft.
 	role    role
+	job     *Job // Nil unless one is under way. It may outlast the role.
+	page    page
+	offered offered
 	reads   reads.Queue
 	stalls  stall.Meter
 	led     clock.Instant // When this member last knew of a leader.
@@ -127,7 +131,7 @@ func (r *Replica) Open(image raftlog.Image) (recent []*view.Delta, _ error) {
 
 // Advance sets the time, at the start of an event.
 func (r *Replica) Advance(now clock.Instant) {
-	r.now = now
+	r.now, r.page, r.offered = now, page{}, offered{}
 	r.peers.Advance(now)
 }
 
@@ -208,6 +212,7 @@ type Judge func() (suspects, released []ids.Incarnation)
 // Tick runs the timers. If the member is serving, its heartbeat carries what judge returns.
 func (r *Replica) Tick(judge Judge) {
 	r.tickTransfers()
+	r.tickJob()
 	r.tickHearsay()
 	r.tickJoin()
 	r.tickRoom()

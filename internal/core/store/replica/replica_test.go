@@ -68,6 +68,7 @@ type store struct {
 	t       *testing.T
 	now     clock.Instant
 	running map[ids.Address]*process
+	holds   func(msg.Addressed) bool // If set, it picks messages that never arrive.
 }
 
 func newStore(t *testing.T) *store {
@@ -125,7 +126,7 @@ func (s *store) deliverFrom(sender *process) {
 	sender.outbox.Messages = nil
 	for _, envelope := range sent {
 		p := s.running[envelope.To]
-		if p == nil {
+		if p == nil || s.holds != nil && s.holds(envelope) {
 			continue
 		}
 		p.Advance(s.now)

@@ -11,13 +11,17 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store/life"
 	"github.com/ledgerline/tso/internal/core/store/reserve"
-	"github.com/ledgerline/tso/internal/core/store/storage"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // Settle carries out all the work that Raft has ready, and the queued steps that need no write. Every event ends with
 // it, and so with the grant path up to date.
 func (r *Replica) Settle() {
 	defer r.updateGrantPath()
+	if len(r.role.backlog.responses) > 0 {
+		r.applyPage()
+		r.finishReads()
+	}
 	for {
 		switch {
 		//plant:forms-until-tick cond = $ && r.peers.Self.Heard == r.now
@@ -68,10 +72,9 @@ func (r *Replica) deliver(messages []*pb.Message) {
 		case raft.LocalAppendThread:
 			r.persist(message)
 		case raft.LocalApplyThread:
-			for _, e := range message.Entries {
-				r.apply(e)
-			}
-			r.deliver(message.Responses)
+			b := &r.role.backlog
+			b.entries, b.responses = append(b.entries, message.Entries...), append(b.responses, message.Responses...)
+			r.applyPage()
 		case r.peers.Self.ID:
 			err := r.node.Step(message)
 			assert.That(err == nil || errors.Is(err, raft.ErrStepPeerNotFound), "Raft refused its own message") // This member may have been removed.
@@ -95,15 +98,8 @@ func (r *Replica) deliver(messages []*pb.Message) {
 	}
 }
 
-// apply applies a committed entry to the catalog. Every member applies every entry.
-func (r *Replica) apply(e *pb.Entry) {
-	if r.failure != nil {
-		return
-	}
-	assert.That(storage.PositionOf(e).Revision == r.catalog.Applied.Revision+1, "a committed entry does not follow the catalog's last")
-	command, membership := assert.Must(storage.CommandOf(e)), r.catalog.Membership
-	var result catalog.Result
-	r.log.Timed(func() { result = r.catalog.ApplyEntry(storage.PositionOf(e), command, e.Data) })
+// noteApplied follows each entry that the catalog has applied. Membership is the one from before the entry.
+func (r *Replica) noteApplied(e *pb.Entry, command *catalog.Command, result catalog.Result, membership view.Membership) {
 	r.stopIfTooNew(r.catalog.Version.Check())
 	if r.catalog.Membership.Updated != membership.Updated {
 		r.applyMembership(membership)

@@ -147,6 +147,9 @@ func (l *Log) Timed(apply func()) {
 	apply()
 }
 
+// AddReplayTime is Timed for an entry that was applied outside the member's events.
+func (l *Log) AddReplayTime(took time.Duration) { l.replayTime += took }
+
 // SlowToReplay reports whether the log is due to be compacted for the time that its entries take.
 func (l *Log) SlowToReplay() bool {
 	return l.replayTime.Milliseconds() > int64(l.staggered(int(maxReplayTime.Milliseconds())))
