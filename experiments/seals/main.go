@@ -1,4 +1,4 @@
-// Command seals times a tenant's calls while its group is handed back and forth between two servers, beside one slow process.
+// Command seals times a tenant's calls through handovers and splits of its group, beside one slow process.
 //
 //	go run ./experiments/seals PATH_OF_TSO [CASE...]
 package main
@@ -17,9 +17,9 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-const handovers = 12
+const trials = 9
 
-// A trial is one handover.
+// A trial is one change.
 type trial struct {
 	*cluster.Cluster
 	leader, follower, primary *cluster.Process
@@ -78,25 +78,27 @@ func main() {
 		names = []string{"calm", "member", "behind", "deltas", "queue", "stalls"}
 	}
 	for _, name := range names {
-		waits := run(os.Args[1], cases[name])
-		slices.Sort(waits)
-		fmt.Printf("%-7s longest wait in a handover: median %v, worst %v\n", name, waits[len(waits)/2], waits[len(waits)-1])
+		for _, split := range []bool{false, true} {
+			waits := run(os.Args[1], cases[name], split)
+			slices.Sort(waits)
+			fmt.Printf("%-7s split=%-5t longest waits %v\n", name, split, waits)
+		}
 	}
 }
 
-// run returns the longest wait in each handover.
-func run(binary string, slowDown func(trial) func()) (waits []time.Duration) {
+// run returns the longest wait in each trial.
+func run(binary string, slowDown func(trial) func(), split bool) (waits []time.Duration) {
 	ctx := context.Background()
 	c := assert.Must(cluster.Start(ctx, cluster.Config{Binary: binary, Servers: 3, Network: true, Lease: 250 * time.Millisecond}))
 	defer c.Close()
-	if err := c.Init(ctx, 1, 1); err != nil {
+	if err := c.Init(ctx, 1, 2); err != nil {
 		log.Panic(err)
 	}
 	assert.Must(c.Run(ctx, "balancer", "pause"))
 	client := assert.Must(tso.Dial(ctx, c.Store()))
 	defer client.Close()
 	last := assert.Must(client.Next(ctx, 1))
-	for i := range handovers {
+	for i := range trials {
 		status := assert.Must(c.Status(ctx))
 		t := trial{Cluster: c, leader: c.Process(status.Store.Leader), primary: c.Process(status.Group(1).Primary)}
 		t.follower = without(c.Members(), t.leader)[i%3]
@@ -108,11 +110,18 @@ func run(binary string, slowDown func(trial) func()) (waits []time.Duration) {
 			last, longest = next, max(longest, time.Since(began))
 			time.Sleep(time.Millisecond)
 		})
+		command := []string{"group", "handover", "1", "--to", without(c.Servers(), t.primary)[0].Address}
+		if split {
+			command = []string{"group", "split", "1", "--tenants", "1"}
+		}
 		heal := slowDown(t)
-		assert.Must(c.Run(ctx, "group", "handover", "1", "--to", without(c.Servers(), t.primary)[0].Address, "--store", t.leader.Address))
-		time.Sleep(700 * time.Millisecond)
+		assert.Must(c.Run(ctx, append(command, "--store", t.leader.Address)...))
+		time.Sleep(500 * time.Millisecond)
 		heal()
 		stop()
+		if split {
+			assert.Must(c.Run(ctx, "group", "merge", fmt.Sprint(assert.Must(c.Status(ctx)).GroupOf(1).ID), "--into", "1"))
+		}
 		waits = append(waits, longest.Round(time.Millisecond))
 		time.Sleep(500 * time.Millisecond)
 	}

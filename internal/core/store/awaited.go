@@ -22,7 +22,7 @@ type awaited struct {
 
 // tellAwaited sends an entry that has just been published to the servers for which tenants wait.
 func (m *Member) tellAwaited(result *catalog.Result) {
-	for _, address := range slices.Concat(result.Issuers, result.Sources) {
+	for i, address := range slices.Concat(result.Issuers, result.Sources) {
 		s := m.catalog.Servers[address]
 		if s == nil || s.State != view.Live {
 			continue
@@ -30,6 +30,9 @@ func (m *Member) tellAwaited(result *catalog.Result) {
 		c := m.contacts.byIncarnation[s.Incarnation]
 		if c == nil || c.awaited.position == result.Delta.Position {
 			continue
+		}
+		if i < len(result.Issuers) {
+			m.servers().NoteArrivals(c.Server)
 		}
 		c.awaited = awaited{position: result.Delta.Position, since: m.now}
 		m.sendNew(c) // The delta may not name a source.

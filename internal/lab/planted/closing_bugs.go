@@ -35,6 +35,10 @@ var closingBugs = []bug{
 		caughtBy(simulator+"commands", "TestLostCopyOfASealsEndIsRepeated"),
 	plant("every-confirmation-logged", "each member's copy of a confirmation enters the log").
 		caughtBy(simulator+"commands", "TestConfirmationEntersTheLogOnce"),
+	plant("no-deadline-for-a-carry", "a primary that never hears of a seal's end keeps its tenants waiting").
+		caughtBy(simulator+"commands", "TestChangeWaitsNoLongerThanASlowPrimarysLease"),
+	plant("deadline-from-before-a-carry", "a primary's deadline for a seal's end runs from before that entry").
+		caughtBy(simulator+"commands", "TestMoveDismissesNoServerForItsSlowUpstream"),
 	plant("deletion-bound", "the bound of a deletion leaves out a closing ceiling that is ahead").
 		caughtBy("internal/core/catalog", deletedAhead),
 	plant("dropped-past", "a deleted tenant's closing ceiling is dropped without lifting the watermark").

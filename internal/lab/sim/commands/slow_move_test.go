@@ -120,3 +120,61 @@ func TestConfirmationEntersTheLogOnce(t *testing.T) {
 
 // slowness is less than the scenario's lease, so a slow primary keeps that.
 const slowness = 150 * sim.Milli
+
+var slowPrimaries = map[string]func(s scene.Scenario, primary *sim.Machine){
+	"has a queue": func(s scene.Scenario, primary *sim.Machine) {
+		s.Disturb(s.Others(primary), []*sim.Machine{primary}, sim.Noise{Lag: slowness})
+	},
+	"has a queue but for grants": func(s scene.Scenario, primary *sim.Machine) {
+		s.Disturb(s.Others(primary), []*sim.Machine{primary}, sim.Noise{Lag: slowness, Only: func(m *msg.Message) bool { return m == nil || !m.AboutLease() }})
+	},
+	"has slow connections": func(s scene.Scenario, primary *sim.Machine) {
+		s.DisturbBoth(s.Members, []*sim.Machine{primary}, sim.Noise{Lag: 5 * slowness, Only: sim.Connections})
+	},
+	"gets deltas late": func(s scene.Scenario, primary *sim.Machine) {
+		s.Disturb(s.Members, []*sim.Machine{primary}, sim.Noise{Lag: 5 * slowness, Only: scene.Deltas})
+	},
+	"keeps stalling": func(s scene.Scenario, primary *sim.Machine) { s.Stutter(slowness, sim.Milli, primary) },
+}
+
+// The old primary's round takes less than a lease. So does the way of the seal's end to the new one, and in a split or an advance
+// those two are the same slow server.
+func TestChangeWaitsNoLongerThanASlowPrimarysLease(t *testing.T) {
+	for cause, slowDown := range slowPrimaries {
+		for name, change := range sealingChanges {
+			t.Run(cause+"/"+name, func(t *testing.T) {
+				s := newPunctualScenario(t)
+				longest := longestWaitThrough(s, change(s), func(primary *sim.Machine) { slowDown(s, primary) })
+				t.Logf("longest wait: %v", longest)
+				limit := s.Setup.Lease
+				if name == "split" || name == "advance" {
+					limit *= 2
+				}
+				s.Expect(longest <= limit, "a caller waited %v", longest)
+			})
+		}
+	}
+}
+
+func TestMoveToAServerThatGetsNoDeltasCostsAFailover(t *testing.T) {
+	s := newPunctualScenario(t)
+	deaf := s.Standby(1)
+	longest := longestWaitThrough(s, scene.Handover(1, deaf), func(*sim.Machine) {
+		s.Disturb(s.Members, []*sim.Machine{deaf}, sim.Noise{Loss: 1, Only: scene.Deltas})
+	})
+	s.Expect(longest <= 2*s.Setup.Lease, "a caller waited %v", longest)
+}
+
+// The leader's copy is still on its way when the destination's next renewal shows how far behind its upstream has left it.
+func TestMoveDismissesNoServerForItsSlowUpstream(t *testing.T) {
+	s := newPunctualScenario(t)
+	s.Disturb(s.Members, s.Servers, sim.Noise{Lag: 3 * slowness, Only: func(m *msg.Message) bool { return scene.Deltas(m) && sim.Connections(m) }})
+	s.Disturb(s.Members, s.Servers, sim.Noise{Lag: slowness / 2, Only: scene.Deltas})
+	for range 10 {
+		s.Perform(scene.Handover(1, s.Standby(1)))
+		s.Run(s.About(2 * slowness))
+	}
+	for _, server := range s.Catalog().ServersWhere(nil) {
+		s.Expect(server.Flaps == 0, "%s was dismissed", server.Address)
+	}
+}
