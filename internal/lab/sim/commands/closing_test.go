@@ -238,3 +238,18 @@ func TestThiefCannotConfirmASealOrRaiseTheMinimum(t *testing.T) {
 	s.Expect(s.Group(1).ID == 1, "the tenant was moved while its primary could still serve it")
 	resume()
 }
+
+// A renewal tells only its server's furthest group from the rest, so it cannot stand in for a report.
+func TestPlannedChangeTakesNoLeadFromBusyGroupsOfTheSameServer(t *testing.T) {
+	w := &shiftWatch{Scenario: newPunctualScenario(t), tenants: []ids.TenantID{1}}
+	for _, ahead := range []ids.TenantID{2, 3} {
+		w.Perform(scene.Handover(w.Group(ahead).ID, w.Primary(1)))
+		w.Perform(w.Advance(ahead, 2500*sim.Milli))
+		for range 3 {
+			w.Clients[0].Call(ahead, stamp.MaxCount, sim.RecoveryLimit)
+			w.Get(w.Clients[0], ahead)
+		}
+	}
+	w.Perform(scene.Handover(1, w.Standby(1)))
+	w.expectNoShift()
+}
