@@ -79,6 +79,8 @@ func (s *Shell) postInParts(now clock.Instant, batch *transport.Batch, to ids.Ad
 		s.post(now, batch, to, payload, false, fallback.EndsExchange(message))
 		if needsCopy(message, len(payload)) {
 			s.Endpoint.Send(string(to), payload)
+		} else if message.Proposal != nil && len(payload) >= udp.MaxPacketBytes { // It has gone on the link, and sealed tenants wait for it.
+			s.Endpoint.PostHedge(string(to), payload)
 		}
 		return
 	}

@@ -12,7 +12,13 @@ import (
 	"github.com/ledgerline/tso/internal/net/transport"
 )
 
-func TestLargeConfirmationGoesOnTheLinkToo(t *testing.T) {
+func TestLargeConfirmationGoesOnTheLinkToo(t *testing.T) { confirmationGoesBothWays(t, 50) }
+
+func TestConfirmationThatFitsNoDatagramGoesInFragmentsToo(t *testing.T) {
+	confirmationGoesBothWays(t, 500)
+}
+
+func confirmationGoesBothWays(t *testing.T, groups ids.GroupID) {
 	byDatagram := make(chan bool, 2)
 	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(batch []transport.Arrival) {
 		for _, a := range batch {
@@ -23,7 +29,7 @@ func TestLargeConfirmationGoesOnTheLinkToo(t *testing.T) {
 	peer.Start()
 
 	report := &catalog.Closing{Taken: map[ids.GroupID]stamp.Timestamp{}}
-	for group := range ids.GroupID(50) {
+	for group := range groups {
 		report.Taken[group] = 1 << 58
 	}
 	r, _ := newTestReader(t)

@@ -165,6 +165,17 @@ func TestMoveToAServerThatGetsNoDeltasCostsAFailover(t *testing.T) {
 	s.Expect(longest <= 2*s.Setup.Lease, "a caller waited %v", longest)
 }
 
+func TestUndoneSealWaitsNoLongerThanAFailover(t *testing.T) {
+	s := newPunctualScenario(t)
+	destination := s.Standby(1)
+	longest := longestWaitThrough(s, scene.Handover(1, destination), func(primary *sim.Machine) {
+		s.Disturb(s.Members, []*sim.Machine{primary}, sim.Noise{Loss: 1, Only: scene.Deltas})
+		s.After(slowness, s.Disturb([]*sim.Machine{primary}, s.Members, sim.Noise{Loss: 1, Only: proposals}))
+		destination.Terminate()
+	})
+	s.Expect(longest <= 2*s.Setup.Lease, "a caller waited %v", longest)
+}
+
 // The leader's copy is still on its way when the destination's next renewal shows how far behind its upstream has left it.
 func TestMoveDismissesNoServerForItsSlowUpstream(t *testing.T) {
 	s := newPunctualScenario(t)
