@@ -20,7 +20,7 @@ mtype = {
 	forward_only,   /* A late copy of a delta does not take a view back. */
 	every_member,   /* A confirmation goes to every member. */
 	leader_forgets, /* A leader drops copies only for an entry of its own term. */
-	leader_tells,   /* The leader sends the seal's end itself. */
+	leader_tells,   /* The leader sends a seal and its end itself. */
 	deadline,       /* A primary that does not hear of it is dismissed, */
 	also_undone     /* even if the seal was undone. */
 };
@@ -114,7 +114,7 @@ inline fault() {
 #define its_word(q) (kept(exclusive) -> (process[q].fenced) : process[q].view)
 #define may_confirm(q) (log[process[q].view].primary == process[q].incarnation && log[process[q].view].seal && log[process[q].view].seal <= its_word(q))
 #define is_news(q, m) (word[m].from != process[q].incarnation || word[m].upto != its_word(q))
-#define hears(q) (!process[q].deaf && (!hung || kept(leader_tells) && process[q].view < awaited))
+#define hears(q) (!process[q].deaf && (!hung || kept(leader_tells) && process[q].view < max(awaited, head.seal)))
 
 /* Each step changes the state, so that none is left once the server has done all that it can. */
 inline server(q) {

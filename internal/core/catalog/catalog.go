@@ -163,8 +163,8 @@ type Result struct {
 	Shared   []ids.Incarnation // The servers that a SharedRaise has given that Blanket.
 	Outcomes []Outcome         // One for each submission that ended in this entry.
 
-	// Tenants that this entry has unsealed wait until some servers have its Delta. Issuers are those that now serve them, and
-	// Sources those at which their requests are parked. A server may be listed many times.
+	// Transfers wait until some servers have the Delta. Sources lead the groups that it seals or unseals, and Issuers are to serve
+	// the tenants that it unseals. A server may be listed many times.
 	Issuers, Sources []ids.Address
 
 	DecidesMove bool // A tenant has left for another cell. To lose the entry would be as bad as to lose a command.

@@ -13,14 +13,15 @@ import (
 // The entry that ends a seal is of no use to its tenants until two servers have it: their new primary, and the old one, which
 // sends their parked requests there. Either server's upstream may be slow, and so may its connection. But the leader has just
 // shown that it is not, by committing the entry. So it sends both servers a copy in datagrams, and repeats that until they have it.
+// It sends the seal likewise. No tenant waits for that, but the balancer's relief of a slow server does. spec/seals.pml models this.
 
-// awaited is the latest entry that tenants wait for a server to have.
+// awaited is the latest entry that a transfer needs a server to have.
 type awaited struct {
 	position      ids.Position
 	since, copied clock.Instant
 }
 
-// tellAwaited sends an entry that has just been published to the servers for which tenants wait.
+// tellAwaited sends an entry that has just been published to the servers for which its transfers wait.
 func (m *Member) tellAwaited(result *catalog.Result) {
 	for i, address := range slices.Concat(result.Issuers, result.Sources) {
 		s := m.catalog.Servers[address]

@@ -29,6 +29,8 @@ var closingBugs = []bug{
 		caughtBy(simulator+"commands", shiftsNoTime),
 	plant("seal-confirmed-upstream", "a seal is confirmed through one member").
 		caughtBy(simulator+"commands", noSlowMember),
+	plant("seal-by-upstream", "a seal reaches its primary by one connection").
+		caughtBy(simulator+"commands", "TestGroupLeavesAPrimaryWhoseConnectionsAreSlow"),
 	plant("carry-by-upstream", "the end of a seal reaches its primaries through one member").
 		caughtBy(simulator+"commands", noSlowMember),
 	plant("carry-copied-once", "the leader's copy of a seal's end is not repeated").

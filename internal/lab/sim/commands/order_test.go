@@ -178,8 +178,10 @@ func TestLeaseAloneDoesNotMakeAPrimary(t *testing.T) {
 	heal := s.AddNoise(successor, sim.Noise{Stall: true, Only: scene.Deltas})
 	s.Perform(scene.Handover(1, successor))
 	call := client.Call(1, 1, sim.RecoveryLimit)
-	s.Run(time.Second)
-	s.Expect(!call.Ended, "it answered before it had heard of its floor: %v", call.Call)
+	for range time.Second / sim.Milli { // Once the successor has been dismissed for it, another answers.
+		s.Run(sim.Milli)
+		s.Expect(!call.Ended || s.Group(1).Primary != successor.Address, "it answered before it had heard of its floor: %v", call.Call)
+	}
 	heal()
 	s.Served()
 }

@@ -93,6 +93,15 @@ func TestChangeWaitsForNoSingleSlowMember(t *testing.T) {
 	}
 }
 
+func TestGroupLeavesAPrimaryWhoseConnectionsAreSlow(t *testing.T) {
+	s := newPunctualScenario(t)
+	primary, began := s.Primary(1), s.Now()
+	s.DisturbBoth(s.Members, []*sim.Machine{primary}, sim.Noise{Lag: 5 * slowness, Only: sim.Connections})
+	s.Begin(scene.Handover(1, s.Standby(1)))
+	s.Until("the group has left", func() bool { return s.Primary(1) != primary })
+	s.Expect(s.Now()-began <= lease.Min, "the handover took %v", s.Now()-began)
+}
+
 // No upstream's deltas get through, and nor does the leader's first copy.
 func TestLostCopyOfASealsEndIsRepeated(t *testing.T) {
 	s := newPunctualScenario(t)
