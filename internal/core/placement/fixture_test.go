@@ -31,6 +31,7 @@ type fixture struct {
 	now     stamp.Timestamp
 	drawn   uint64
 	urgent  bool
+	verdict health.Verdict // The latest.
 
 	unheard map[ids.Address]bool
 	limits  map[ids.Address]float64        // The rates above which servers have a queue. If it is nil, no share changes.
@@ -98,7 +99,7 @@ func (s *fixture) do(ops ...catalog.Operation) {
 }
 
 func (s *fixture) plan(eager bool) []catalog.Operation {
-	return s.planner.Plan(Input{Config: s.config, Catalog: s.Catalog, Now: s.now, Eager: eager, Urgent: s.urgent, ReadyFor: func(server *view.Server) time.Duration {
+	return s.planner.Plan(Input{Config: s.config, Catalog: s.Catalog, Now: s.now, Eager: eager, Urgent: s.urgent, Strained: s.verdict.Strained && !eager, Full: s.verdict.Full, ReadyFor: func(server *view.Server) time.Duration {
 		if s.unheard[server.Address] {
 			return 0
 		}
@@ -153,7 +154,8 @@ func (s *fixture) judgeFor(d stamp.Timestamp) (ops int) {
 			}
 			machines = append(machines, machine)
 		}
-		if health.Judge(s.instant(), machines, nil).Cut {
+		s.verdict = health.Judge(s.instant(), machines, nil)
+		if s.verdict.Cut {
 			s.urgent = true
 			ops += s.round(routine)
 			s.urgent = false

@@ -23,6 +23,12 @@ func (d *Detector) Health(s *view.Server) *health.Server {
 // LastCut returns when a server was last found to have too much load.
 func (d *Detector) LastCut() clock.Instant { return d.lastCut }
 
+// LastStrain returns when the fleet was last found strained.
+func (d *Detector) LastStrain() clock.Instant { return d.lastStrain }
+
+// Full reports whether most servers have a queue.
+func (d *Detector) Full() bool { return d.full }
+
 // judgeHealth gives package health the symptoms of the servers that are running, and returns those that it would dismiss.
 // Load returns the usual rate of the groups that a server leads.
 func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnation) {
@@ -52,6 +58,9 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 	j.full = verdict.Full
 	if verdict.Cut {
 		j.lastCut = j.now
+	}
+	if verdict.Strained {
+		j.lastStrain = j.now
 	}
 	for _, i := range verdict.Dismiss {
 		running[i].onTrial = true

@@ -114,9 +114,10 @@ func (s *Server) String() string {
 
 // Verdict is what a judgement asks of the store.
 type Verdict struct {
-	Dismiss []int // Indexes of the servers that should lead nothing.
-	Cut     bool  // Some server has too much load, so the balancer should run at once.
-	Full    bool  // Most servers have a queue, so they have no room for another's load.
+	Dismiss  []int // Indexes of the servers that should lead nothing.
+	Cut      bool  // Some server has too much load, so the balancer should run at once.
+	Strained bool  // See isStrained.
+	Full     bool  // Most servers have a queue, so they have no room for another's load.
 }
 
 // Judge brings the state of the running servers up to date. Load returns the usual rate of the groups that a server now leads.
@@ -149,7 +150,8 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 			v.Dismiss = append(v.Dismiss, i)
 		}
 	}
-	v.Cut = apportion(now, servers, well, usual)
+	v.Cut = apportion(now, servers, usual)
+	v.Strained = isStrained(now, servers)
 	if sick > len(well) {
 		v.Dismiss = nil
 	}

@@ -14,6 +14,8 @@ const (
 	// A share stays down for rest, and would then rise from nothing to an even one in regrowth. Only load can show whether a weak
 	// machine has recovered, and each overshoot costs a spell of queueing. A low share costs nothing until the others need room.
 	rest, regrowth = 30 * time.Second, 10 * time.Second
+	// leastBearable is the share that a recovered server gets while the others have queues, however little it read when it failed.
+	leastBearable = 0.5
 )
 
 // portion is how much load a server should have, and why.
@@ -22,7 +24,7 @@ type portion struct {
 	unbearable float64 // The part of that which it has failed under, and does not get back before it has rested.
 	pace       float64 // Its Rate over the median, at the last judgement.
 	lowered    clock.Instant
-	struck     clock.Instant // When it last fell from a whole share. Two weak servers must not end each other's rests by overshooting.
+	struck     clock.Instant // When it last fell from a whole share, or under a whole load. Two weak servers must not end each other's rests by overshooting.
 
 	queueing      spell
 	dismissedSick clock.Instant // When it last lost its groups while it was sick.
@@ -41,20 +43,19 @@ func (s *Server) NoteDismissed(now clock.Instant) {
 	}
 	if relapsed || s.Busy && (s.Sick || s.Queue > harmlessQueue) {
 		s.setShare(now, leastShare)
-		s.unbearable = max(1-cut*s.pace, 0)
+		s.unbearable = 1 - min(max(cut*s.pace, leastBearable), 1)
 	}
 }
 
-// apportion brings the servers' shares up to date, and returns whether one has fallen. Well has the indexes of those that are.
-func apportion(now clock.Instant, servers []*Server, well []int, usual norm) (fallen bool) {
+// apportion brings the servers' shares up to date, and returns whether one has fallen.
+func apportion(now clock.Instant, servers []*Server, usual norm) (fallen bool) {
 	struck := slices.MaxFunc(servers, func(a, b *Server) int { return cmp.Compare(a.struck, b.struck) }).struck
-	for _, i := range well {
-		s := servers[i]
-		elapsed := min(now.Sub(cmp.Or(s.apportioned, now)), cutGap) // Time in which it was away does not count.
-		rested := !s.lowered.Within(rest, now) || struck.Sub(s.lowered) > ReliefTime
-		s.regrow(elapsed, rested, usual.crowded)
-	}
 	for _, s := range servers {
+		if s.hasRoom(usual) {
+			elapsed := min(now.Sub(cmp.Or(s.apportioned, now)), cutGap) // Time in which it was away does not count.
+			rested := !s.lowered.Within(rest, now) || struck.Sub(s.lowered) > ReliefTime
+			s.regrow(elapsed, rested, usual.crowded)
+		}
 		s.apportioned, s.pace = now, float64(s.Rate+1)/float64(usual.Rate+1)
 		troubled := s.Busy && (s.Stalled > usual.stallLimit() || s.Queue > usual.queueLimit(s))
 		if s.queueing.follow(now, troubled, s.Queue) >= cutGap {
@@ -65,8 +66,28 @@ func apportion(now clock.Instant, servers []*Server, well []int, usual norm) (fa
 	return fallen
 }
 
+// hasRoom reports whether a server could take more load than it has. Where all have a queue, it is enough to have a shorter one.
+func (s *Server) hasRoom(usual norm) bool {
+	return !s.Sick && s.Stalled < usual.stallLimit()/2 && (s.Queue <= harmlessQueue || s.Queue < usual.Queue)
+}
+
+// isStrained reports whether half of the servers are busy and have a queue, or several have lately fallen short. One weak
+// machine is no strain, and nor are a few among hundreds.
+func isStrained(now clock.Instant, servers []*Server) bool {
+	queueing, fallen := 0, 0
+	for _, s := range servers {
+		if s.Busy && s.Queue > harmlessQueue {
+			queueing++
+		}
+		if s.lowered.Within(regrowth, now) {
+			fallen++
+		}
+	}
+	return 2*queueing >= len(servers) || fallen >= max(2, len(servers)/20)
+}
+
 func (s *Server) setShare(now clock.Instant, share float64) {
-	if s.withheld == 0 {
+	if s.withheld == 0 || s.pace >= 1 {
 		s.struck = now
 	}
 	s.withheld, s.lowered = 1-max(share, leastShare), now
