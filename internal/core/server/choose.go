@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/budget"
 	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -55,7 +56,11 @@ func (s *Server) tickChoice() {
 	}
 	c := &s.choice
 	c.began = cmp.Or(c.began, s.now)
-	if !c.repeated.TryReset(min(s.now.Sub(c.began)/4, markRetry), s.now) {
+	wait := min(s.now.Sub(c.began)/4, markRetry)
+	if c.cluster != 0 { // It already shows that cluster its mark.
+		wait = max(wait, budget.Exchange.Spacing(s.fleet()))
+	}
+	if !c.repeated.TryReset(wait, s.now) {
 		return
 	}
 	c.chooser.NoteAsked(s.now)

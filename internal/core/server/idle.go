@@ -31,6 +31,7 @@ type rest struct {
 	announced time.Duration // the rest that it announced,
 	least     time.Duration // and how much of that no trouble ends.
 	expected  bool          // A majority has heard of a rest since the last round without one, and so bears a lost round.
+	leftStep  bool          // See leaveStep.
 
 	awaited ids.Incarnation // For the next round: see msg.Idleness.
 
@@ -100,6 +101,14 @@ func (s *Server) drawRest() time.Duration {
 	return lease.Rest - time.Duration(s.config.Rand.Int64N(int64(lease.Rest)))
 }
 
+// leaveStep gives the server's ticks a random phase, once its fleet is so large that even a first rest is the longest. Servers
+// that start together would otherwise stay in step.
+func (s *Server) leaveStep() {
+	if r := &s.current.rest; !r.leftStep && r.least != 0 && lease.LeastRest(s.fleet()) == lease.Rest {
+		r.leftStep, s.ticked = true, max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(lease.Rest+s.interval())))), 1)
+	}
+}
+
 // leastRest returns the rest that is sure to follow a round which begins now, unless somebody comes to wait for this server.
 func (s *Server) leastRest() time.Duration {
 	c := &s.current
@@ -107,11 +116,11 @@ func (s *Server) leastRest() time.Duration {
 	case c.holder != nil && (s.isAwaited() || c.fixed != 0 || s.isSentinel()):
 		return 0
 	case s.unregisteredSince == 0 || s.isAwaited(): // Until it has registered, more renewals would not help its callers.
-		return lease.LeastRest(len(s.view.Servers))
+		return lease.LeastRest(s.fleet())
 	}
-	// A new process cannot tell how many others are starting with it. It goes by how long the store has kept it waiting,
+	// A new process with no file cannot tell how many others are starting with it. It goes by how long the store has kept it waiting,
 	// beyond the time in which a new store forms and sends a view.
-	return max(lease.LeastRest(len(s.view.Servers)), min(s.now.Sub(s.unregisteredSince)-firstViewTimeout, lease.Rest))
+	return max(lease.LeastRest(s.fleet()), min(s.now.Sub(s.unregisteredSince)-firstViewTimeout, lease.Rest))
 }
 
 // isAwaited reports whether a caller or an operator may be waiting for this server.
@@ -157,6 +166,7 @@ func (s *Server) awaitsRound(m *member) bool { return s.current.exclusive < m.hi
 func (s *Server) nextRest() time.Duration {
 	c := &s.current
 	c.rest.least = s.leastRest()
+	s.leaveStep()
 	if c.rest.announced == 0 && c.rest.least == 0 {
 		return 0
 	}

@@ -48,7 +48,7 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 		}
 	}
 	if command.Proposal != nil && command.Proposal.MayShare() {
-		m.proposeShared()
+		m.proposeSharedIfDue()
 	}
 }
 

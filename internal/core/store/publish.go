@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/budget"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -57,7 +58,7 @@ func (m *Member) tellFollowers(d *view.Delta) {
 		if !c.follower.Follows {
 			continue
 		}
-		if c.follower.Confirmed() || concerned[c.Address] {
+		if c.follower.Confirmed() && m.deltasAreDue(c) || concerned[c.Address] {
 			m.sendNew(c)
 		}
 		// A dismissed server that is running takes a new incarnation, and would get every delta twice.
@@ -65,6 +66,20 @@ func (m *Member) tellFollowers(d *view.Delta) {
 			c.follower.Follows = false
 		}
 	}
+}
+
+// deltasAreDue reports whether a server may be sent deltas that do not concern it. A stream of those goes to a large fleet
+// in batches. Members and keys concern every server.
+func (m *Member) deltasAreDue(c *contact) bool {
+	return c.follower.View.Before(m.kept) || !c.follower.SentAt.Within(m.spacingOf(budget.Deltas), m.now)
+}
+
+// transitTo returns the time to allow for the deltas that a server lacks, with their wait for the budget.
+func (m *Member) transitTo(c *contact) time.Duration {
+	if !c.follower.View.Before(m.catalog.Changed) {
+		return 0
+	}
+	return m.feed.Transit(m.catalog, c.follower.View) + m.spacingOf(budget.Deltas)
 }
 
 // sendNew sends a server the deltas that it has not been sent, if this member is its upstream.

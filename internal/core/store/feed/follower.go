@@ -14,8 +14,9 @@ import (
 // Follower is how far one incarnation of a server has followed the feed.
 type Follower struct {
 	Address ids.Address
-	View    ids.Position // How far the server says that it has followed the catalog.
-	Follows bool         // This member is the server's upstream: the member that sends it deltas.
+	View    ids.Position  // How far the server says that it has followed the catalog.
+	Follows bool          // This member is the server's upstream: the member that sends it deltas.
+	SentAt  clock.Instant // When it last did.
 
 	sent     ids.Position  // How far the deltas sent to the server go.
 	resendAt clock.Instant // When deltas that the server has not confirmed count as lost.
@@ -105,7 +106,7 @@ func (f *Feed) send(now clock.Instant, c *catalog.Catalog, to *Follower, from id
 	if from == to.View {
 		to.resendAt = now.Add(max(interval, to.backoff(now)))
 	}
-	to.resendAt, to.sent = to.resendAt.Add(f.Transit(c, from)), c.Changed
+	to.resendAt, to.sent, to.SentAt = to.resendAt.Add(f.Transit(c, from)), c.Changed, now
 	return batchAll(deltas, to.Address)
 }
 
