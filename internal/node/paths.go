@@ -109,7 +109,12 @@ func (s *Shell) post(now clock.Instant, batch *transport.Batch, to ids.Address, 
 	copied, notice := p.state.NoteSent(now, to, endsExchange)
 	port := p.state.Port(to)
 	p.mu.Unlock()
-	batch.PostFrom(port, string(to), payload, express)
+	keyless := batch.PostFrom(port, string(to), payload, express)
+	if keyless {
+		s.lockPaths(now).state.NoteKeyless(now, to)
+		p.mu.Unlock()
+		return
+	}
 	if notice != nil {
 		s.Endpoint.Doubt(string(to))
 		s.send(to, notice)

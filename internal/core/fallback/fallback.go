@@ -85,6 +85,7 @@ type path struct {
 	noticeReceived clock.Instant // When the last notice arrived that was heeded.
 	noticesBegan   clock.Instant // When the peer's latest unbroken run of notices began,
 	noticesEnded   clock.Instant // and when it last went on.
+	keyless        clock.Instant // See NoteKeyless.
 	rest           time.Duration // That the last renewal between the two announced.
 	flow           flow.Flow
 }
@@ -108,6 +109,13 @@ func (ps *Paths) NoteSent(now clock.Instant, to ids.Address, endsExchange bool) 
 	answered := p.noticeReceived > p.noticeSent
 	p.noticeSent = now
 	return copied || answered, &msg.Message{Unheard: &msg.Unheard{}}
+}
+
+// NoteKeyless records that a peer can get no datagram until a handshake has made a key. Neither side's
+// silence says anything of the path then. When a fleet starts, handshakes take seconds, and copies would hold up the rest of them.
+func (ps *Paths) NoteKeyless(now clock.Instant, to ids.Address) {
+	p := ps.getOrCreatePath(to)
+	p.keyless, p.awaitedSince = now, 0
 }
 
 // NoteReceived records a datagram from a peer. The serials of a peer's datagrams rise, so a late one or a copy shows
@@ -134,6 +142,9 @@ func (ps *Paths) NoteReceivedOnLink(from ids.Address, serial uint64) {
 // too slow to answer them must not have it send copies.
 func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
 	p := ps.getOrCreatePath(from)
+	if p.keyless.Within(p.rest+2*noticeInterval, now) {
+		return nil
+	}
 	if !p.noticesEnded.Within(p.rest+2*noticeInterval, now) && !p.noticeReceived.Within(copyTime, now) {
 		p.noticesBegan = now
 	}
