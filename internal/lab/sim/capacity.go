@@ -72,6 +72,8 @@ func (t *throttle) sendDelay(now time.Duration, message *msg.Message, entries in
 // the message is dropped.
 func (m *Machine) receiveThroughQueue(from *Machine, message *msg.Message, entries int, event func(clock.Instant)) {
 	switch w, t := m.World, &m.throttle; {
+	case m.processor != nil:
+		m.processor.receive(from, message, entries, event)
 	case t.skips(message), from == t.Bypass && message != nil && message.Grant != nil:
 		m.receive(message, event)
 	case t.idleAt-w.now <= t.Queue:
