@@ -20,7 +20,7 @@ type Ready struct {
 	Ended  bool // The peer will send no more, though bytes may be left to read.
 }
 
-// Detach closes a TCP or Unix connection, and returns a Stream that goes on with it.
+// Detach closes a connection or a UDP socket, and returns a Stream that goes on with it.
 func Detach(conn net.Conn) (Stream, error) {
 	defer conn.Close()
 	raw, err := conn.(syscall.Conn).SyscallConn()

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/tso/internal/base/socket"
 )
 
 // sender sends packets from a socket's port, and never waits.
@@ -35,6 +37,14 @@ func (s *sender) sendFrom(conn *net.UDPConn) error {
 	s.local = conn.LocalAddr().(*net.UDPAddr)
 	s.ipv6 = s.local.IP.To4() == nil
 	return raw.Control(func(fd uintptr) { s.owner, s.fd = int(fd), int(fd) })
+}
+
+// detach is sendFrom, but closes conn and goes on with its socket, which Go's poller then no longer watches.
+func (s *sender) detach(conn *net.UDPConn) error {
+	_ = s.sendFrom(conn) // If it fails, so does Detach.
+	fd, err := socket.Detach(conn)
+	s.owner, s.fd = int(fd), int(fd)
+	return err
 }
 
 // Write sends b's packets and empties it. It never waits: what cannot leave now is dropped.
