@@ -88,12 +88,14 @@ type path struct {
 	keyless        clock.Instant // See NoteKeyless.
 	rest           time.Duration // That the last renewal between the two announced.
 	flow           flow.Flow
+	tried          bool // A datagram has been sent since the last notice that was heeded. Otherwise the path has lost nothing.
 }
 
 // NoteSent records a datagram to a peer. The results say whether to copy the datagram to the link, and give a notice
 // to send on the link, or nil. Silence means nothing after a datagram that ends an exchange: see EndsExchange.
 func (ps *Paths) NoteSent(now clock.Instant, to ids.Address, endsExchange bool) (copied bool, notice *msg.Message) {
 	p := ps.getOrCreatePath(to)
+	p.tried = true
 	copied = p.noticeReceived.Within(copyTime, now)
 	//plant:reply-awaits-answer cond = false
 	if endsExchange {
@@ -153,7 +155,10 @@ func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.U
 		return nil
 	}
 	p.noticeReceived = now
-	p.flow.Note(now, now, true)
+	if p.tried {
+		p.tried = false
+		p.flow.Note(now, now, true)
+	}
 	if notice.Either || p.received.Within(p.rest+ps.silenceLimit(now), now) || p.noticeSent.Within(noticeInterval, now) {
 		return nil
 	}
