@@ -79,15 +79,16 @@ func (c asyncClient) Accounts(cluster ids.ClusterID) (accounts, sure bool) {
 	if n == nil {
 		return false, false
 	}
+	sure = c.word(clock.Now()) != nil
 	if slices.Contains(n.Former, cluster) {
-		return true, true
+		return true, sure
 	}
 	isSilentCell := func(neighbor wire.Neighbor) bool {
 		//plant:linked-name-accepted value = true
 		given := slices.ContainsFunc(c.all, func(own *cell) bool { return own.isSilentAs(neighbor) })
 		return given && (neighbor.Founder == cluster || neighbor.Cluster == cluster)
 	}
-	return slices.ContainsFunc(n.Cells, isSilentCell), c.word(clock.Now()) != nil
+	return slices.ContainsFunc(n.Cells, isSilentCell), sure
 }
 
 // AskForNeighbors implements async.Cell.

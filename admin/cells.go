@@ -58,15 +58,17 @@ func (c *Client) AddCell(ctx context.Context, options AddCellOptions, name strin
 
 // RemoveCellOptions are the flags of `tso cell remove`.
 type RemoveCellOptions struct {
-	// Force vouches that the cell is gone for good. It is needed if that cell has tenants, if it is silent and has not said that
-	// it is empty, or if it has not answered since this cluster was restored.
+	// Force vouches that the cell is gone for good. It is needed if that cell has tenants, or cannot be asked.
 	Force bool
+	// Above goes with Force, and vouches that none of the cell's tenants has passed it, deleted ones included. New tenants then
+	// start above it. It is needed if the cell cannot be asked, and was below cluster version 6.
+	Above tso.Timestamp
 }
 
 // RemoveCell takes over the pasts of the tenants that an empty cell has deleted, and ends all dealings with it. A restore then no
 // longer waits for it.
 func (c *Client) RemoveCell(ctx context.Context, options RemoveCellOptions, name string) error {
-	remove := &tsov1.RemoveCell{Name: name, Force: options.Force}
+	remove := &tsov1.RemoveCell{Name: name, Force: options.Force, Above: uint64(options.Above)}
 	return c.noteRemoval(ctx, name, options.Force, func() error {
 		return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveCell{RemoveCell: remove}})
 	})

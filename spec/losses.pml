@@ -1,41 +1,65 @@
 /*
- * One ID in a cell that is lost in the end. Before that it is created there without asking, advanced and deleted, while a second cell
- * takes over the first's pasts, or removes it by force. Afterwards the second removes it, with or without force. The ID is then created
- * in the second, or in a third that has heard only the second, which is now silent. It must not go back.
+ * One ID in a cell that is lost in the end. Before that it is created there without asking, advanced, deleted and sent away, while a
+ * second cell takes over the first's pasts, removes it, or adds it again. Other IDs are advanced too, and the cell may be too old to send
+ * a summary. Afterwards the second or a third removes it. The ID is then created in the second, or in a cell that has heard only the
+ * second. It must not go back. Nor may the second answer under the first's ID while that has a tenant.
  *
- * A past is an offset, as in pasts.pml. A cell is lost, or falls silent, only once its last header has been heard.
+ * A past is an offset, as in pasts.pml. The cell is lost only once the second or the third has heard its last header, and an operator's
+ * word is true. Without the first of those no rule can help: see journal/bugs/emptied-for-good.md.
  */
 
 #include "judge.pml"
 
 mtype = {
-	reopens,        /* A header that shows a new tenant ends a cell's standing as emptied. */
-	asks_again,     /* A cell that had tenants at its removal is asked at a repeat, which needs force if it is silent. */
-	shares_summary  /* A header carries the summaries of lost cells. */
+	silent_is_lost,  /* A cell that cannot be asked is removed only as lost, though it was empty when it was last heard. */
+	believes_losses, /* Another cell's summary of a lost one counts, whatever this cell knew of that. */
+	asks_for_bound,  /* If a lost cell has sent no summary, the operator gives one. */
+	shares_summary,  /* A header carries the summaries of lost cells. */
+	stays_retired,   /* A cell that has promised it takes no tenant. */
+	needs_promise,   /* Only that promise, or its loss, lets another answer under its ID. */
+	awaits_new_link  /* Only a later add ends the promise, and no late header does. */
 };
 
-#define MOST 3
+#define MOST 2
 
-bool has, off, told = true;             /* Of the first cell. */
-byte offset, gains;
-bool emptied, removed, runsOn, lost;    /* What the second knows of it. */
-byte inherited, summary, gainsThen;
+bool tells, has, off, moved, heard = true; /* Of the first cell. */
+byte offset, others, reopensAt;
+bool emptied, removed, runsOn, retired, lost, told; /* What the second knows of it. */
+byte inherited, summary, addedAt;
+bool thirdLost, thirdTold;                 /* And the third. */
+byte thirdSummary;
 
+#define SUMMARY (tells -> max(offset, others) : 0)
 #define GUESS (lost -> summary : 0)
 
 active proctype world() {
+	if :: tells = true :: skip fi;
 end:
 	do
-	:: d_step { !off && !has && gains < MOST && !(removed && !runsOn) -> has = true; gains++; told = false }
-	:: d_step { !off && has && offset < MOST -> offset++; highest = offset; told = false }
+	:: d_step { !off && !has && !(reopensAt > 0 && kept(stays_retired)) -> has = true }
+	:: d_step { !off && has && offset < MOST -> offset++; highest = offset; heard = false }
+	:: d_step { !off && !removed && others < MOST -> others++ }
 	:: d_step { !off && has -> has = false }
-	:: d_step { !off -> told = true; summary = offset; emptied = emptied && !(gains > gainsThen && kept(reopens)) }
-	:: d_step { !off && !has -> inherited = offset; emptied = true; gainsThen = gains }
-	:: d_step { !off -> inherited = offset; removed = true; runsOn = has; emptied = false }
-	:: d_step { !off && told -> off = true }
-	:: d_step { off && (emptied || removed && !(runsOn && kept(asks_again))) -> removed = true; runsOn = false }
-	:: d_step { off -> lost = lost || !emptied; removed = true; runsOn = false }
-	:: d_step { off && removed && !runsOn -> assert(max(inherited, GUESS) >= highest) }
-	:: d_step { off && removed && !runsOn -> assert(max(inherited, (kept(shares_summary) -> GUESS : 0)) >= highest) }
+	:: d_step { !off && has -> has = false; moved = true }
+	:: d_step { !off -> heard = true; summary = SUMMARY; told = tells }
+	:: d_step { !off -> heard = true; thirdSummary = SUMMARY; thirdTold = tells }
+	:: d_step { !off && !has -> inherited = offset; emptied = true }
+	:: d_step { !off -> /* The second removes it while it answers. */
+		if :: !has && moved && tells -> reopensAt = addedAt + 1 :: else fi;
+		inherited = offset; removed = true; emptied = !has; runsOn = has; retired = !has && (reopensAt > 0 || !kept(needs_promise)) }
+	:: d_step { !off && addedAt < MOST -> addedAt++; removed = false; runsOn = false; retired = false }
+	:: d_step { !off && (!removed && addedAt >= reopensAt || !kept(awaits_new_link)) -> reopensAt = 0 } /* It hears a header of the second. */
+	:: d_step { !off && heard -> off = true }
+	:: d_step { off -> /* The second removes it now. */
+		if :: !told && kept(asks_for_bound) -> summary = offset; told = true :: else fi;
+		lost = lost || !emptied || kept(silent_is_lost); removed = true; runsOn = false;
+		if :: thirdSummary <= summary && lost || !kept(silent_is_lost) && thirdSummary == 0 -> assert(max(inherited, GUESS) >= highest) :: else fi }
+	:: d_step { off -> /* The third does. */
+		if :: !thirdTold && kept(asks_for_bound) -> thirdSummary = offset; thirdTold = true :: else fi; thirdLost = true }
+	:: d_step { thirdLost && removed -> /* The second hears the third, and the ID is created. */
+		lost = lost || kept(believes_losses) || !emptied || thirdSummary > summary; summary = max(summary, thirdSummary);
+		assert(max(inherited, GUESS) >= highest);
+		assert(max(inherited, (kept(shares_summary) -> GUESS : 0)) >= highest) }
+	:: d_step { removed && retired && moved && !off -> assert(!has) }
 	od
 }

@@ -8,20 +8,32 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/net/frame"
 	"github.com/ledgerline/tso/test/rig"
 )
 
-func TestAgentDoesNotAnswerForARemovedCellThatSentTenantsAndRunsOn(t *testing.T) {
-	if knownbug.ExpectSlow(t, `a caller of another cluster got`) {
-		return
-	}
+func TestRemovedCellThatAnAgentAnswersForTakesNoTenantUntilItIsAddedAgain(t *testing.T) {
+	rig.LongTest(t)
 	p := startPair(t, cluster.Config{}, 4).link()
 	p.b.Operate("tenant create 50")
 	p.b.Operate("tenant transfer --all --to a")
 	p.a.Operate("cell remove b")
 	p.b.Operate("cell remove a --force")
-	p.b.Operate("tenant create 1")
-	expectRefusedAs(&fleet{Rig: p.a}, p.a.RunAgent(), p.b.OwnCluster())
+	rig.Rejects(t, p.b.Cluster, "tenant create 1", "retired by cell a")
+	rig.Rejects(t, p.b.Cluster, "tenant create 1 --force", "retired by cell a")
+	f, agent := &fleet{Rig: p.a}, p.a.RunAgent()
+	expectServedAs(f, agent, p.b.OwnCluster())
+
+	p.link()
+	rig.Eventually(t, "the cell takes a tenant", func() bool {
+		_, err := p.b.Run(rig.Deadline(t, rig.Patience), "tenant", "create", "60")
+		return err == nil
+	})
+	library := openFrames(p.a, agent, p.b.OwnCluster())
+	rig.Eventually(t, "the running agent no longer answers for it", func() bool {
+		_, err := library.next(t.Context(), 1)
+		return errors.Is(err, frame.WrongCluster)
+	})
 }
 
 func TestRunningClientFollowsATenantToACellThatWasBuiltAtARemovedOnesAddresses(t *testing.T) {

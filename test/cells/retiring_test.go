@@ -43,13 +43,14 @@ func TestDeletedTenantsOfARetiredCellGoOnAboveTheirPasts(t *testing.T) {
 		"it is removed while it runs": func(p *pair) {
 			p.a.Operate("tenant transfer 3 --to b")
 			p.b.Operate("cell remove a")
-			rig.Rejects(p.t, p.a.Cluster, "tenant create 9", "it has removed this cell")
+			rig.Rejects(p.t, p.a.Cluster, "tenant create 9", "retired by cell b")
 			rig.KillAll(p.a.Processes())
 		},
 		"it is switched off first": func(p *pair) {
 			p.a.Operate("tenant transfer --all --to b")
 			rig.KillAll(p.a.Processes())
-			p.b.Operate("cell remove a")
+			rig.Rejects(p.t, p.b.Cluster, "cell remove a", "cannot be asked whether it is empty")
+			p.b.Operate("cell remove a --force")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

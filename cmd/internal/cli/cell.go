@@ -101,6 +101,7 @@ func awaitComparison(req *draft, name string) (_ report.Status, caveat string, _
 
 func cellRemove() *cobra.Command {
 	var options public.RemoveCellOptions
+	var above string
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "End all dealings with a cell that is empty, or gone",
@@ -108,14 +109,20 @@ func cellRemove() *cobra.Command {
 created again, and ends this cluster's calls to it and its trust in it. A restore no
 longer waits for its answer. Remove it from every other cell, and then back those up.
 
-The cell must be empty. It must also be running, unless "tso tenant transfer --all"
-has emptied it. Once it is removed, this cell refuses its creates.`,
+The cell must be empty, and running. If tenants have moved to it or from it, it then
+takes no more, until it is added again.`,
 		Example: `  tso cell remove east`,
 	}
 	// --force gives up on a cell that still owes an answer; there is nothing to measure. It is off because that cell may be serving
 	// tenants which this one would then serve too. Turn it on once it is gone for good. See journal/decisions/cells.md.
 	cmd.Flags().BoolVar(&options.Force, "force", false, "you vouch that it is gone for good, though it has tenants, or cannot say")
+	cmd.Flags().StringVar(&above, "above", "0", "with --force, a `TIMESTAMP` that none of its tenants has passed; new tenants start above it")
 	return change(cmd, func(req *draft, args []string) (string, error) {
+		ts, err := parseTimestamp(above)
+		if err != nil {
+			return "", err
+		}
+		options.Above = tso.Timestamp(ts)
 		return "removed cell " + args[0], req.RemoveCell(req.ctx, options, args[0])
 	})
 }

@@ -46,15 +46,17 @@ type CellOperands struct {
 	Recollected []cells.Contact `cbor:"5,keyasint,omitempty"`
 
 	// Pasts are taken over by an Exchange. If it names a cell as To, Adopted are where its tenants have gone on to, and EmptiedAt
-	// and Gains replace that cell's.
+	// replaces that cell's.
 	Pasts     *cells.Pasts `cbor:"10,keyasint,omitempty" since:"6"`
 	EmptiedAt uint64       `cbor:"11,keyasint,omitempty" since:"6"`
-	Gains     uint64       `cbor:"15,keyasint,omitempty" since:"6"`
 	// Replaced are withheld tenants that an Exchange deletes, since their IDs have passed to another cell.
 	Replaced []ids.TenantID `cbor:"13,keyasint,omitempty" since:"6"`
-	// The leader says of the cell of a RemoveCell whether it has answered that it has tenants, or could not be asked.
-	RunsOn bool `cbor:"12,keyasint,omitempty" since:"6"`
-	Lost   bool `cbor:"14,keyasint,omitempty" since:"6"`
+	// The leader says of the cell of a RemoveCell whether it has answered that it has tenants, has promised to take none, or could not be asked.
+	RunsOn  bool `cbor:"12,keyasint,omitempty" since:"6"`
+	Retired bool `cbor:"16,keyasint,omitempty" since:"6"`
+	Lost    bool `cbor:"14,keyasint,omitempty" since:"6"`
+	// Above is an operator's word that no tenant of that cell has passed it.
+	Above stamp.Timestamp `cbor:"17,keyasint,omitempty" since:"6"`
 }
 
 // host is the catalog as package cells sees it.
@@ -163,6 +165,9 @@ func (c *Catalog) checkCellCommand(op Operation) *Error {
 	case at == cells.Here:
 		return refuse("run the command on the other cells", "%s is this cell itself", operands.Name)
 	case op.Force:
+		return c.checkLoss(&c.Cells.Cells[at], operands)
+	case operands.Above != 0:
+		return refuse("add --force if it is gone for good", "nothing was removed: --above is for a cell that is lost")
 	case len(c.Cells.Cells[at].Leaving) > 0:
 		return refuse("let it come back, or give --force if it is gone for good", "cell %s has not confirmed the arrival of %s, which nobody would then serve",
 			operands.Name, report.Count(len(c.Cells.Cells[at].Leaving), "tenant"))
@@ -273,6 +278,11 @@ func (c *Catalog) checkWhereabouts(op Operation) *Error {
 	}
 	if op.Kind == Offer {
 		return nil
+	}
+	//plant:retired-cell-creates cond = false
+	if heirs := c.Cells.Heirs(); op.Kind == Create && len(heirs) > 0 {
+		return refuse("create it in another cell. To use this one again, run `tso cell add` for it there, or build a new cluster on empty disks",
+			"nothing was created: this cell has been retired by cell %s, which answers under its ID", strings.Join(heirs, " and "))
 	}
 	for _, tenant := range op.Tenants {
 		//plant:cells-created-twice cond = false

@@ -77,11 +77,32 @@ func highestOf(guesses []guessedPast, tenants []ids.TenantID) (highest stamp.Tim
 	return highest
 }
 
+// checkLoss refuses to give up a cell that has sent no summary, unless the operator gives one [asks_for_bound].
+func (c *Catalog) checkLoss(cell *cells.Cell, operands *CellOperands) *Error {
+	const next = "add --above, with a timestamp that none of its tenants has passed, deleted ones included. " +
+		"If it has never advanced one, any that `tso get` prints will do"
+	switch {
+	case c.Version < version.InheritedPasts && operands.Above != 0:
+		return refuse("run `tso upgrade finalize` first", "a cluster at version %d cannot keep a bound for another cell", c.Version)
+	case operands.Above > stamp.Max || operands.Above != 0 && c.Time.Past(operands.Above) > stamp.Ancient:
+		return refuse("check the value with `tso decode`", "nothing was removed: %d cannot bound a cell's timestamps", operands.Above)
+	//plant:pasts-no-summary-means-none cond = false
+	case c.Version >= version.InheritedPasts && operands.Lost && operands.Above == 0 && !cell.Summarized:
+		return refuse(next, "nothing was removed: "+noSummary, cell.Label())
+	}
+	return nil
+}
+
+const noSummary = "cell %s has never said which tenants it has advanced, as none does below cluster version 6, so any ID may be ahead"
+
 // noteFate records what is known of a cell as it is removed, perhaps not for the first time.
 func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
-	cell.RunsOn, cell.Retired = operands.RunsOn, !operands.RunsOn && (cell.Retired || cell.IsEmptied())
-	if operands.Lost && !cell.Retired { // It may have served until now, though it was silent at an earlier removal too.
-		cell.LostAt = max(cell.LostAt, c.Time)
+	cell.RunsOn, cell.Retired = operands.RunsOn, !operands.RunsOn && (cell.Retired || operands.Retired && cell.IsEmptied())
+	if operands.Above > c.Time {
+		cell.Advances = cell.Advances.Join(cells.Advances{IDs: ids.EveryTenant, Offset: offsetFor(operands.Above, c.Time)})
+	}
+	if operands.Lost || operands.Above != 0 { // It may have served until now, whatever was known of it before [silent_is_lost].
+		cell.LostAt, cell.Summarized = max(cell.LostAt, c.Time), true
 	}
 }
 
@@ -97,14 +118,18 @@ func (c *Catalog) dropReplaced(tenants []ids.TenantID) {
 	c.record(Event{Kind: MoveEvent, What: fmt.Sprintf("drop %s, which another cell has created again since the backup", someTenants(tenants)), By: "cell", Tenants: tenants})
 }
 
+func (h host) Tenants() int {
+	tenants := h.Owners.Len() + len(h.queued) + h.Cells.Withheld.Len() + h.Cells.Expected()
+	for i := range h.Cells.Cells {
+		tenants += len(h.Cells.Cells[i].Leaving)
+	}
+	return tenants
+}
+
 // PastsFrom returns a page of this cell's pasts. Its leader has undertaken so many creations.
 func (c *Catalog) PastsFrom(from cells.PastsFrom, creating int) *cells.Pasts {
 	h, s := c.host(), &c.Cells
-	tenants := c.Owners.Len() + len(h.queued) + s.Withheld.Len() + s.Expected() + creating
-	for i := range s.Cells {
-		tenants += len(s.Cells[i].Leaving)
-	}
-	p := &cells.Pasts{Bound: max(c.Watermark, c.HighestPast), Least: c.LeastOffset, Forgotten: s.Forgotten, Lost: c.Greeting(0).Header.Losses(), Tenants: uint64(tenants)}
+	p := &cells.Pasts{Bound: max(c.Watermark, c.HighestPast), Least: c.LeastOffset, Forgotten: s.Forgotten, Lost: c.Greeting(0).Header.Losses(), Tenants: uint64(h.Tenants() + creating)}
 	for _, g := range c.inOrder {
 		if c.tenants[g.ID].Len() > 0 {
 			p.Bound = max(p.Bound, g.Ceiling)
@@ -176,8 +201,7 @@ func (c *Catalog) takePasts(operands *CellOperands) {
 	c.inherit(operands.Pasts)
 	if operands.To != cells.Here {
 		c.Cells.Redirect(operands.To, operands.Adopted)
-		cell := &c.Cells.Cells[operands.To]
-		cell.EmptiedAt, cell.Gains = operands.EmptiedAt, operands.Gains
+		c.Cells.Cells[operands.To].EmptiedAt = operands.EmptiedAt
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -170,16 +171,13 @@ func (c *Catalog) Judge(p *Probed, op Operation, cell cells.Contact, a *cells.An
 	}
 	if failure != nil {
 		p.Unasked |= 1 << at
-		if silent := &c.Cells.Cells[at]; !silent.IsEmptied() {
-			p.Guessed = append(p.Guessed, guessPast(silent.Advances, c.Time))
-		}
+		p.Guessed = append(p.Guessed, guessPast(c.Cells.Cells[at].Advances, c.Time))
 		//plant:namesake-silence-trusted drop
-		p.object(c.checkSilence(op, cell, failure))
+		p.object(c.checkSilence(op, &c.Cells.Cells[at], failure))
 	}
 	p.Forgotten = max(p.Forgotten, a.Forgotten)
 	for _, l := range a.Header.Losses() {
-		guess := guessPast(l.Advances, l.LostAt)
-		if lost, known := c.Cells.WithID(l.ID); l.ID != c.Line() && !(known && c.Cells.Cells[lost].KnowsBetter(l.Advances)) && !slices.Contains(p.Guessed, guess) {
+		if guess := guessPast(l.Advances, l.LostAt); l.ID != c.Line() && !slices.Contains(p.Guessed, guess) {
 			p.Guessed = append(p.Guessed, guess)
 		}
 	}
@@ -216,7 +214,7 @@ func refuseFor(op Operation, next, problem string, args ...any) *Error {
 }
 
 // checkSilence judges an operation for which a cell has not answered. A Force that a slip needs says nothing about that cell.
-func (c *Catalog) checkSilence(op Operation, cell cells.Contact, failure error) *Error {
+func (c *Catalog) checkSilence(op Operation, cell *cells.Cell, failure error) *Error {
 	const problem = "cell %s cannot be asked whether it has tenants with these IDs: %.200v"
 	unforced := op
 	unforced.Force = false
@@ -232,6 +230,9 @@ func (c *Catalog) checkSilence(op Operation, cell cells.Contact, failure error) 
 	case c.checkGuards(unforced, c.Time) != nil:
 		return refuse("repeat the command once it is back; or if you know that the IDs are free there, create them with --force alone, and then advance them",
 			"nothing was created: "+problem, cell.Label(), failure)
+	case c.Version >= version.InheritedPasts && op.To == 0 && !cell.Summarized:
+		return refuse("repeat the command once it is back, or add --above, with a timestamp that these IDs have not passed there",
+			"nothing was created: "+noSummary+", and it cannot be asked: %.200v", cell.Label(), failure)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ func (s *State) Glance(h Host, call *Call) *Answer {
 		}
 		return a
 	}
-	if a.Problem != "" || call.To == 0 || call.Turn == (ids.Position{}) && !s.IsNews(h, call.Header) {
+	if a.Problem != "" || call.To == 0 || call.Turn == (ids.Position{}) && !call.Retire && !s.IsNews(h, call.Header) {
 		return a
 	}
 	return nil
@@ -61,6 +61,9 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 	switch {
 	case call.Ask != nil:
 		a.Page = s.answerPage(h, t, call.Ask)
+		return ""
+	case call.Retire:
+		a.Retired = s.retire(h, c, call.Header.listingOf(s.Cells[Here].ID))
 		return ""
 	case call.Turn == ids.Position{}:
 		return ""
@@ -148,6 +151,8 @@ func (s *State) judge(h Host, from *Cell, offer Record) Refusal {
 	switch {
 	case from.Standing == Removed:
 		return Unwanted
+	case len(s.Heirs()) > 0:
+		return Retired
 	case from.AskFrom != 0 || s.Due.Has(offer.Tenant) || s.reserver(offer.Tenant) != Here:
 		return NotYet
 	case h.Has(offer.Tenant):

@@ -57,7 +57,6 @@ func TestEmptiedCellThatGetsATenantUnaskedCanBeLost(t *testing.T) {
 		w.ask(1, true)
 		a.must(deletion(1))
 		w.heal()
-		b.refuses(remove("a", false), "still in use")
 		w.lose(c, b)
 		w.lose(a, b)
 		b.createsAgain(1)

@@ -22,6 +22,8 @@ type Host interface {
 
 	// Has reports whether a tenant exists, or a command is about to make it.
 	Has(ids.TenantID) bool
+	// Tenants counts those, and the ones that are withheld or have a move under way.
+	Tenants() int
 	TermsOf(ids.TenantID) Terms
 	// OffsetsFrom returns the least offset of any tenant, and in order up to so many higher ones, those of deleted tenants included.
 	OffsetsFrom(first ids.TenantID, most int) (least stamp.Timestamp, higher []Offset)
@@ -92,15 +94,14 @@ func (s *State) header(h Host) Header {
 	for i, c := range s.Cells {
 		header[i] = Listing{
 			Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked, Own: c.Common.Own, Theirs: c.Common.Theirs,
+			AddedAt: c.AddedAt, Retired: c.Retired,
 		}
 		if c.LostAt != 0 {
 			header[i].Advances, header[i].LostAt = c.Advances, c.LostAt
 		}
 	}
 	header[Here].Contact = s.self(h)
-	if advances, kept := h.Advances(); kept {
-		header[Here].Advances, header[Here].Gains = advances, s.gains()
-	}
+	header[Here].Advances, header[Here].Summarized = h.Advances()
 	return header
 }
 
@@ -166,10 +167,10 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 	if _, kept := h.Advances(); kept {
 		//plant:pasts-advances-unheard drop
 		c.Advances = c.Advances.Join(sender.Advances)
-		if sender.Gains > c.Gains { // It may have asked nobody, or had the tenant from a third cell [reopens].
-			c.EmptiedAt, c.Retired = 0, false
-		}
-		if slices.ContainsFunc(header, func(l Listing) bool { return l.ID == s.Cells[Here].ID && l.Removed }) { // No call will end its offers.
+		c.Summarized = sender.Summarized // A restore can take a cell back to an earlier version.
+		self := header.listingOf(s.Cells[Here].ID)
+		c.reopen(self)
+		if self.Removed { // No call will end its offers.
 			h.Unreserved(c.Reserved)
 			c.Reserved = nil
 		}
@@ -206,7 +207,7 @@ func (s *State) meetOther(h Host, l Listing) (Index, error) {
 			c.Name = ""
 		}
 		if l.Removed {
-			c.Standing = Removed
+			c.Standing, c.Retired = Removed, l.Retired
 		}
 		s.Cells = append(s.Cells, c)
 		s.askAgain()
@@ -220,8 +221,8 @@ func (s *State) meetOther(h Host, l Listing) (Index, error) {
 		if !slices.Equal(c.Advertised, l.Members) {
 			c.Members, c.Advertised = l.Members, l.Members
 		}
-		c.Cluster, c.Generation = l.Cluster, l.Generation
-		c.Common.Theirs = ids.EveryTenant // The restore may have brought namesakes back.
+		c.Cluster, c.Generation, c.Retired = l.Cluster, l.Generation, false // Its backup may lack the promise.
+		c.Common.Theirs = ids.EveryTenant                                   // The restore may have brought namesakes back.
 		s.forgetPromises(h, c)
 		//plant:cells-ask-once drop
 		s.askAgain()
@@ -287,6 +288,10 @@ func (s *State) Add(h Host, name string, members []ids.Address, header Header) e
 	c.Name, c.Members, c.Seeks = name, members, 0
 	c.noteAddresses()
 	s.link(c)
+	if _, kept := h.Advances(); kept {
+		_, now, _ := h.Now()
+		c.AddedAt = max(now, c.AddedAt+1)
+	}
 	s.bindAuthority(name, c.ID)
 	return nil
 }
@@ -310,7 +315,7 @@ func (s *State) IsNews(h Host, header Header) bool {
 	_, _ = trial.meet(inert{h}, header)
 	return !slices.EqualFunc(s.Cells, trial.Cells, func(a, b Cell) bool {
 		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members) &&
-			a.Common == b.Common && a.Advances == b.Advances && a.LostAt == b.LostAt && a.EmptiedAt == b.EmptiedAt && a.Retired == b.Retired &&
-			len(a.Reserved) == len(b.Reserved)
+			a.Common == b.Common && a.Advances == b.Advances && a.LostAt == b.LostAt && a.EmptiedAt == b.EmptiedAt && a.ReopensAt == b.ReopensAt &&
+			a.Summarized == b.Summarized && len(a.Reserved) == len(b.Reserved)
 	})
 }

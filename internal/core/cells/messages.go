@@ -20,10 +20,14 @@ type Listing struct {
 	// These are as in the sender's Common with the cell.
 	Own    ids.Span `cbor:"5,keyasint,omitzero"`
 	Theirs ids.Span `cbor:"6,keyasint,omitzero"`
-	// Advances are in the sender's own listing, and in that of a cell with a LostAt. Gains are only in its own.
+	// Advances are in the sender's own listing, and in that of a cell with a LostAt.
 	Advances Advances        `cbor:"7,keyasint,omitzero" since:"6"`
 	LostAt   stamp.Timestamp `cbor:"8,keyasint,omitempty" since:"6"`
-	Gains    uint64          `cbor:"9,keyasint,omitempty" since:"6"`
+	// Summarized is in the sender's own listing, if its version has Advances.
+	Summarized bool `cbor:"12,keyasint,omitempty" since:"6"`
+	// These are as in the sender's Cell.
+	AddedAt stamp.Timestamp `cbor:"10,keyasint,omitempty" since:"6"`
+	Retired bool            `cbor:"11,keyasint,omitempty" since:"6"`
 }
 
 // Call is what one cell's leader says to another's. One with no Turn is a greeting, which only tells who and where the cells are.
@@ -42,6 +46,8 @@ type Call struct {
 	HandNext ids.TenantID `cbor:"8,keyasint,omitempty"`
 
 	Ask *Page `cbor:"9,keyasint,omitempty"` // From a restored caller, with what it knows itself.
+	// Retire asks the cell to take no more tenants, since the caller is about to remove it. It comes with no Turn.
+	Retire bool `cbor:"15,keyasint,omitempty" since:"6"`
 
 	// These come with no Turn, and never enter a log. See probe.go and pasts.go.
 	Probe     []ids.TenantID `cbor:"10,keyasint,omitempty"`
@@ -91,6 +97,8 @@ type Answer struct {
 	Replaced []ids.TenantID `cbor:"17,keyasint,omitempty" since:"6"`
 	// Delay says why the cell has placed no offer for now.
 	Delay string `cbor:"16,keyasint,omitempty" since:"6"`
+	// Retired is the promise that Call.Retire asks for.
+	Retired bool `cbor:"18,keyasint,omitempty" since:"6"`
 }
 
 // Arrival confirms a move.
@@ -120,6 +128,7 @@ const (
 	NoRoomForOffset
 	NoRoomForLimit
 	Unwanted
+	Retired
 )
 
 // String completes the sentence "The cell refuses the tenant, since".
@@ -137,6 +146,8 @@ func (r Refusal) String() string {
 		return "it has no room for more limited tenants; remove the limit, or choose another cell"
 	case Unwanted:
 		return "an operator has removed this cell there; run `tso cell add` there"
+	case Retired:
+		return "it has been retired; run `tso cell add` for it in each cell that has removed it, or choose another cell"
 	}
 	return "of a rule that this build does not know"
 }
@@ -180,7 +191,7 @@ func (a *Answer) Check() error {
 func (h Header) valid() bool {
 	for i, l := range h {
 		repeats := slices.ContainsFunc(h[:min(i, MaxCells)], func(earlier Listing) bool { return earlier.ID == l.ID })
-		if i >= MaxCells || repeats || l.ID == 0 || l.Generation >= maxGeneration || max(l.Floor, l.LostAt) > stamp.Max || !l.Advances.valid() ||
+		if i >= MaxCells || repeats || l.ID == 0 || l.Generation >= maxGeneration || max(l.Floor, l.LostAt, l.AddedAt) > stamp.Max || !l.Advances.valid() ||
 			l.Name != "" && CheckName(l.Name) != nil || !validAddresses(l.Members) {
 			return false
 		}

@@ -9,6 +9,9 @@ import (
 
 // The past of an ID stays in the cell that deleted it, and a create asks for it there. So a cell takes over all the pasts of another
 // before it stops asking that one, and removes it only if it was empty then and has made no tenant since. spec/pasts.pml models this.
+//
+// A cell that cannot be asked may have done anything since it was last heard. So it is removed only by force, and as lost. Its summary
+// then counts in every cell that hears of it, and if it has sent none, the operator gives one. spec/losses.pml models that.
 
 // PastsFrom is where a page of Pasts begins.
 type PastsFrom struct {
@@ -52,7 +55,8 @@ func (p *Pasts) valid() bool {
 // Traffic changes whenever a tenant goes to the cell or comes from there. It is never zero.
 func (c *Cell) Traffic() uint64 { return c.Sent + c.Received + 1 }
 
-// IsEmptied reports whether this cell has all the pasts of the other, which then had no tenant, and has had none since.
+// IsEmptied reports whether this cell has all the pasts of the other, which then had no tenant, and has heard of none since.
+// That only guards the time between a cell's answer and its removal, and says nothing of one that is silent.
 func (c *Cell) IsEmptied() bool { return c.EmptiedAt == c.Traffic() && len(c.Reserved) == 0 }
 
 // Advances says roughly which IDs a cell has advanced, deleted ones included, and how far at most.
@@ -70,24 +74,9 @@ func (a Advances) Join(other Advances) Advances {
 	return Advances{IDs: a.IDs.Join(other.IDs), Offset: max(a.Offset, other.Offset), Forgotten: max(a.Forgotten, other.Forgotten)}
 }
 
-// gains rises whenever a tenant is created here, or arrives.
-func (s *State) gains() uint64 {
-	gains := s.Creations
-	for i := range s.Cells {
-		gains += s.Cells[i].Received
-	}
-	return gains
-}
-
 // Losses returns the listings of the cells that are lost.
 func (h Header) Losses() Header {
 	return slices.DeleteFunc(slices.Clone(h), func(l Listing) bool { return l.LostAt == 0 })
-}
-
-// KnowsBetter reports whether this cell needs no summary of another, since it asks that one or has all its pasts. A summary
-// that says more than was known of a retired cell shows that it has run on.
-func (c *Cell) KnowsBetter(summary Advances) bool {
-	return c.Standing == Linked || c.Retired && c.Advances.Join(summary) == c.Advances
 }
 
 // TakeLosses keeps the summaries that another cell has of lost ones, so that they outlive it. It returns those that it has no room for.
@@ -102,12 +91,11 @@ func (s *State) TakeLosses(h Host, from Header) (left Header) {
 			continue
 		}
 		c := &s.Cells[at]
-		if !c.KnowsBetter(l.Advances) {
-			c.Retired, c.LostAt = false, max(c.LostAt, l.LostAt)
+		//plant:pasts-loss-doubted cond = false
+		if c.Standing != Linked { // Even if it was empty when this cell removed it [believes_losses].
+			c.LostAt = max(c.LostAt, l.LostAt)
 		}
-		if all := c.Advances.Join(l.Advances); all != c.Advances { // It has run on since it was found empty.
-			c.Advances, c.EmptiedAt = all, 0
-		}
+		c.Advances = c.Advances.Join(l.Advances)
 	}
 	return left
 }

@@ -16,7 +16,7 @@ import (
 // inherit takes over another cell's pasts, as a leader does.
 func (c *cell) inherit(other *cell) {
 	at, _ := c.Cells.WithID(other.id)
-	last := catalog.CellOperands{Pasts: new(cells.Pasts), To: at, EmptiedAt: c.Cells.Cells[at].Traffic(), Gains: other.Greeting(0).Header[0].Gains}
+	last := catalog.CellOperands{Pasts: new(cells.Pasts), To: at, EmptiedAt: c.Cells.Cells[at].Traffic()}
 	for next := (&cells.PastsFrom{Tenant: 1}); next != nil; {
 		answer := &cells.Answer{Header: other.Greeting(0).Header, Pasts: other.PastsFrom(*next, 0)}
 		assert.NoError(answer.Check())
@@ -34,8 +34,11 @@ func (c *cell) inherit(other *cell) {
 
 func (c *cell) retire(other *cell) {
 	c.w.t.Helper()
+	call, removal := c.Greeting(other.id), remove(other.name, false)
+	call.Retire = true
+	removal.Cell.Retired = other.exchange(catalog.CellOperands{Call: call}).Answer.Retired
 	c.inherit(other)
-	c.must(remove(other.name, false))
+	c.must(removal)
 }
 
 // createAsLeader takes all of a leader's steps, and waits while it must.

@@ -24,7 +24,8 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	for _, c := range s.Cells {
 		saved.Cells = append(saved.Cells, Cell{
 			Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), Unsure: s.unsure(&c),
-			Gave: c.Gave, RunsOn: c.RunsOn, Retired: c.Retired, LostAt: c.LostAt, Advances: c.Advances,
+			Gave: c.Gave, RunsOn: c.RunsOn, Retired: c.Retired, LostAt: c.LostAt, Advances: c.Advances, Summarized: c.Summarized,
+			AddedAt: c.AddedAt, ReopensAt: c.ReopensAt,
 		})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
 		for _, d := range c.Leaving {
@@ -191,7 +192,7 @@ func (s *State) takePage(h Host, t translation, a *Answer) {
 	if a.Page.First != c.AskFrom || a.Withholding && !s.Withholding { // What is served here outranks that cell's backup.
 		return
 	}
-	floor := a.Header.floorOf(s.Cells[Here].ID)
+	floor := a.Header.listingOf(s.Cells[Here].ID).Floor
 	for i, l := range a.Header {
 		if t[i] != Here {
 			s.Cells[t[i]].Floor = max(s.Cells[t[i]].Floor, l.Floor)
@@ -208,13 +209,14 @@ func (s *State) takePage(h Host, t translation, a *Answer) {
 	}
 }
 
-func (h Header) floorOf(id ids.ClusterID) (floor stamp.Timestamp) {
+// listingOf returns a cell's listing, or a zero one.
+func (h Header) listingOf(id ids.ClusterID) Listing {
 	for _, l := range h {
 		if l.ID == id {
-			return l.Floor
+			return l
 		}
 	}
-	return 0
+	return Listing{}
 }
 
 // rankOfAll is above the rank of any restore that ended before this cell had heard from all the others.

@@ -67,17 +67,20 @@ type Cell struct {
 
 	// EmptiedAt is its Traffic when this cell took over its pasts and found it empty, or zero. See pasts.go.
 	EmptiedAt uint64 `cbor:"8,keyasint,omitempty" since:"6"`
-	// Gains are those of its header at that time. A header with more ends EmptiedAt.
-	Gains uint64 `cbor:"53,keyasint,omitempty" since:"6"`
+	// AddedAt is when an operator last added it here. While ReopensAt is set, this cell takes no tenant: see retirement.go.
+	AddedAt   stamp.Timestamp `cbor:"55,keyasint,omitempty" since:"6"`
+	ReopensAt stamp.Timestamp `cbor:"56,keyasint,omitempty" since:"6"`
 	// Gave says that a tenant which has been there has arrived here, perhaps by way of other cells.
 	Gave bool `cbor:"54,keyasint,omitempty" since:"6"`
 	// RunsOn says that it answered, and had tenants, when it was removed. It is not gone, whatever the operator has said.
 	RunsOn bool `cbor:"9,keyasint,omitempty" since:"6"`
-	// Retired says that it was empty when it was removed. LostAt is when this cell or another removed it, if it could not be asked.
+	// Retired says that it has promised to take no tenant. LostAt is when this cell or another removed it, if it could not be asked.
 	Retired bool            `cbor:"50,keyasint,omitempty" since:"6"`
 	LostAt  stamp.Timestamp `cbor:"51,keyasint,omitempty" since:"6"`
 	// Advances covers all that its headers have said. It stands in for the cell's pasts while those are out of reach.
 	Advances Advances `cbor:"52,keyasint,omitzero" since:"6"`
+	// Summarized says that its last header had Advances at all, or that an operator has given them. Otherwise any ID may be ahead.
+	Summarized bool `cbor:"57,keyasint,omitempty" since:"6"`
 
 	// As the destination of this cell's moves.
 	Offered Column       `cbor:"10,keyasint,omitzero"` // The tenants that are to go there, and are still served here.
@@ -143,8 +146,6 @@ type State struct {
 
 	// Forgotten is a value that no ID has exceeded whose past this cell has taken over without a record of its own.
 	Forgotten stamp.Timestamp `cbor:"9,keyasint,omitempty" since:"6"`
-	// Creations counts the commands that have created tenants here.
-	Creations uint64 `cbor:"10,keyasint,omitempty" since:"6"`
 }
 
 // IsZero lets an encoder leave out the state of a cell that is alone.

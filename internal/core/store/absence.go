@@ -45,7 +45,7 @@ func formerClusters(c *catalog.Catalog) []ids.ClusterID {
 	}
 	former := c.Ancestry()
 	for _, cell := range c.Cells.Cells {
-		if cell.Standing == cells.Removed && (cell.Received > 0 || cell.Gave) && !cell.RunsOn {
+		if cell.IsFormer() {
 			former = append(former, cell.ID, cell.Cluster)
 		}
 	}

@@ -70,6 +70,14 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestOnlyACellThatIsStillEmptyIsRemoved"),
 	plant("pasts-advances-unheard", "a cell that is silent or lost counts as having advanced no tenant").
 		caughtBy(cellsPackage, "TestTenantOfASilentOrLostCellGoesOnAboveItsPast"),
+	plant("pasts-loss-doubted", "a cell that has removed another as empty ignores a third's word that it is lost").
+		caughtBy(cellsPackage, "TestAdvanceWithinTheOldSummaryOfARetiredCellIsCoveredOnceThatIsLost"),
+	plant("pasts-no-summary-means-none", "a lost cell that sent no summary counts as having advanced no tenant").
+		caughtBy(cellsPackage, "TestCellThatSentNoSummaryIsGivenUpOnlyWithABound"),
+	plant("retired-cell-creates", "a cell creates tenants while another answers under its ID").
+		caughtBy(cellsPackage, "TestRetiredCellTakesNoTenantUntilItIsAddedAgain"),
+	plant("retired-reopened-by-late-header", "a header from before its removal reopens a retired cell").
+		caughtBy(cellsPackage, "TestRetiredCellTakesNoTenantUntilItIsAddedAgain"),
 	plant("pasts-replaced-untold", "a restore brings back a tenant whose deletion was forgotten, and whose ID another cell has").
 		caughtBy(cellsPackage, "TestRestoreBringsBackNoTenantWhoseDeletionWasForgotten"),
 	plant("pasts-namesake-replaced", "a restore drops a tenant whose namesake is older").

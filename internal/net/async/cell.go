@@ -23,7 +23,7 @@ type Cell interface {
 	// Vouches reports whether another of the client's cells is known to have no namesake of a tenant that this one serves. It takes no lock.
 	Vouches(now clock.Instant, tenant ids.TenantID, other Cell) bool
 	// Accounts reports whether the store has said that an ID is that of a cluster whose tenants it has taken over, or of one of
-	// the client's cells that has yet to answer. If not, sure says that the store has lately been heard.
+	// the client's cells that has yet to answer. Sure says that the store has lately been heard.
 	Accounts(cluster ids.ClusterID) (accounts, sure bool)
 	// AskForNeighbors asks the store for what those two need, unless it has lately said.
 	AskForNeighbors()

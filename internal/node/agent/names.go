@@ -60,15 +60,24 @@ func (n *names) answerAs(named, usual ids.ClusterID) (_ ids.ClusterID, sure bool
 	sure = true
 	for _, c := range n.cells {
 		accounts, heard := c.Accounts(named)
+		if accounts && !heard { // An old word counts, since the store may be down. But a removed cell can be added again.
+			n.inquireSoon()
+		}
 		if accounts {
 			return named, true
 		}
 		sure = sure && c.Identity().Cluster != 0 && (heard || !identity.IsID(named))
 	}
-	if identity.IsID(named) && n.inquiring.CompareAndSwap(false, true) {
-		go n.inquire()
+	if identity.IsID(named) {
+		n.inquireSoon()
 	}
 	return usual, sure
+}
+
+func (n *names) inquireSoon() {
+	if n.inquiring.CompareAndSwap(false, true) {
+		go n.inquire()
+	}
 }
 
 func (n *names) inquire() {

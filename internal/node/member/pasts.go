@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"sync"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -44,7 +43,6 @@ func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance)
 		return 0, err
 	}
 	defer peer.disconnect()
-	gains := uint64(math.MaxUint64)
 	for next := (&cells.PastsFrom{Tenant: 1}); next != nil; {
 		answer, err := peer.ask(ctx, cells.Call{Pasts: next})
 		if err == nil && answer.Pasts == nil {
@@ -53,7 +51,7 @@ func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance)
 		if err != nil {
 			return 0, unreachedError{err}
 		}
-		tenants, gains, next = max(tenants, answer.Pasts.Tenants), min(gains, answer.Header[0].Gains), answer.Pasts.Next
+		tenants, next = max(tenants, answer.Pasts.Tenants), answer.Pasts.Next
 		if tenants > 0 && how != evenIfOccupied {
 			return tenants, nil
 		}
@@ -68,7 +66,7 @@ func (n *Node) inherit(ctx context.Context, from ids.ClusterID, how inheritance)
 	if err != nil || tenants > 0 {
 		return tenants, err
 	}
-	return 0, n.takePasts(ctx, catalog.CellOperands{Pasts: new(cells.Pasts), To: peer.at, EmptiedAt: peer.Traffic(), Gains: gains})
+	return 0, n.takePasts(ctx, catalog.CellOperands{Pasts: new(cells.Pasts), To: peer.at, EmptiedAt: peer.Traffic()})
 }
 
 // redirect asks a cell what has become of the tenants that went there.
@@ -113,6 +111,24 @@ func (n *Node) takePasts(ctx context.Context, operands catalog.CellOperands) err
 	return err
 }
 
+// askToRetire reports whether a cell promises to take no tenant. See cells/retirement.go.
+func (n *Node) askToRetire(ctx context.Context, cell ids.ClusterID) (promised bool, _ error) {
+	var keeps bool
+	peer, err := n.connectTo(cell, func(c *catalog.Catalog) { keeps = c.Version >= version.InheritedPasts })
+	if err != nil {
+		return false, err
+	}
+	defer peer.disconnect()
+	if !keeps {
+		return false, nil
+	}
+	answer, err := peer.ask(ctx, cells.Call{Retire: true})
+	if answer == nil { // One that objects may still tell its pasts.
+		return false, unreachedError{err}
+	}
+	return err == nil && answer.Retired, nil
+}
+
 // PrepareRemoval implements api.Cells.
 func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun bool) error {
 	var cell cells.Cell
@@ -123,23 +139,29 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 		return nil
 	})
 	owesAnswer := len(cell.Leaving) > 0 || cell.AskFrom != 0 // The catalog refuses that in its own words.
-	if err != nil || cell.ID == 0 || op.Force && dryRun || !op.Force && (cell.Standing != cells.Linked && !cell.RunsOn || owesAnswer) {
+	if err != nil || cell.ID == 0 || !op.Force && (cell.Standing != cells.Linked && !cell.RunsOn || owesAnswer) {
 		return err
 	}
 	how := ifEmpty
-	if op.Force {
-		how = evenIfOccupied
-	} else if dryRun {
+	if dryRun {
 		how = justLook
+	} else if op.Force {
+		how = evenIfOccupied
 	}
-	tenants, err := n.inherit(ctx, cell.ID, how)
+	var tenants uint64
+	if !dryRun && (op.Force || op.Cell.Above == 0) { // First, so that the pasts are its last.
+		op.Cell.Retired, err = n.askToRetire(ctx, cell.ID)
+	}
+	if err == nil {
+		tenants, err = n.inherit(ctx, cell.ID, how)
+	}
 	op.Cell.RunsOn, op.Cell.Lost = tenants > 0, err != nil
 	_, unreached := errors.AsType[unreachedError](err)
 	_, refused := errors.AsType[*catalog.Error](err)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case op.Force && (unreached || refused), unreached && cell.IsEmptied():
+	case op.Force && (unreached || refused):
 		return nil
 	case unreached || err == nil && tenants > 0 && !op.Force:
 		return catalog.RefuseRemoval(cell.Contact, tenants, err)

@@ -177,8 +177,10 @@ func (x *AddCell) GetAuthority() []byte {
 type RemoveCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Needed if it has not confirmed some arrivals, or has not answered this cluster since a restore.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Needed if it has tenants, or cannot be asked.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// With force, a timestamp that none of its tenants has passed. Needed if it cannot be asked, and was below cluster version 6.
+	Above         uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *RemoveCell) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RemoveCell) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
 }
 
 // TransferTenants sends tenants to another cell. The change is complete once the store has undertaken that, which it
@@ -3514,11 +3523,12 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aAddCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1c\n" +
-	"\tauthority\x18\x03 \x01(\fR\tauthority\"6\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority\"L\n" +
 	"\n" +
 	"RemoveCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\";\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x14\n" +
+	"\x05above\x18\x03 \x01(\x04R\x05above\";\n" +
 	"\x0fTransferTenants\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\x04R\atenants\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"@\n" +
