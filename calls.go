@@ -111,7 +111,7 @@ func (c *cell) conclude(ctx context.Context, w *waiter) (Timestamp, error) {
 			if !c.conn.BelievesNow(w.from) { // The latest of them may be the sender's.
 				break
 			}
-			withheld = c.stepsBack(&w.call) && c.reportStepBack(&w.call, revocations)
+			withheld = c.stepsBack(&w.call) && c.reportStepBack(&w.call)
 			if !withheld {
 				c.noteReturned(&w.call, revocations)
 				return Timestamp(w.call.First), w.call.Err

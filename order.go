@@ -23,8 +23,6 @@ const (
 	stepBackPause = 250 * time.Millisecond
 	// stepBackLogGap is the least time between two lines in the log about steps back.
 	stepBackLogGap = time.Second
-	// longestSlip is the longest jump that `tso tenant advance` makes without --force.
-	longestSlip = 24 * time.Hour
 )
 
 // revocations counts the times that the client has learnt that a process which it may have believed is revoked. Read it
@@ -58,20 +56,12 @@ func (c *cell) noteReturned(call *async.Call, revocations uint32) {
 	}
 }
 
-// givesUpMark reports whether a mark that a call's value is not above must be taken for a thief's, who could otherwise stop the
-// tenant for good with one huge value. A datagram does not show whose key made it, so a revocation proves nothing by itself. The
-// mark stays if the runbook's remedy, an ordinary advance, can pass it, or if a restore accounts for the step back.
-func (c *cell) givesUpMark(call *async.Call, revocations uint32) bool {
-	mark, giver := call.Mark, c.all[call.Mark.Cell]
-	if giver != c {
-		revocations = giver.revocations()
-	}
-	if madeUp := giver.identity.Load().MadeUp; madeUp[0] <= mark.Asked && mark.Asked < madeUp[1] {
-		return true
-	}
-	//plant:revocation-lifts-any-mark value = true
-	unexplained := mark.Value-call.First > stamp.Span(longestSlip) && !c.restoredSince(mark) && !giver.restoredSince(mark)
-	return mark.Revocations != revocations && unexplained
+// givesUpMark reports whether a mark is known to be false: it came from a successor that a revoked member had made up. A revocation
+// alone shows nothing. A thief's high value looks just like an advance that the cluster has lost, and the caller may have used either.
+func (c *cell) givesUpMark(mark highwater.Mark) bool {
+	madeUp := c.all[mark.Cell].identity.Load().MadeUp
+	//plant:revocation-lifts-any-mark value = mark.Revocations != c.revocations()
+	return madeUp[0] <= mark.Asked && mark.Asked < madeUp[1]
 }
 
 // restoredSince reports whether the client has followed this cell through a restore since a mark was asked for, at its own addresses
@@ -83,8 +73,8 @@ func (c *cell) restoredSince(mark highwater.Mark) bool {
 }
 
 // reportStepBack counts and logs a call's step back, and reports whether the value must be withheld.
-func (c *cell) reportStepBack(call *async.Call, revocations uint32) (withheld bool) {
-	withheld = !c.givesUpMark(call, revocations)
+func (c *cell) reportStepBack(call *async.Call) (withheld bool) {
+	withheld = !c.givesUpMark(call.Mark)
 	if withheld {
 		ahead := call.Mark
 		ahead.Ahead = true

@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/net/patience"
 )
 
 // dialCounter returns a client of a cluster that issues every tenant's values from one counter, which starts at a million.
@@ -100,22 +99,6 @@ func TestCallsThatOverlapAndRepeatedBoundsAreNoStepBack(t *testing.T) {
 	}
 }
 
-func TestHugeValueStopsNoTenantOnceItsSenderMayBeRevoked(t *testing.T) {
-	c, last := dialCounter(t.Context(), t)
-	last.Store(1 << 62)
-	assert.Must(c.Next(t.Context(), 1))
-	handler{c.cell}.StartOver(c.config.Store)
-	last.Store(1e6)
-	impatient := patience.ImpatientBeyond(t.Context(), 1)
-	if _, err := c.Next(impatient, 1); err != nil || c.Stats().StepsBack != 1 {
-		t.Errorf("after the revocation: %v, and %d steps back; want a value, and one", err, c.Stats().StepsBack)
-	}
-	last.Store(1000)
-	if got, err := c.Next(impatient, 1); !errors.Is(err, ErrWentBack) {
-		t.Errorf("after a further step back, the call got %d, %v", got, err)
-	}
-}
-
 func TestCheckersClientReturnsAStepBack(t *testing.T) {
 	c, last := dialCounter(dial.Unguarded(t.Context()), t)
 	highest := assert.Must(c.Next(t.Context(), 1))
@@ -130,8 +113,10 @@ func TestRevocationLiftsNoMarkThatAnAdvanceOrARestoreAccountsFor(t *testing.T) {
 		lost             time.Duration
 		restore, earlier bool
 	}{
-		"old disks":                       {lost: time.Hour},
-		"old disks, after the revocation": {lost: time.Hour, earlier: true},
+		"old disks":                                            {lost: time.Hour},
+		"old disks, after the revocation":                      {lost: time.Hour, earlier: true},
+		"old disks, and a forced advance":                      {lost: 48 * time.Hour},
+		"old disks and a forced advance, after the revocation": {lost: 48 * time.Hour, earlier: true},
 		"a restore":                       {lost: 1e5 * time.Hour, restore: true},
 		"a restore, after the revocation": {lost: 1e5 * time.Hour, restore: true, earlier: true},
 	} {

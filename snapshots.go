@@ -24,6 +24,8 @@ const (
 	longestPause = time.Second
 	// stillPause is its pause once the tenant's time proves to stand still, as it does while its group is ahead of real time.
 	stillPause = 100 * time.Millisecond
+	// longestOutage is the most that a tenant is taken to lag because its store could not save.
+	longestOutage = 24 * time.Hour
 	// slowClockPart is the part of an age that is given up, because the client's clock may run 4% slow.
 	slowClockPart = 25
 )
@@ -80,7 +82,7 @@ func (c *Client) NextAbove(ctx context.Context, tenant TenantID, value Timestamp
 // mayCatchUp reports whether a tenant can pass a value by a deadline merely by catching up with real time. Its time stands still
 // while the store cannot save, and then jumps. A greater lag than any such outage means that the client's own clock is wrong.
 func mayCatchUp(got, value Timestamp, deadline time.Time) bool {
-	return value.Time().Before(deadline) && time.Since(got.Time()) < longestSlip
+	return value.Time().Before(deadline) && time.Since(got.Time()) < longestOutage
 }
 
 func errStillBelow(tenant TenantID, got, value Timestamp, ended error) error {

@@ -132,11 +132,12 @@ func TestValueThatMayBeAThiefsIsNeitherRecentNorSafe(t *testing.T) {
 	assert.Must(c.Next(t.Context(), 2))
 	handler{c.cell}.StartOver(c.config.Store)
 	last.Store(1e6)
-	if got := assert.Must(c.Recent(t.Context(), 1, time.Hour)); got >= forged {
-		t.Errorf("Recent = %d", got)
+	impatient := patience.ImpatientBeyond(t.Context(), 1)
+	if got, err := c.Recent(impatient, 1, time.Hour); !errors.Is(err, ErrWentBack) {
+		t.Errorf("Recent = %d, %v", got, err)
 	}
-	if assert.Must(c.Validate(t.Context(), 2, forged)) {
-		t.Error("the thief's value is safe")
+	if safe, err := c.Validate(impatient, 2, forged); safe || !errors.Is(err, ErrWentBack) {
+		t.Errorf("the thief's value is safe: %v, %v", safe, err)
 	}
 }
 

@@ -78,17 +78,20 @@ func TestAgentAndGoClientWithholdTheTimestampsOfALostAdvance(t *testing.T) {
 	}
 }
 
-func TestThiefsHugeTimestampStopsNoClientBeyondItsRevocation(t *testing.T) {
+func TestThiefsHugeTimestampStopsOnlyItsTenantInTheClientThatTookIt(t *testing.T) {
 	s := rig.StealServer(t, cluster.Config{})
 	s.Client = assert.Must(tso.Dial(t.Context(), s.Store(), tso.WithCertificates(s.Credentials().Dir())))
 	defer s.Client.Close()
 	s.ExpectServed(1)
 	s.MisleadOnce(func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Issued, First: math.MaxInt64} })
 	s.Revoke()
-	s.ExpectServed(1)
-	if steps := s.Client.Stats().StepsBack; steps != 1 {
-		t.Errorf("the client counts %d steps back; want the one from the thief's value", steps)
+	s.ExpectServed(2)
+	if got, err := s.Client.Next(rig.Deadline(t, rig.Stall), 1); !errors.Is(err, tso.ErrWentBack) {
+		t.Errorf("after the thief's value, the client gave %d, %v", got, err)
 	}
+	s.Client = assert.Must(tso.Dial(t.Context(), s.Store(), tso.WithCertificates(s.Credentials().Dir())))
+	defer s.Client.Close()
+	s.ExpectServed(1)
 }
 
 func TestIdleClientRepeatsNoThiefsValueAfterItsRevocation(t *testing.T) {
@@ -99,7 +102,7 @@ func TestIdleClientRepeatsNoThiefsValueAfterItsRevocation(t *testing.T) {
 	s.MisleadOnce(func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Issued, First: math.MaxInt64} })
 	s.Revoke()
 	time.Sleep(rig.Promise)
-	if got, err := s.Client.Recent(rig.Deadline(t, rig.Promise), 1, time.Hour); err != nil || got == math.MaxInt64 {
+	if got, err := s.Client.Recent(rig.Deadline(t, rig.Promise), 1, time.Hour); !errors.Is(err, tso.ErrWentBack) {
 		t.Errorf("Recent gave %d, %v", got, err)
 	}
 }
