@@ -148,7 +148,7 @@ func (p *pair) giveUpAAndCreateAgain() {
 
 func TestMachineThatRemovedACellHoldsARestoreToItsArrivals(t *testing.T) {
 	p, backup := retireSource(t)
-	p.b.Operate("cell remove a")
+	p.b.Operate("cell remove a --force")
 	p.replaceB(p.b.OperatorHome())
 	p.restoreWithoutA(backup, p.askedAdvances(fmt.Sprintf(rig.RestoreCommand, backup, "none")))
 	p.giveUpAAndCreateAgain()
