@@ -102,7 +102,7 @@ func TestIdleClientRepeatsNoThiefsValueAfterItsRevocation(t *testing.T) {
 	s.MisleadOnce(func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Issued, First: math.MaxInt64} })
 	s.Revoke()
 	time.Sleep(rig.Promise)
-	if got, err := s.Client.Recent(rig.Deadline(t, rig.Promise), 1, time.Hour); !errors.Is(err, tso.ErrWentBack) {
+	if got, err := s.Client.Recent(rig.Deadline(t, rig.Promise), 1, time.Hour); err != nil || got == math.MaxInt64 {
 		t.Errorf("Recent gave %d, %v", got, err)
 	}
 }

@@ -172,3 +172,24 @@ func TestCellThatIsLinkedLaterAnswersForARetiredOne(t *testing.T) {
 		t.Error("the first cell's callers are refused")
 	}
 }
+
+func TestRestoredTenantGoesOnAboveWhatItsIDHasSinceHadInAnotherCell(t *testing.T) {
+	w := newWorld(t, 2, 0, 0).linkAll().compareAll()
+	a, b := w.cells[0], w.cells[1]
+	old := a.backup()
+	a.must(deletion(1, 2))
+	a.restore(a.backup()) // A backup holds no deletion.
+	w.heal()
+	b.createsAgain(1, 2)
+	b.must(advance(1, w.now+hour))
+	w.ask(1, true)
+	w.ask(2, true)
+	b.must(deletion(1, 2))
+	a.restore(old)
+	a.dropReplaced(b)
+	w.heal()
+	w.expect(1, "a")
+	w.ask(1, false)
+	w.ask(2, false)
+	a.expectNoOffset(2)
+}
