@@ -13,3 +13,17 @@ Date: 2027-01-10. See [the decision](../decisions/pasts.md).
   no trace of it.
 - **Tests.** `TestEmptiedCellThatGetsATenantUnaskedCanBeLost`, `TestLateHeaderOfAnEmptiedCellDoesNotReopenIt`. Expected
   to fail: `TestTenantGoesOnAboveAnAdvanceThatItsLostCellToldNobodyOf`.
+
+## The second fix
+
+The count of gains is gone. A silent cell is removed only by force, whether or not it had been emptied: see
+[the decision](../decisions/silent-cell-is-lost.md). `TestDeletedTenantsOfARetiredCellGoOnAboveTheirPasts` shows the refusal.
+
+## Why no rule can cover the rest
+
+Cell a is cut off from all others, and is then destroyed. In one history nothing happens meanwhile. In the other, its operator advances tenant 1 by
+a year, and a caller takes a timestamp. Every surviving process has had the same messages in both. So a later create of tenant 1 gets the same
+value in both, and no finite lead covers every advance.
+
+Only the operator knows, and can say so with `tso cell remove --force --above`. The other way out is to refuse an advance while any cell is down.
+An advance is the remedy for a tenant that has gone back, so it must not depend on another cell.

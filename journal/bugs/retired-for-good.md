@@ -10,6 +10,5 @@ Date: 2027-01-10. See [the decision](../decisions/pasts.md).
   known.
 - **The same before the removal.** The test of that fix sent a tenant back in a cell that was down meanwhile, and still counted the
   lost one as emptied. It joined the summary first, and then retired that cell. A summary that says more now ends `EmptiedAt` too.
-  This second fix has had no independent test.
-- **Lead, only read.** An advance that lies wholly within the old summary still shows nothing. A lost cell's listing could carry its `Gains`.
+  That fix [left a hole too](summary-was-doubted.md), and [a simpler rule](../decisions/silent-cell-is-lost.md) has replaced both.
 - **Tests.** `TestRetiredCellThatGetsATenantCanBeLost` and `TestEmptiedCellThatGetsATenantUnheardIsLostAndNotRetired`.

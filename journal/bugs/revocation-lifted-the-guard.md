@@ -9,6 +9,10 @@ Date: 2027-01-10. Found by the test of clients and connectors (CN8).
   decision](../decisions/marks-and-thieves.md).
 - **Cost.** A thief's value of up to a day ahead now stops that client's tenant until the operator advances it, or
   restarts the client.
-- **What remains.** A forced advance of over a day that is lost with the store's disks and every server's file, together
-  with a revocation, still lifts the guard.
-- **Tests.** `TestRevocationLiftsNoMarkThatAnAdvanceOrARestoreAccountsFor`.
+- **What that left.** A forced advance of over a day that was lost with the store's disks and every server's file, together
+  with a revocation, still lifted the guard.
+- **The second fix.** No revocation lifts it. In one history a thief sends a value two days ahead, and is revoked. In the other a tenant is
+  advanced by two days, the store loses that, and any key is revoked. The client has had the same datagrams in both, and the store has no
+  record of the value in either. So the client must do the same in both, and only withholding keeps its order.
+- **Its cost.** A thief's value at any distance stops that tenant in that client until the client is restarted.
+- **Tests.** `TestRevocationLiftsNoMarkThatAnAdvanceOrARestoreAccountsFor` and `TestThiefsHugeTimestampStopsOnlyItsTenantInTheClientThatTookIt`.

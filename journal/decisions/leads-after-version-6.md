@@ -4,8 +4,7 @@ Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reprod
 
 ## Wrong answers that are still open
 
-VA8, CN8, CE2, KN5, and the remainders of VC2, CL1 and R9. They go first. An advance in a cell below version 6 also has no cover if that
-cell is lost. That was only read, and has no test.
+KN5, and the remainders of CE2, VC2, CL1 and R9. [The decision on silent cells](silent-cell-is-lost.md) closed the others that were listed here.
 
 ## Overload
 

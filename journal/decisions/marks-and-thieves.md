@@ -1,6 +1,6 @@
 # When a client gives up a mark
 
-Date: 2027-01-10.
+Date: 2027-01-10. Its last section supersedes the first choice.
 
 A client withholds any value at or below one that it has returned. A thief with a server's key could use that to stop a
 tenant for good, with one huge value. So any revocation lifted every mark, and with it the guard. Now a mark is given up
@@ -23,3 +23,11 @@ database may have committed at the thief's value, so the tenant must be advanced
 
 A test then failed in which a revoked member had made up a successor, whose values were only a little ahead. The client
 knows that source for certain, since it has returned from it. So those marks are given up at any distance.
+
+## Never lift, after all
+
+The limit of a day was a guess, and a lost advance of two days got past it. The option "never lift" is now chosen. The caller may have committed
+at the high value, whoever sent it, so a lower one is a wrong answer in both cases. The runbook already ends with a restart of the agent.
+
+One more option was weighed, and not built: lift a mark once a member says that the store has not restarted since. A thief's harm would then
+still end with its revocation. But it takes a new field and a question for each step back, and a store whose memory is rolled back says the same.

@@ -1,6 +1,7 @@
 # A cell takes over another's pasts before it stops asking that one
 
 Date: 2027-01-10. The models are [pasts.pml](../../spec/pasts.pml) and [doubts.pml](../../spec/doubts.pml).
+[A later decision](silent-cell-is-lost.md) supersedes what this says of a cell that is emptied and then silent.
 
 - **Problem.** Only the cell that deleted an ID knew how far it had got. A create asked that cell, so the ID went back an hour whenever the
   answer was out of reach: the cell was retired, restored, silent or lost. Retiring had no protocol at all.

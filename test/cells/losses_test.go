@@ -20,6 +20,25 @@ func TestRemovalOfACellThatRanOnIsRepeatedOnlyByForce(t *testing.T) {
 	p.b.Operate("cell remove a")
 }
 
+func TestRestoredTenantGoesOnAboveANamesakeThatAnotherCellHasDeleted(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 2).link()
+	rig.Eventually(t, "the IDs have been compared", func() bool { return !cellsOf(p.a)[0].Comparing && !cellsOf(p.b)[0].Comparing })
+	restore := func(backup string) {
+		rig.KillAll(p.a.Processes())
+		emptyDisks(p.a, false)
+		p.a.Operate(rig.RestoreCommand, backup, "none")
+	}
+	old := p.a.TakeBackup()
+	p.a.Operate("tenant delete 1")
+	restore(p.a.TakeBackup()) // It forgets the deletion, as 200,000 later ones would make it.
+	p.b.Operate("tenant create 1 --above %d", inAnHour())
+	p.serves(p.b, 1)
+	p.b.Operate("tenant delete 1")
+	restore(old)
+	p.serves(p.a, 1, 2)
+}
+
 func TestBoundOfADeleteCoversALostCell(t *testing.T) {
 	rig.LongTest(t)
 	p := startPair(t, cluster.Config{}, 1).link()

@@ -51,6 +51,8 @@ type CellOperands struct {
 	EmptiedAt uint64       `cbor:"11,keyasint,omitempty" since:"6"`
 	// Replaced are withheld tenants that an Exchange deletes, since their IDs have passed to another cell.
 	Replaced []ids.TenantID `cbor:"13,keyasint,omitempty" since:"6"`
+	// Raised are offsets that it gives to withheld tenants, whose IDs the cell To has had ahead.
+	Raised []cells.Offset `cbor:"18,keyasint,omitempty" since:"6"`
 	// The leader says of the cell of a RemoveCell whether it has answered that it has tenants, has promised to take none, or could not be asked.
 	RunsOn  bool `cbor:"12,keyasint,omitempty" since:"6"`
 	Retired bool `cbor:"16,keyasint,omitempty" since:"6"`
@@ -341,7 +343,10 @@ func (c *Catalog) exchange(request RequestID, operands *CellOperands, outcome *O
 		return
 	case operands.Pasts != nil:
 		c.takePasts(operands)
-	case operands.Replaced != nil:
+	case operands.Replaced != nil || operands.Raised != nil:
+		if c.Cells.Withholding && int(operands.To) < len(c.Cells.Cells) {
+			c.host().Inherit(c.Cells.Cells[operands.To].Contact, 0, operands.Raised)
+		}
 		c.dropReplaced(operands.Replaced)
 	case operands.Compared != nil:
 		c.Cells.TakeComparison(operands.Compared)

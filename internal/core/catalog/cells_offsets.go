@@ -55,6 +55,6 @@ func (h host) Inherit(from cells.Contact, least stamp.Timestamp, higher []cells.
 	}
 	h.record(Event{
 		Kind: MoveEvent, What: fmt.Sprintf("took over the advances of cell %s, for %s", from.Label(), whose), Tenants: raised,
-		Reason: "both cells have been restored, and may have forgotten a move",
+		Reason: "a restore may have brought back tenants that were ahead there",
 	})
 }

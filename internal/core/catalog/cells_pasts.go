@@ -106,6 +106,27 @@ func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
 	}
 }
 
+// MendWithheld returns the Exchange that a cell's answer about some withheld tenants calls for, or nil. An ID that the cell has deleted
+// may have been there before the backup or since, so its tenant stays, and goes on above that past.
+func (c *Catalog) MendWithheld(from cells.Index, a *cells.Answer) *CellOperands {
+	operands := &CellOperands{To: from, Replaced: a.Replaced}
+	for _, f := range a.Found {
+		g := c.Groups[c.Cells.Withheld.Table.Of(f.Tenant)]
+		if f.Use != cells.Deleted || g == nil {
+			continue
+		}
+		past, start := min(f.Past, stamp.Max), max(g.Floor, c.Time.Past(ClockSkew))
+		//plant:pasts-restored-below-namesake cond = false
+		if c.floorFor(f.Tenant, past) > start {
+			operands.Raised = append(operands.Raised, cells.Offset{Tenant: f.Tenant, Offset: offsetFor(past, start)})
+		}
+	}
+	if len(operands.Replaced)+len(operands.Raised) == 0 {
+		return nil
+	}
+	return operands
+}
+
 // dropReplaced deletes some withheld tenants again, as the cluster that they were backed up in has done.
 func (c *Catalog) dropReplaced(tenants []ids.TenantID) {
 	tenants = slices.DeleteFunc(sortedSet(slices.Clone(tenants)), func(t ids.TenantID) bool { return !c.Cells.Withheld.Has(t) })

@@ -49,6 +49,8 @@ func (c *Catalog) AnswerProbe(call *cells.Call, creating func(ids.TenantID) bool
 			found.Use = cells.Creating
 		case move.To != cells.Here:
 			found.Use, found.To = cells.MovedOn, move.To
+		case call.Restored && known && move.Visited&(1<<at) != 0: // The caller will learn of that move, and of its offset.
+			continue
 		case c.DeletedAt(tenant) != 0 || c.OffsetRecord(tenant).InUse != 0 || move.Number != 0:
 			found.Use, found.Number, found.Past = cells.Deleted, max(move.Number, c.Cells.Rank), c.BoundOfDeleted([]ids.TenantID{tenant})
 		default:

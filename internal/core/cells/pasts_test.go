@@ -258,7 +258,9 @@ func (c *cell) dropReplaced(other *cell) {
 	at, _ := c.Cells.WithID(other.id)
 	call := c.Greeting(other.id)
 	call.Probe, call.JustLooks, call.Restored = slices.Collect(c.Cells.MayHaveBeenReplaced(at)), true, true
-	c.exchange(catalog.CellOperands{Replaced: other.AnswerProbe(call, func(ids.TenantID) bool { return false }).Replaced})
+	if operands := c.MendWithheld(at, other.AnswerProbe(call, func(ids.TenantID) bool { return false })); operands != nil {
+		c.exchange(*operands)
+	}
 }
 
 func TestRestoreBringsBackNoTenantWhoseDeletionWasForgotten(t *testing.T) {

@@ -78,6 +78,8 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestRetiredCellTakesNoTenantUntilItIsAddedAgain"),
 	plant("retired-reopened-by-late-header", "a header from before its removal reopens a retired cell").
 		caughtBy(cellsPackage, "TestRetiredCellTakesNoTenantUntilItIsAddedAgain"),
+	plant("pasts-restored-below-namesake", "a restore brings back a tenant below what its ID has since had in another cell").
+		caughtBy(cellsPackage, "TestRestoredTenantGoesOnAboveWhatItsIDHasSinceHadInAnotherCell"),
 	plant("pasts-replaced-untold", "a restore brings back a tenant whose deletion was forgotten, and whose ID another cell has").
 		caughtBy(cellsPackage, "TestRestoreBringsBackNoTenantWhoseDeletionWasForgotten"),
 	plant("pasts-namesake-replaced", "a restore drops a tenant whose namesake is older").

@@ -95,10 +95,12 @@ func (n *Node) dropReplaced(ctx context.Context, cell ids.ClusterID) error {
 	}
 	defer peer.disconnect()
 	err = peer.lookUp(ctx, cells.Call{Restored: true}, tenants, func(answer *cells.Answer) error {
-		if len(answer.Replaced) == 0 {
+		var operands *catalog.CellOperands
+		n.Do(func(clock.Instant) { operands = n.member.Catalog().MendWithheld(peer.at, answer) })
+		if operands == nil {
 			return nil
 		}
-		return n.takePasts(ctx, catalog.CellOperands{Replaced: answer.Replaced})
+		return n.takePasts(ctx, *operands)
 	})
 	if errors.Is(err, cells.ErrWithholding) { // It is sure of no ID.
 		return nil
