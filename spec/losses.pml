@@ -53,7 +53,7 @@ end:
 	:: d_step { off -> /* The second removes it now. */
 		if :: !told && kept(asks_for_bound) -> summary = offset; told = true :: else fi;
 		lost = lost || !emptied || kept(silent_is_lost); removed = true; runsOn = false;
-		if :: thirdSummary <= summary && lost || !kept(silent_is_lost) && thirdSummary == 0 -> assert(max(inherited, GUESS) >= highest) :: else fi }
+		if :: thirdSummary <= summary -> assert(max(inherited, GUESS) >= highest) :: else fi }
 	:: d_step { off -> /* The third does. */
 		if :: !thirdTold && kept(asks_for_bound) -> thirdSummary = offset; thirdTold = true :: else fi; thirdLost = true }
 	:: d_step { thirdLost && removed -> /* The second hears the third, and the ID is created. */
