@@ -60,7 +60,7 @@ func (c *cell) noteReturned(call *async.Call, revocations uint32) {
 // alone shows nothing. A thief's high value looks just like an advance that the cluster has lost, and the caller may have used either.
 func (c *cell) givesUpMark(mark highwater.Mark) bool {
 	madeUp := c.all[mark.Cell].identity.Load().MadeUp
-	//plant:revocation-lifts-any-mark value = mark.Revocations != c.revocations()
+	//plant:revocation-lifts-any-mark value = mark.Revocations != c.revocations() || mark.Asked < madeUp[1]
 	return madeUp[0] <= mark.Asked && mark.Asked < madeUp[1]
 }
 

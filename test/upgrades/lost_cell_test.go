@@ -19,7 +19,9 @@ func TestTenantOfALostCellOfTheReleaseIsCreatedAgainOnlyAboveABound(t *testing.T
 	r.Operate("init --groups 3 --tenants 0")
 	r.Operate("cell add old %s", old.StoreFlag())
 	old.Operate("tenant advance 5 --to %d", time.Now().Add(time.Hour).UnixMilli()<<stamp.CounterBits)
-	get := func(r *rig.Rig) uint64 { return assert.Must(strconv.ParseUint(strings.TrimSpace(r.Operate("get 5")), 10, 64)) }
+	get := func(r *rig.Rig) uint64 {
+		return assert.Must(strconv.ParseUint(strings.TrimSpace(r.Operate("get 5")), 10, 64))
+	}
 	before := get(old)
 	rig.KillAll(old.Processes())
 
