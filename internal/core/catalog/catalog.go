@@ -163,9 +163,9 @@ type Result struct {
 	Shared   []ids.Incarnation // The servers that a SharedRaise has given that Blanket.
 	Outcomes []Outcome         // One for each submission that ended in this entry.
 
-	// Transfers wait until some servers have the Delta. Sources lead the groups that it seals or unseals, and Issuers are to serve
-	// the tenants that it unseals. A server may be listed many times.
-	Issuers, Sources []ids.Address
+	// Transfers wait until some servers have the Delta. A server may be listed many times.
+	Sealed   []ids.Address // The primaries of the groups that it seals.
+	Unsealed []ids.Address // The old and the new primaries of the tenants whose seals it ends.
 
 	DecidesMove bool // A tenant has left for another cell. To lose the entry would be as bad as to lose a command.
 }

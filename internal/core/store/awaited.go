@@ -23,7 +23,7 @@ type awaited struct {
 
 // tellAwaited sends an entry that has just been published to the servers for which its transfers wait.
 func (m *Member) tellAwaited(result *catalog.Result) {
-	for i, address := range slices.Concat(result.Issuers, result.Sources) {
+	for i, address := range slices.Concat(result.Unsealed, result.Sealed) {
 		s := m.catalog.Servers[address]
 		if s == nil || s.State != view.Live {
 			continue
@@ -32,11 +32,11 @@ func (m *Member) tellAwaited(result *catalog.Result) {
 		if c == nil || c.awaited.position == result.Delta.Position {
 			continue
 		}
-		if i < len(result.Issuers) {
-			m.servers().NoteArrivals(c.Server)
+		if i < len(result.Unsealed) {
+			m.servers().NoteUnsealed(c.Server)
 		}
 		c.awaited = awaited{position: result.Delta.Position, since: m.now}
-		m.sendNew(c) // The delta may not name a source.
+		m.sendNew(c) // The delta may not name the old primary.
 		//plant:carry-by-upstream drop
 		m.copyAwaited(c)
 	}

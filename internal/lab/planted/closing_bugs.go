@@ -41,8 +41,10 @@ var closingBugs = []bug{
 		caughtBy(simulator+"commands", "TestChangeWaitsNoLongerThanASlowPrimarysLease"),
 	plant("deadline-from-before-a-carry", "a primary's deadline for a seal's end runs from before that entry").
 		caughtBy(simulator+"commands", "TestMoveDismissesNoServerForItsSlowUpstream"),
-	plant("no-deadline-for-an-undone-seal", "a primary that never hears that a seal is undone keeps its tenants waiting").
+	plant("old-primary-not-awaited", "nobody sees to it that a seal's end reaches the old primary").
 		caughtBy(simulator+"commands", "TestUndoneSealWaitsNoLongerThanAFailover"),
+	plant("new-primary-not-awaited", "nobody sees to it that a seal's end reaches the new primary").
+		caughtBy(simulator+"commands", "TestMoveToAServerThatGetsNoDeltasCostsAFailover"),
 	plant("deletion-bound", "the bound of a deletion leaves out a closing ceiling that is ahead").
 		caughtBy("internal/core/catalog", deletedAhead),
 	plant("dropped-past", "a deleted tenant's closing ceiling is dropped without lifting the watermark").

@@ -7,25 +7,25 @@ import (
 	"github.com/ledgerline/tso/internal/core/view"
 )
 
-// arrivals are the tenants that a server is to serve, and cannot until its view has an entry.
-type arrivals struct {
+// unsealing is an entry that has ended a seal. Until a server's view has it, that server can neither serve the tenants nor send them on.
+type unsealing struct {
 	position ids.Position
 	since    clock.Instant
 }
 
-// NoteArrivals takes in that the entry which has just been applied ends a seal, and gives its tenants to a server.
-func (j Judge) NoteArrivals(c *Server) {
-	if !c.View.Before(c.arrivals.position) {
-		c.arrivals.since = j.now
+// NoteUnsealed takes in that the entry which has just been applied is such a one.
+func (j Judge) NoteUnsealed(c *Server) {
+	if !c.View.Before(c.unsealing.position) {
+		c.unsealing.since = j.now
 	}
-	c.arrivals.position = j.catalog.Changed
+	c.unsealing.position = j.catalog.Changed
 }
 
-// holdsUpTenants reports whether such tenants have waited for as long as they would for a dead primary. The server keeps its lease, so
+// holdsUpTenants reports whether its tenants have waited for as long as they would for a dead primary. The server keeps its lease, so
 // it has had grants that left after the leader's copies of the entry. A short lease has no room for a repeat or another upstream.
 func (j Judge) holdsUpTenants(c *Server, s *view.Server) bool {
 	//plant:deadline-from-before-a-carry value = c.behind()
-	waited := min(c.behind(), c.Heard.Sub(c.arrivals.since))
+	waited := min(c.behind(), c.Heard.Sub(c.unsealing.since))
 	//plant:no-deadline-for-a-carry value = false
-	return c.Ready && c.View.Before(c.arrivals.position) && waited > max(j.LeaseOf(c, s), lease.AdaptiveCap)
+	return c.Ready && c.View.Before(c.unsealing.position) && waited > max(j.LeaseOf(c, s), lease.AdaptiveCap)
 }

@@ -45,7 +45,7 @@
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal that a claim awaits
 //	holds up        it keeps its lease, but for a lease, and for 250 ms  suspect
-//	tenants         at least, has lacked the entry that gave it tenants
+//	tenants         at least, has lacked the entry that ends a seal
 //	sick            it keeps stalling, reads too slowly, or is on a      suspect, unless it is spared, or it is
 //	                slow link: see package health                        busy and the allowance is spent; put it
 //	                                                                     on trial

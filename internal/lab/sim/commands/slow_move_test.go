@@ -165,6 +165,34 @@ func TestChangeWaitsNoLongerThanASlowPrimarysLease(t *testing.T) {
 	}
 }
 
+// A client may ask standbys for only so many tenants, so the rest stay parked at the old primary until that hears of the change.
+func TestManyTenantsLeaveASlowPrimaryWithinTwoLeases(t *testing.T) {
+	const tenants = 600
+	for cause, slowDown := range slowPrimaries {
+		t.Run(cause, func(t *testing.T) {
+			s := newPunctualScenario(t, func(setup *sim.Setup) { setup.Tenants = tenants })
+			client, moving := s.Clients[0], s.Catalog().Tenants(1)
+			for _, tenant := range moving {
+				s.Get(client, tenant)
+			}
+			var calls []*sim.Call
+			longestWaitThrough(s, sealingChanges["handover"](s), func(primary *sim.Machine) {
+				slowDown(s, primary)
+				for _, tenant := range moving {
+					calls = append(calls, client.Call(tenant, 1, sim.RecoveryLimit))
+				}
+			})
+			var longest time.Duration
+			for _, call := range calls {
+				s.Until("the call ends", func() bool { return call.Ended })
+				longest = max(longest, call.Received-call.Sent)
+			}
+			t.Logf("longest wait: %v", longest)
+			s.Expect(longest <= 2*s.Setup.Lease, "a caller waited %v", longest)
+		})
+	}
+}
+
 func TestMoveToAServerThatGetsNoDeltasCostsAFailover(t *testing.T) {
 	s := newPunctualScenario(t)
 	deaf := s.Standby(1)
