@@ -1,11 +1,11 @@
 package main
 
 const (
-	closingCeiling = "TestPlannedChangeCarriesTheClosingCeiling"
-	carriesTaken   = "TestPlannedChangeCarriesAllThatWasTaken"
-	shiftsNoTime   = "TestPlannedChangeShiftsNoTenantsTime"
-	noSlowMember   = "TestChangeWaitsForNoSingleSlowMember"
-	deletedAhead   = "TestTenantDeletedAheadPassesItsLeadOnlyToItself"
+	closingCeiling  = "TestPlannedChangeCarriesTheClosingCeiling"
+	carriesTaken    = "TestPlannedChangeCarriesAllThatWasTaken"
+	shiftsNoTime    = "TestPlannedChangeShiftsNoTenantsTime"
+	slowConnections = "TestGroupLeavesAPrimaryWhoseConnectionsAreSlow"
+	deletedAhead    = "TestTenantDeletedAheadPassesItsLeadOnlyToItself"
 )
 
 // closingBugs break the rules by which a planned change carries less than the running ceiling: see closing.go in package catalog.
@@ -28,11 +28,11 @@ var closingBugs = []bug{
 	plant("report-sent-once", "a closing report is not repeated").
 		caughtBy(simulator+"commands", shiftsNoTime),
 	plant("seal-confirmed-upstream", "a seal is confirmed through one member").
-		caughtBy(simulator+"commands", noSlowMember),
+		caughtBy(simulator+"commands", "TestChangeWaitsForNoSingleSlowMember"),
 	plant("seal-by-upstream", "a seal reaches its primary by one connection").
-		caughtBy(simulator+"commands", "TestGroupLeavesAPrimaryWhoseConnectionsAreSlow"),
+		caughtBy(simulator+"commands", slowConnections),
 	plant("carry-by-upstream", "the end of a seal reaches its primaries through one member").
-		caughtBy(simulator+"commands", noSlowMember),
+		caughtBy(simulator+"commands", slowConnections),
 	plant("carry-copied-once", "the leader's copy of a seal's end is not repeated").
 		caughtBy(simulator+"commands", "TestLostCopyOfASealsEndIsRepeated"),
 	plant("every-confirmation-logged", "each member's copy of a confirmation enters the log").

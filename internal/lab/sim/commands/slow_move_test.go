@@ -175,6 +175,11 @@ func TestManyTenantsLeaveASlowPrimaryWithinTwoLeases(t *testing.T) {
 			for _, tenant := range moving {
 				s.Get(client, tenant)
 			}
+			var askElsewhere func()
+			askElsewhere = func() { // Any server's reply tells of a dismissal.
+				client.Call(2, 1, sim.RecoveryLimit).Then = func(*sim.Call) { s.After(10*sim.Milli, askElsewhere) }
+			}
+			askElsewhere()
 			var calls []*sim.Call
 			longestWaitThrough(s, sealingChanges["handover"](s), func(primary *sim.Machine) {
 				slowDown(s, primary)
@@ -216,12 +221,12 @@ func TestUndoneSealWaitsNoLongerThanAFailover(t *testing.T) {
 // The leader's copy is still on its way when the destination's next renewal shows how far behind its upstream has left it.
 func TestMoveDismissesNoServerForItsSlowUpstream(t *testing.T) {
 	s := newPunctualScenario(t)
-	s.Disturb(s.Members, s.Servers, sim.Noise{Lag: 3 * slowness, Only: func(m *msg.Message) bool { return scene.Deltas(m) && sim.Connections(m) }})
+	s.Disturb(s.Members, s.Servers, sim.Noise{Lag: 5 * slowness, Only: func(m *msg.Message) bool { return scene.Deltas(m) && sim.Connections(m) }})
 	s.Disturb(s.Members, s.Servers, sim.Noise{Lag: slowness / 2, Only: scene.Deltas})
-	for range 10 {
-		s.Perform(scene.Handover(1, s.Standby(1)))
-		s.Run(s.About(2 * slowness))
-	}
+	s.Begin(scene.Create(100))
+	s.Run(2 * slowness)
+	s.Perform(scene.Handover(1, s.Standby(1)))
+	s.Run(time.Second)
 	for _, server := range s.Catalog().ServersWhere(nil) {
 		s.Expect(server.Flaps == 0, "%s was dismissed", server.Address)
 	}
