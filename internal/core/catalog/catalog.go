@@ -53,6 +53,8 @@ type Ledger struct {
 	Creations map[ids.TenantID]Creation `cbor:"26,keyasint,omitempty"`           // See creations.go.
 	Deletions []Deletion                `cbor:"80,keyasint,omitempty" since:"3"` // The latest maxDeletions, oldest first.
 
+	List ListPart `cbor:"230,keyasint,omitzero" since:"6"` // All that has come of the latest list; see lists.go.
+
 	Staging      Staging        `cbor:"29,keyasint,omitzero" since:"3"` // Empty once there are groups.
 	RestoredFrom trail.BackupID `cbor:"25,keyasint,omitzero"`           // Zero unless the cluster began with a Restore.
 	// Predecessors is never changed in place. See predecessors.go.
@@ -227,6 +229,11 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.change.result.Ceilings = c.applyProposal(cmd.Proposal)
 		c.applySharers(cmd)
 		onlyCeilings = cmd.Routine()
+	case cmd.List != nil:
+		c.extendList(cmd.List)
+		onlyCeilings = true
+	case cmd.Submit != nil && cmd.Submit.List != ListID{}:
+		c.submitListed(cmd.Submit)
 	case cmd.Submit != nil:
 		c.submit(cmd.Submit)
 		for _, more := range cmd.Submit.More {

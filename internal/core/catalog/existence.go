@@ -63,9 +63,9 @@ func (c *Catalog) Unchanged(op Operation) (unchanged []ids.TenantID) {
 		return nil
 	}
 	own := c.changedBy(op.ID)
-	for _, tenant := range op.Tenants {
+	for tenant, owner := range c.Owners.OfEach(op.Tenants) {
 		_, pending := c.Creations[tenant]
-		exists := c.Owners.Of(tenant) != 0 || pending
+		exists := owner != 0 || pending
 		if exists == (op.Kind == Create) && !contains(own, tenant) {
 			unchanged = append(unchanged, tenant)
 		}

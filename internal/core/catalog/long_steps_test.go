@@ -4,40 +4,73 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/core/view"
 )
 
-// expectWithinALease fails if the quickest of three runs of a step outlasts the shortest lease. Each is prepared anew.
-func expectWithinALease(t *testing.T, prepare func() (step func())) {
-	const shortestLease = 30 * time.Millisecond
-	quickest := time.Hour
-	for range 3 {
-		step := prepare()
-		began := time.Now()
-		step()
-		quickest = min(quickest, time.Since(began))
+// A member applies any other entry under its lock, and a slow one to a clone, which must come out the same.
+func TestEveryEntryThatChangesManyTenantsIsSlowToApply(t *testing.T) {
+	const groups, many = 2 * slowTenants, 4 * slowTenants
+	s, random, slow := formed(t, "a"), rand.New(rand.NewPCG(1, 1)), 0
+	s.kept = nil
+	s.apply = func(at ids.Position, cmd *Command) Result {
+		var clone *Catalog
+		if s.IsSlowToApply(cmd) {
+			clone, slow = s.Clone(), slow+1
+			clone.Apply(at, cmd)
+		}
+		result := s.Apply(at, cmd)
+		if clone != nil && !slices.Equal(clone.Snapshot(), s.Snapshot()) {
+			t.Fatalf("entry %d does something else to a clone", at.Revision)
+		}
+		if d := result.Delta; clone == nil && d != nil && changedTenants(d) >= many/2 {
+			t.Fatalf("entry %d changes %d tenants under the lock", at.Revision, changedTenants(d))
+		}
+		return result
 	}
-	if quickest > shortestLease {
-		t.Errorf("the step holds its process up for %v", quickest)
+	s.do(Operation{Kind: Init, Initial: Initial{Groups: groups, Tenants: 1_000_000}})
+	listed, above := create(0, randomTenants(random, many)...), create(1, randomTenants(random, many)...)
+	s.sendPart(listed.Tenants, 0, many)
+	s.succeeded(s.askListed(listed))
+	above.To = s.now + hour
+	s.do(above)
+	s.do(Operation{Kind: Move, Tenants: above.Tenants, Target: 2})
+	s.do(Operation{Kind: Merge, Groups: []ids.GroupID{2}, Target: 3})
+	s.do(Operation{Kind: Delete, Tenants: above.Tenants})
+
+	// A clone for each repeat of a confirmation would keep a member from ever catching up.
+	s.ask(Operation{Kind: Merge, Groups: []ids.GroupID{4}, Target: 3})
+	s.ask(create(5, above.Tenants...))
+	s.ask(Operation{Kind: Delete, Tenants: above.Tenants})
+	before := slow
+	s.from("s1", Proposal{Fenced: 1})
+	s.do(create(0, 1<<40))
+	s.countFlatOut(1)
+	if slow > before+1 {
+		t.Errorf("%d entries were slow, and only one has carried many tenants", slow-before)
 	}
 }
 
-func TestLargestCreateHoldsNoProcessUpAmongMillionsOfTenants(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow, and depends on the machine's speed.
-	s, random := formed(t, "a", "b", "c"), rand.New(rand.NewPCG(1, 1))
+func changedTenants(d *view.Delta) int {
+	count := d.Table.Table().Len() + len(d.Offsets)
+	for _, owned := range d.Owners {
+		count += len(owned.Tenants)
+	}
+	return count
+}
+
+func BenchmarkLargestCreateAmongMillionsOfTenants(b *testing.B) {
+	s, random := formed(b, "a", "b", "c"), rand.New(rand.NewPCG(1, 1))
 	s.apply, s.kept = s.Apply, nil
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: 2000, Tenants: 2000}})
-	prepare := func() func() {
-		tenants := randomTenants(random, MaxCommandTenants)
-		return func() { s.succeeded(s.ask(create(0, tenants...))) }
-	}
 	for range 20 {
-		prepare()()
+		s.do(create(0, randomTenants(random, MaxCommandTenants)...))
 	}
-	expectWithinALease(t, prepare)
+	base, cmd := s.Catalog, &Command{Time: s.now, Submit: &Submit{Operations: []Operation{create(0, randomTenants(random, MaxCommandTenants)...)}}}
+	for b.Loop() {
+		base.Clone().Apply(ids.Position{Term: s.term, Revision: base.Applied.Revision + 1}, cmd)
+	}
 }
 
 func randomTenants(random *rand.Rand, count int) []ids.TenantID {

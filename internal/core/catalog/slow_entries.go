@@ -15,6 +15,7 @@ func (c *Catalog) IsSlowToApply(cmd *Command) bool {
 	tenants := 0
 	switch {
 	case cmd.Submit != nil:
+		tenants = int(cmd.Submit.List.Length)
 		for i := range cmd.Submit.Operations {
 			tenants += cmd.Submit.Operations[i].weight()
 		}

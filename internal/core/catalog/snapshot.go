@@ -38,7 +38,7 @@ func (c *Catalog) Freeze() (encode func() []byte, size int) {
 	s := snapshot{View: *c.Whole(), Ledger: c.Ledger.frozen(), Archive: c.archive.encoded()}
 	l := s.Ledger
 	size = s.View.ApproximateBytes() + c.archive.Bytes() + l.Staging.bytes() + view.RecordBytes*len(l.Accepted) + view.OffsetBytes*len(l.Deletions) + len(l.Trail.Digests) + l.Trail.Lineage.Bytes()
-	size += l.Slowdowns.Bytes() + l.Cells.Bytes()
+	size += l.Slowdowns.Bytes() + l.Cells.Bytes() + idBytes*len(l.List.Tenants)
 	for _, events := range l.History.ByKind {
 		size += view.RecordBytes * len(events)
 	}
@@ -142,6 +142,7 @@ func (c *Catalog) SnapshotBound() int {
 		records += 2 * len(events) // An event has sentences.
 	}
 	bytes := c.Owners.Bytes() + c.archive.Bytes() + c.Staging.bytes() + len(c.Trail.Digests) + c.Trail.Lineage.Bytes() + c.Slowdowns.Bytes() + c.Cells.Bytes()
+	bytes += idBytes * len(c.List.Tenants)
 	for _, t := range c.Transfers {
 		bytes += commandTenantBytes * len(t.Tenants)
 	}

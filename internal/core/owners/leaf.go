@@ -56,6 +56,22 @@ func (l leaf) group(row int) ids.GroupID {
 	return ids.GroupID(least + l.number(headerBytes+(row+1)*l.rowBytes(), width))
 }
 
+// groupOf returns a tenant's group, or zero. The leaf may be nil, and next is as in search.
+func (l leaf) groupOf(tenant, next ids.TenantID) ids.GroupID {
+	if l == nil || tenant < l.first() {
+		return 0
+	}
+	if row, found := l.search(tenant, next); found {
+		return l.group(row)
+	}
+	return 0
+}
+
+// guess returns a row by proportion. If the IDs are at all even it is a few rows out, and touches fewer cache lines than bisection.
+func (l leaf) guess(tenant, next ids.TenantID, rows int) int {
+	return int(min(float64(tenant-l.first())/float64(max(next-l.first(), 1))*float64(rows), float64(rows-1)))
+}
+
 // search returns a tenant's row, or else the row that it would take. The tenant must not be before the first. The argument next is
 // the first tenant of the next leaf, or zero if that is not known.
 func (l leaf) search(tenant, next ids.TenantID) (row int, found bool) {
@@ -66,9 +82,8 @@ func (l leaf) search(tenant, next ids.TenantID) (row int, found bool) {
 	if next == 0 {
 		next = l.last()
 	}
-	// If the IDs are at all even, a guess by proportion is a few rows out, and touches fewer cache lines than bisection.
 	low, high := 0, rows-1
-	row = int(min(float64(distance)/float64(max(next-l.first(), 1))*float64(rows), float64(high)))
+	row = l.guess(tenant, next, rows)
 	for stride := 1; low <= high; stride *= 2 {
 		switch at := l.tenant(row); {
 		case at == tenant:

@@ -65,7 +65,13 @@ func (t Table) Is(other Table) bool {
 
 // Of returns the group that owns a tenant, or zero.
 func (t Table) Of(tenant ids.TenantID) ids.GroupID {
-	n, next := t.root, ids.TenantID(0)
+	l, next := t.leafFor(tenant)
+	return l.groupOf(tenant, next)
+}
+
+// leafFor returns the only leaf that can have a tenant, or nil, and the first tenant of the next leaf, or zero.
+func (t Table) leafFor(tenant ids.TenantID) (_ leaf, next ids.TenantID) {
+	n := t.root
 	for b := n.branch; b != nil; b = n.branch {
 		at := b.childFor(tenant)
 		if at+1 < b.count {
@@ -73,13 +79,7 @@ func (t Table) Of(tenant ids.TenantID) ids.GroupID {
 		}
 		n = b.children[at]
 	}
-	if n.leaf == nil || tenant < n.leaf.first() {
-		return 0
-	}
-	if row, found := n.leaf.search(tenant, next); found {
-		return n.leaf.group(row)
-	}
-	return 0
+	return n.leaf, next
 }
 
 // childFor returns the last child that begins at or before a tenant, or else the first. Tenants come in no order, so the search

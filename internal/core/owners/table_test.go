@@ -34,6 +34,19 @@ func expectRows(t *testing.T, table Table, want map[ids.TenantID]ids.GroupID) {
 			}
 		}
 	}
+	var sought []ids.TenantID
+	for tenant := range want {
+		sought = append(sought, tenant-1, tenant, tenant+1)
+	}
+	for tenant, got := range table.OfEach(sought) {
+		if tenant != sought[0] || got != want[tenant] {
+			t.Fatalf("tenant %d is yielded for %d, in group %d; want group %d", tenant, sought[0], got, want[tenant])
+		}
+		sought = sought[1:]
+	}
+	if len(sought) > 0 {
+		t.Fatalf("%d tenants are not yielded", len(sought))
+	}
 	for group, list := range lists {
 		tenants := list.Slice()
 		listed += len(tenants)

@@ -18,6 +18,9 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	if d := result.Delta; d != nil && d.ChangesFiles() {
 		m.kept = d.Position
 	}
+	if command.List != nil {
+		m.noteListPart()
+	}
 	if command.Proposal != nil {
 		m.servers().NoteClaimant(command.Proposal)
 	}

@@ -43,6 +43,7 @@ const (
 type submissions struct {
 	waiting, proposed []*catalog.Submit
 	waitingSince      clock.Instant // When waiting was last empty.
+	listing           listing
 }
 
 // any reports whether one of them matches.
@@ -314,11 +315,15 @@ func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) {
 func (m *Member) proposeWaiting() {
 	s := &m.duties.submissions
 	if !s.waitingSince.Within(backlogLimit, m.now) {
-		for _, late := range s.waiting {
+		kept := 0
+		if len(s.waiting) > 0 && s.waiting[0] == s.listing.of { // Two long lists would otherwise displace each other for ever.
+			kept, s.waitingSince = 1, m.now
+		}
+		for _, late := range s.waiting[kept:] {
 			refusal := &catalog.Error{Problem: "commands come faster than the store can save them", Next: "repeat the command in a moment", Busy: true}
 			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: late.Request, Err: refusal})
 		}
-		s.waiting = nil
+		s.waiting = slices.Delete(s.waiting, kept, len(s.waiting))
 	}
 	for len(s.proposed) < maxProposed && len(s.waiting) > 0 {
 		count, hasRoom := s.sharers()
@@ -336,16 +341,21 @@ func (m *Member) proposeWaiting() {
 		}
 		next := s.waiting[0]
 		next.Operations[0] = m.withRecollectedCells(m.withMemberBuilds(m.catalog.Trim(next.Operations[0])))
-		if m.mustWaitForLog(next.Operations[0]) {
+		if m.goesAhead(next) && !m.sendList(next) || m.mustWaitForLog(next.Operations[0]) {
 			return
 		}
 		entry := *next
 		for _, more := range s.waiting[1:count] {
 			entry.More = append(entry.More, catalog.Submission{Request: more.Request, Operation: more.Operations[0]})
 		}
-		if !m.propose(&catalog.Command{Submit: &entry}) {
+		command := &catalog.Command{Submit: &entry}
+		if m.goesAhead(next) {
+			command.Submit = s.listing.withoutList()
+		}
+		if !m.propose(command) {
 			return
 		}
+		s.listing.of = nil
 		s.waiting, s.proposed = slices.Delete(s.waiting, 0, count), append(s.proposed, &entry)
 	}
 }
@@ -383,12 +393,13 @@ func (m *Member) mustWaitForLog(op catalog.Operation) bool {
 	return len(op.Tenants) > largeTenants && m.largeEntryMustWait()
 }
 
-// largeEntryMustWait reports whether a large entry would hold up a failover, whose entries cannot overtake it. So large entries
-// go one at a time, and give way for a while to a failover that has begun.
+// largeEntryMustWait reports whether an entry that is slow to send or to apply would hold up tenants, since no entry can overtake
+// it. So large entries go one at a time, and give way for a while to a failover or a transfer that has begun.
 func (m *Member) largeEntryMustWait() bool {
 	s := &m.duties.submissions
 	failsOver := m.replica.FailoverWaits() || m.duties.dismissing || m.duties.dismissed
-	return len(s.proposed) > 0 || !m.caughtUp() || failsOver && s.waitingSince.Within(backlogLimit/2, m.now)
+	transfers := m.duties.rebalance || slices.ContainsFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Sealed != 0 })
+	return len(s.proposed) > 0 || !m.caughtUp() || (failsOver || transfers) && s.waitingSince.Within(backlogLimit/2, m.now)
 }
 
 // refuseForClocks turns a restore away while it cannot be given a time. In the queue it would hold up every other command.

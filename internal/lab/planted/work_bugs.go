@@ -1,8 +1,11 @@
 package main
 
-const replicaTests = "internal/core/store/replica"
+const (
+	replicaTests = "internal/core/store/replica"
+	wholeList    = "TestCommandTakesItsOwnWholeListOrNone"
+)
 
-// workBugs break the rules for slow work that is done outside a process's events.
+// workBugs break the rules for slow work that is done outside a process's events, or in parts.
 var workBugs = []bug{
 	plant("campaigns-behind", "a member campaigns before it has applied what it knows to be committed").
 		caughtBy(simulator+"leaders", "TestMemberThatLagsItsCommitsDoesNotCampaign"),
@@ -12,6 +15,10 @@ var workBugs = []bug{
 		caughtBy(replicaTests, "TestJobIsDiscardedIfItsCatalogHasBeenReplaced"),
 	plant("stuck-job-leads", "a leader stays though only it cannot apply an entry").
 		caughtBy(simulator+"leaders", "TestLeaderWhoseJobIsStuckIsReplacedAsQuicklyAsASilentOne"),
+	plant("lists-mixed", "a part extends, and a command takes, another command's list").
+		caughtBy("internal/core/catalog", wholeList),
+	plant("half-a-list", "a command takes effect though only some of its list has come").
+		caughtBy("internal/core/catalog", wholeList),
 	plant("stale-owners", "a server takes owners that were prepared from another table").
 		caughtBy("internal/core/view", "TestViewTakesPreparedOwnersOnlyIfTheyComeFromItsOwn"),
 }

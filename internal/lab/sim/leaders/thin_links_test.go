@@ -132,9 +132,6 @@ func TestRestartIsInTimeThoughALargeLogCrossesThinLinks(t *testing.T) {
 }
 
 func TestLargeCommandEndsThoughItTakesSevenSecondsToCrossTheLinks(t *testing.T) {
-	if knownbug.Expect(t, `the command did not end`) {
-		return
-	}
 	s := scene.NewScenario(t, func(s *sim.Setup) { s.CompactBytes = 0 })
 	narrowLinks(s, lossyRate/10)
 	s.Run(time.Second)
