@@ -24,7 +24,7 @@ func (s *adminService) describeTenants(ctx context.Context, response *tsov1.Chan
 		return nil
 	}
 	var repeated []ids.TenantID
-	err := s.store.Read(func(c *catalog.Catalog) *catalog.Error {
+	err := s.store.ReadAbout(len(op.Tenants), func(c *catalog.Catalog) *catalog.Error {
 		if outcome == nil {
 			response.Unchanged, response.Compared = numbers(c.Unchanged(op)), true
 		}

@@ -86,6 +86,10 @@ func (m *member) ConfirmLead() error {
 
 func (m *member) BackupOfLog() (*catalog.Backup, error) { return nil, m.ConfirmLead() }
 
+func (m *member) ReadAbout(_ int, read func(*catalog.Catalog) *catalog.Error) error {
+	return m.Read(read)
+}
+
 func (m *member) Read(func(*catalog.Catalog) *catalog.Error) error { return m.ConfirmLead() }
 
 func (m *member) Rebalance(context.Context, *ids.Position, bool) ([]catalog.Operation, error) {

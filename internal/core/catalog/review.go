@@ -143,8 +143,8 @@ func (c *Catalog) checkBoundIsTrue(op Operation) *Error {
 // checkAbove refuses a Create that would advance a tenant which exists, since that may be another database's. The margin is
 // for a value that the tenant has just been given, and moves it no further than any transfer may.
 func (c *Catalog) checkAbove(op Operation, now stamp.Timestamp) *Error {
-	for _, tenant := range op.Tenants {
-		g := c.GroupOf(tenant)
+	for tenant, owner := range c.Owners.OfEach(op.Tenants) {
+		g := c.Groups[owner]
 		if g != nil && !op.MustChange && c.floorFor(tenant, op.To) > max(g.Floor, g.Passed, c.Time, now)+timeMargin {
 			return refuse("check the ID, and use `tso tenant advance` if that tenant is the one to move",
 				"nothing was created: tenant %d exists already, and its timestamps have not passed %d", tenant, op.To)

@@ -4,9 +4,9 @@ import "cmp"
 
 const (
 	// slowTenants is how many scattered tenants an entry can change in about 10 ms, among ten million.
-	slowTenants = 2048
-	// clonedPerTenant is how many records Clone copies in the time of one such tenant.
-	clonedPerTenant = 32
+	slowTenants = 1024
+	// Clone copies so many groups, or so many offsets or limits, in the time of one such tenant.
+	groupsPerTenant, recordsPerTenant = 16, 128
 )
 
 // IsSlowToApply reports whether the next entry may take long enough to be worth applying to a Clone, outside the member's events.
@@ -29,7 +29,7 @@ func (c *Catalog) IsSlowToApply(cmd *Command) bool {
 			tenants += cmp.Or(len(t.Tenants), c.tenants[t.Source].Len())
 		}
 	}
-	return tenants >= slowTenants+(len(c.Groups)+len(c.Offsets)+len(c.Limits))/clonedPerTenant
+	return tenants >= slowTenants+len(c.Groups)/groupsPerTenant+(len(c.Offsets)+len(c.Limits))/recordsPerTenant
 }
 
 // weight is the work of starting op, as a number of scattered tenants. Those that are laid out or loaded in order cost far less.

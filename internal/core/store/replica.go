@@ -102,6 +102,17 @@ func (m *Member) FinishJob(now clock.Instant, job *Job) {
 	m.replica.Settle()
 }
 
+// LendCatalog returns the catalog, which any goroutine may then read until ReturnCatalog. There is one loan at a time, and no
+// entry is applied meanwhile.
+func (m *Member) LendCatalog() *catalog.Catalog { return m.replica.LendCatalog() }
+
+// ReturnCatalog ends the loan.
+func (m *Member) ReturnCatalog(now clock.Instant) {
+	m.begin(now)
+	m.replica.ReturnCatalog()
+	m.replica.Settle()
+}
+
 // Resign asks a leader to hand over to the member that is furthest along.
 func (m *Member) Resign(now clock.Instant) {
 	m.begin(now)

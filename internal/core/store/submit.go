@@ -238,14 +238,25 @@ func (m *Member) caughtUp() bool {
 
 // Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
 func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
-	if refusal := cmp.Or(m.refuseForMembers(op), m.refuseIfRecollected(op), m.catalog.CheckMayJudge(op)); refusal != nil {
-		return nil, refusal
+	return m.PreparePlan(op)(m.catalog)
+}
+
+// PreparePlan does the part of Plan that needs the member. The function that it returns does the rest, and may be given a
+// clone of the catalog outside any event.
+func (m *Member) PreparePlan(op catalog.Operation) func(*catalog.Catalog) ([]*catalog.Transfer, *catalog.Error) {
+	refusal := cmp.Or(m.refuseForMembers(op), m.refuseIfRecollected(op), m.catalog.CheckMayJudge(op))
+	builds, now := m.withMemberBuilds(op).MemberBuilds, m.clocks.Time(m.now)
+	return func(c *catalog.Catalog) ([]*catalog.Transfer, *catalog.Error) {
+		if refusal != nil {
+			return nil, refusal
+		}
+		op, outcome := c.Review(op, now)
+		if outcome != nil && outcome.Err != nil && !outcome.Err.Busy {
+			return nil, outcome.Err
+		}
+		op.MemberBuilds = builds
+		return c.Plan(op, "")
 	}
-	op, outcome := m.catalog.Review(op, m.clocks.Time(m.now))
-	if outcome != nil && outcome.Err != nil && !outcome.Err.Busy {
-		return nil, outcome.Err
-	}
-	return m.catalog.Plan(m.withMemberBuilds(op), "")
 }
 
 // ConfirmLead finds out whether this member still leads. A deposed leader believes for a while that it leads, though

@@ -6,6 +6,7 @@ package member
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api"
@@ -47,6 +48,7 @@ type Node struct {
 	renewalWaits dial.Signal // Raised when the core should take the renewals that the grant path has answered.
 
 	submitted map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
+	cloning   sync.Mutex                              // See cloneCatalog.
 	probes    probes
 	repeat    repeater
 	cells     cellLinks

@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
-	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // Before a leader creates a tenant, it asks every linked cell whether the ID is free. It notes its intent before it asks, and keeps
@@ -147,32 +146,37 @@ func (n *Node) Consult(ctx context.Context, op catalog.Operation) (past stamp.Ti
 
 // probeAll notes an intent, unless that is nil, and asks the linked cells.
 func (n *Node) probeAll(ctx context.Context, op catalog.Operation, own *intent) (probed catalog.Probed, _ error) {
-	var clients []*probeClient
+	clients := map[ids.ClusterID]*probeClient{}
 	var greeting *cells.Call
-	err := n.Read(func(c *catalog.Catalog) *catalog.Error {
+	noteIntent := func(c *catalog.Catalog) {
 		if n.probes.intents == nil {
 			n.probes = probes{map[*intent]bool{}, map[ids.ClusterID]*probeClient{}}
 		}
-		probed, greeting = c.BeginProbe(op), c.Greeting(0)
+		greeting = c.Greeting(0)
 		if own != nil {
-			n.probes.intents[own], own.asked = true, probed.Cells
+			n.probes.intents[own], own.asked = true, c.Cells.Others()
 		}
-		clients = report.List(probed.Cells, func(cell cells.Contact) *probeClient { return n.probeClientOf(c, cell) })
+		for _, cell := range c.Cells.Others() {
+			clients[cell.ID] = n.probeClientOf(c, cell)
+		}
+	}
+	err := n.readAbout(len(op.Tenants), noteIntent, func(c *catalog.Catalog) *catalog.Error {
+		probed = c.BeginProbe(op)
 		return nil
 	})
 	if err != nil {
 		return probed, err
 	}
 	var asking sync.WaitGroup
-	for i, cell := range probed.Cells {
+	for _, cell := range probed.Cells {
 		asking.Go(func() {
-			client := clients[i].Client
-			client.Credentials = n.clientOf(nil, clients[i].authority).Credentials // This may read files, so not under the core's lock.
+			client := clients[cell.ID].Client
+			client.Credentials = n.clientOf(nil, clients[cell.ID].authority).Credentials // This may read files, so not under the core's lock.
 			for page := range slices.Chunk(probed.Tenants, cells.ProbeTenants) {
 				answer, err := probe(ctx, client, cell, &cells.Call{Header: greeting.Header, To: cell.ID, Probe: page, JustLooks: own == nil})
 				n.Do(func(clock.Instant) {
 					n.member.Catalog().Judge(&probed, op, cell, answer, err)
-					if err != nil && ctx.Err() == nil && n.probes.clients[cell.ID] == clients[i] {
+					if err != nil && ctx.Err() == nil && n.probes.clients[cell.ID] == clients[cell.ID] {
 						n.probes.drop(cell.ID)
 					}
 				})

@@ -77,8 +77,10 @@ func (n *Node) ConfirmLead() error {
 
 // Plan implements api.Store.
 func (n *Node) Plan(op catalog.Operation) (transfers []*catalog.Transfer, err error) {
-	err = n.Read(func(*catalog.Catalog) (refusal *catalog.Error) {
-		transfers, refusal = n.member.Plan(op)
+	var plan func(*catalog.Catalog) ([]*catalog.Transfer, *catalog.Error)
+	prepare := func(*catalog.Catalog) { plan = n.member.PreparePlan(op) }
+	err = n.readAbout(len(op.Tenants), prepare, func(c *catalog.Catalog) (refusal *catalog.Error) {
+		transfers, refusal = plan(c)
 		return refusal
 	})
 	return transfers, err

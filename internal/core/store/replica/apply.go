@@ -52,9 +52,9 @@ type Job struct {
 	next   *catalog.Catalog
 	result catalog.Result
 
-	taken    bool
-	began    clock.Instant
-	outpaced clock.Instant // When a majority without this member was first seen to have applied the entry, or zero.
+	taken, finished bool
+	began           clock.Instant
+	outpaced        clock.Instant // When a majority without this member was first seen to have applied the entry, or zero.
 }
 
 // Run does the work. It may run beside the member's events.
@@ -72,11 +72,17 @@ func (r *Replica) TakeJob() *Job {
 	return r.job
 }
 
-// FinishJob takes in the result of a job that has run, unless the member has since left Raft or replaced its catalog.
+// FinishJob says that the job has run.
 func (r *Replica) FinishJob(j *Job) {
-	assert.That(j == r.job, "a job was finished twice")
+	assert.That(j == r.job && !j.finished, "a job was finished twice")
+	j.finished = true
+	r.log.AddReplayTime(r.now.Sub(j.began))
+}
+
+// takeResult applies the entry of a finished job, unless the member has since left Raft or replaced its catalog.
+func (r *Replica) takeResult() {
+	j, b := r.job, &r.role.backlog
 	r.job = nil
-	b := &r.role.backlog
 	//plant:stale-job instead if len(b.entries) == 0 { b.entries = []*pb.Entry{j.entry} }
 	if r.failure != nil || j.base != r.catalog || len(b.entries) == 0 || b.entries[0] != j.entry {
 		return
@@ -84,12 +90,26 @@ func (r *Replica) FinishJob(j *Job) {
 	b.entries = b.entries[1:]
 	membership := r.catalog.Membership
 	*r.catalog = *j.next // Others hold the pointer.
-	r.log.AddReplayTime(r.now.Sub(j.began))
 	r.noteApplied(j.entry, j.command, j.result, membership)
 }
 
+// LendCatalog returns the catalog, which any goroutine may then read until ReturnCatalog. No entry is applied meanwhile.
+func (r *Replica) LendCatalog() *catalog.Catalog {
+	r.lent = true
+	return r.catalog
+}
+
+// ReturnCatalog ends the loan.
+func (r *Replica) ReturnCatalog() { r.lent = false }
+
 // applyPage applies as much of the backlog as the event has room for.
 func (r *Replica) applyPage() {
+	if r.lent {
+		return
+	}
+	if r.job != nil && r.job.finished {
+		r.takeResult()
+	}
 	b := &r.role.backlog
 	for len(b.entries) > 0 && r.failure == nil {
 		e := b.entries[0]

@@ -74,6 +74,23 @@ func TestJobIsDiscardedIfItsCatalogHasBeenReplaced(t *testing.T) {
 	}
 }
 
+func TestLentCatalogDoesNotChange(t *testing.T) {
+	s := newStore(t)
+	leader, _ := s.leaderAndFollower()
+	job := s.holdJobs(leader)
+	lent := leader.LendCatalog()
+	before := lent.Snapshot()
+	s.finish(leader, job)
+	if !slices.Equal(lent.Snapshot(), before) {
+		t.Fatal("the catalog has changed")
+	}
+	leader.ReturnCatalog()
+	s.step()
+	if len(leader.notes) != 1 {
+		t.Errorf("after the loan the member has applied %v", leader.notes)
+	}
+}
+
 // snapshotFor returns a large snapshot of the leader's, as the shell of a follower that has missed some entries prepares it.
 func (s *store) snapshotFor(leader, follower *process) *msg.Message {
 	self := follower.config.Self

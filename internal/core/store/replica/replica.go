@@ -75,6 +75,7 @@ type Replica struct {
 	node    *raft.RawNode // Nil outside Raft.
 	role    role
 	job     *Job // Nil unless one is under way. It may outlast the role.
+	lent    bool // See LendCatalog.
 	page    page
 	offered offered
 	reads   reads.Queue

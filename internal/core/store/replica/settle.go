@@ -18,7 +18,7 @@ import (
 // it, and so with the grant path up to date.
 func (r *Replica) Settle() {
 	defer r.updateGrantPath()
-	if len(r.role.backlog.responses) > 0 {
+	if r.job != nil || r.lagsCommits() {
 		r.applyPage()
 		r.finishReads()
 	}

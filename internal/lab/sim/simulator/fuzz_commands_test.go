@@ -252,6 +252,10 @@ func (l leaderAPI) BusiestGroups() []report.Usage {
 	return l.Members[0].Member().BusiestGroups(l.Members[0].Perform)
 }
 
+func (l leaderAPI) ReadAbout(_ int, read func(*catalog.Catalog) *catalog.Error) error {
+	return l.Read(read)
+}
+
 func (l leaderAPI) Read(read func(*catalog.Catalog) *catalog.Error) error {
 	if refusal := read(l.Catalog()); refusal != nil {
 		return refusal
