@@ -147,6 +147,30 @@ func (c *Core) deservesTrial(t *tenant, d *destination, hasToken bool) bool {
 	return c.missed(t.Primary(), silentTries) || c.waited(t) >= slowestStep
 }
 
+// divertToken spends every other token of a silent primary on a copy, while none is saved, and reports whether it has spent this one.
+// The copy costs the primary no more than the retry would, and only a standby can tell of a failover. Without it, a client that waits for
+// many dead primaries would give them all its tokens.
+func (c *Core) divertToken(primary *destination) bool {
+	silent := primary.failures > 0 && !primary.leaseless && primary.answered < primary.sent
+	if !primary.paid || !silent || c.budget.tokens > 0 || c.config.Forwarder || !c.trim(primary, &primary.repeats) {
+		return false
+	}
+	t := primary.repeats.front()
+	if primary.diverted || primary != t.Primary() || !c.mayMoveCopy(t) || c.overloaded() {
+		primary.diverted = false
+		return false
+	}
+	for range t.Members[1:] {
+		t.Turn++
+		if standby := t.Standby(); !standby.suspect() && c.silentFor(standby.address) < c.timeout(standby) {
+			primary.paid, primary.diverted = false, true
+			c.tellStandby(t, standby).paid = true
+			return true
+		}
+	}
+	return false
+}
+
 // offerCopy puts a late tenant in a queue of a server that can stand in for its primary.
 func (c *Core) offerCopy(t *tenant, d *destination) {
 	switch {

@@ -67,8 +67,10 @@ func (c *Core) tellStandbyIfImpatient(t *tenant) {
 	c.tellStandby(t, t.Standby())
 }
 
-func (c *Core) tellStandby(t *tenant, standby *destination) {
+// tellStandby sends a copy in a datagram of its own.
+func (c *Core) tellStandby(t *tenant, standby *destination) *datagram {
 	g := c.newDatagram(standby, standby.address)
 	c.addCalls(g, t, t.calls.Next(0))
 	c.launch(g)
+	return g
 }
