@@ -206,9 +206,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.Dismissed != nil:
 		c.finishDismissing(cmd.Dismissed)
 	case cmd.Adopt != nil:
-		vacant := c.GroupsWhere(func(g *view.Group) bool { return g.Primary == "" })
-		c.promoteSuccessors(vacant, c.anyServer())
-		c.recordAdopted(vacant)
+		c.adoptVacant()
 	case cmd.Note != nil:
 		c.record(*cmd.Note)
 		onlyCeilings = true
