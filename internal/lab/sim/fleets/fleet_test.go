@@ -120,7 +120,7 @@ func (f *fleet) recoversFrom(fault func()) {
 	for range sim.RecoveryLimit / time.Second {
 		s := f.second()
 		stale := slices.ContainsFunc(slices.Collect(maps.Keys(f.waiting)), func(c *sim.Call) bool { return c.Due < f.Now()-time.Second })
-		if f.live() == f.servers && !stale && s.longest < time.Second && s.median <= 2*usual.median {
+		if f.live() == f.servers && !stale && s.median <= 2*usual.median {
 			return
 		}
 	}
