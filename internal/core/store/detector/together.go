@@ -66,13 +66,14 @@ func (j Judge) stoppedTogether(doubted []*Server, justDismissed int) []*Server {
 }
 
 // silentTogetherAt returns when servers that have stopped together will have been borne for long enough. They are all suspected at
-// one moment, so that they share their log entries. If a member has stopped too, they get two leases: the store needs about that long
-// to replace a leader. On machines whose delays have made leases long, that is no sooner.
+// one moment, so that they share their log entries. If they are of one zone and a member has stopped too, they get two leases: the store
+// needs about that long to replace a leader. On machines whose delays have made leases long, that is no sooner.
 func (j Judge) silentTogetherAt(stopped []*Server, fleet fleetHealth) clock.Instant {
-	at := clock.Never
+	elsewhere := func(c *Server) bool { return j.Record(c).Zone != j.Record(stopped[0]).Zone }
+	at, placeFailed := clock.Never, j.silentMember == j.now && !slices.ContainsFunc(stopped, elsewhere)
 	for _, c := range stopped {
 		borne := togetherSilence
-		if j.silentMember == j.now {
+		if placeFailed {
 			borne = min(borne, 2*j.LeaseOf(c, j.Record(c)))
 		}
 		at = min(at, j.now.Add(borne-j.silenceOf(c, fleet)))

@@ -44,3 +44,12 @@ func TestMemberThatWasLostEarlierHastensNoFailoverOfAZone(t *testing.T) {
 	s.After(90*sim.Milli, func() { scene.Each(firstZone(s), (*sim.Machine).Resume) })
 	s.Undisturbed(time.Second, time.Second)
 }
+
+// Machines that are short of CPU stall at the same moment now and then, in any zone.
+func TestStallOfAMemberAndOfServersInSeveralZonesCostsNoFailover(t *testing.T) {
+	s := newFleet(t)
+	stalled := slices.Concat(s.Servers[:6], twoFollowers(s))
+	scene.Each(stalled, (*sim.Machine).Pause)
+	s.After(90*sim.Milli, func() { scene.Each(stalled, (*sim.Machine).Resume) })
+	s.Undisturbed(time.Second, time.Second)
+}
