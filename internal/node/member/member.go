@@ -151,6 +151,7 @@ func (n *Node) resign() {
 
 func (n *Node) tickMember(now clock.Instant) {
 	//plant:grant-dated-by-tick before n.ticked = now
+	n.member.NoteBacklog(now, n.Endpoint.PeerBacklog())
 	n.member.Tick(now, stamp.At(time.Now()))
 	n.HearStore(now, n.member.Members)
 	n.FollowStore(now, n.member.Peers)

@@ -38,6 +38,25 @@ func (j Judge) allowanceUsed() (used, undecided int) {
 	return used, undecided
 }
 
+// sickShare is the part of a large fleet that may be dismissed for sickness in sharedMemory. It leaves the rest half of the room that
+// they have for a lost zone.
+const sickShare = 6
+
+// roomForSick returns how many sick primaries may now be dismissed. They still serve, and can hand their groups over instead. So they
+// come last: every recent dismissal of a running server counts against them, but theirs makes no member patient with silence.
+func (j Judge) roomForSick() int {
+	if j.allowanceSpent.Within(sharedMemory, j.now) {
+		return 0
+	}
+	room := max(allowance, len(j.catalog.Servers)/sickShare)
+	for _, c := range j.all {
+		if c.deposed.Within(sharedMemory, j.now) && (c.sick || c.needless) {
+			room--
+		}
+	}
+	return room
+}
+
 // noteRunning finds out from a renewal whether a dismissed server was running. Such a server may take a new incarnation before it
 // says any more. Unlike a new process, it then has a view from the start.
 func (j Judge) noteRunning(c *Server, renew *grant.Renewal) {

@@ -39,16 +39,17 @@
 //	                that and any shared trouble that follows. Or over
 //	                three would be dismissed in 1 s
 //	stopped         the last alone holds; they went from health to       suspect them all after 120 ms, or two
-//	together        silence, and at least as many servers are calm       leases if a member has stopped too:
-//	                                                                     see together.go
+//	together        silence, and at least as many servers are calm       leases if they are of one zone and a
+//	                                                                     member has stopped too: see together.go
 //	holds up        for 500 ms its view has been behind, or it has been  suspect
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal that a claim awaits
 //	holds up        it keeps its lease, but for a lease, and for 250 ms  suspect
 //	tenants         at least, has lacked the entry that ends a seal
-//	sick            it keeps stalling, reads too slowly, or is on a      suspect, unless it is spared, or it is
-//	                slow link: see package health                        busy and the allowance is spent; put it
-//	                                                                     on trial
+//	sick            it keeps stalling, reads too slowly, or is on a      put it on trial; suspect it unless it
+//	                slow link: see package health                        is spared, the allowance is spent, or
+//	                                                                     over three, and a sixth of the fleet,
+//	                                                                     would have been dismissed alive in 10 s
 //	degraded        its renewal is overdue; or it cannot serve; or it    give it no groups; for a lease more,
 //	                is sick; or more of its renewals are bad than of     choose it last as a successor
 //	                the best server's. Every incarnation begins so.
@@ -71,7 +72,8 @@
 //
 // All grounds for suspicion compare a server with the others, so a fault of this member or of the whole network condemns nobody.
 // A new incarnation has had no time for bad renewals. So it is no measure until it is tried, and then starts level with the best.
-// Silence is excused while this member was stalled itself, and for as long as most servers took over a change that the server lacks.
+// Silence is excused while this member was stalled itself, as far as it is behind in reading, and for as long as most servers took over
+// a change that the server lacks.
 // journal/decisions/judging.md has the evidence for these rules.
 // A primary that the store hears well, but its clients and standbys do not, is left to them: see claim.go in package server,
 // and claim_lines.go here.

@@ -51,7 +51,7 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 			continue // It sleeps through its stalls, so it is no measure of the others. And it keeps nobody waiting.
 		}
 		j.describe(c, s, machine)
-		machine.Failover, machine.Patient = failover, j.allowanceSpent.Within(sharedMemory, j.now)
+		machine.Failover = failover
 		running, machines = append(running, c), append(machines, machine)
 	}
 	verdict := health.Judge(j.now, machines, func(i int) uint64 { return load(running[i].Address) })
@@ -62,11 +62,19 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 	if verdict.Strained {
 		j.lastStrain = j.now
 	}
+	for _, machine := range machines {
+		machine.Kept = false
+	}
 	for _, i := range verdict.Dismiss {
 		running[i].onTrial = true
-		if c := running[i]; !j.spared(c) {
-			sick = append(sick, c.Incarnation)
+	}
+	condemned := slices.DeleteFunc(verdict.Dismiss, func(i int) bool { return j.spared(running[i]) })
+	affordable := len(condemned) > 0 && len(condemned) <= j.roomForSick()
+	for _, i := range condemned {
+		if affordable {
+			sick = append(sick, running[i].Incarnation)
 		}
+		machines[i].Kept = !affordable
 	}
 	return sick
 }

@@ -31,7 +31,7 @@ func (j Judge) silentAt(c *Server, s *view.Server, fleet fleetHealth) clock.Inst
 	if slices.Contains(fleet.restarted, c.Address) { // Patience and long leases are for a process that may yet wake.
 		borne = min(j.LeaseOf(c, s), lease.AdaptiveCap)
 	}
-	return j.allowForChanges(c, j.now.Add(borne-silence))
+	return j.allowForChanges(c, j.now.Add(borne+j.unread.length(j.now)-silence))
 }
 
 // silenceOf returns how much of a server's silence counts against it.

@@ -76,7 +76,7 @@ func (j Judge) silentTogetherAt(stopped []*Server, fleet fleetHealth) clock.Inst
 		if placeFailed {
 			borne = min(borne, 2*j.LeaseOf(c, j.Record(c)))
 		}
-		at = min(at, j.now.Add(borne-j.silenceOf(c, fleet)))
+		at = min(at, j.now.Add(borne+j.unread.length(j.now)-j.silenceOf(c, fleet)))
 	}
 	return at
 }

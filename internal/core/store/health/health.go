@@ -20,11 +20,11 @@
 //	has a backlog it is busy; and in the last 3 s it was   it is neither weak nor slow
 //	              silent for 0.3 s, or another failed
 //	              over and this one has not stalled
-//	is overloaded it is busy, and in the last 3 s the      it is not dismissed for stalls or weakness, and
-//	with the rest median Queue was over 20 ms, or the      its share falls instead
-//	              detector's allowance was spent
-//	is sick       until it neither queues nor is slow,     it is dismissed, and gets no groups
-//	              and has half of the limit on stalls
+//	is strained   in the last 3 s the median Queue was     if it falls sick, it has 3 s to recover. A busy one
+//	with the rest over 20 ms, as in an overload, or after  is not dismissed for stalls or weakness at all, and
+//	              a pause of the store                     its share falls instead
+//	is sick       until it neither queues nor is slow,     it gets no groups. It is dismissed if the store's
+//	              and has half of the limit on stalls      budget allows, and else its share falls
 //	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
 //	              of over 20 ms; or sick twice in 30 s
 //	is well       it is not sick, and Queue is under       its share rises by 10% a second, once it has rested.
@@ -38,7 +38,7 @@
 // the stalls with it. So a server that stalls under a third more load than any well one has is first treated for 3 s as if it
 // queued. An overload reaches some servers sooner than others, and leaves some later, so a few may look sick beside the median.
 // But the rest have no room for their load. Nor is any dismissed while the sick outnumber the well. And a successor inherits
-// its clients' retries, which can make it sick in turn. So these dismissals stop when the detector's other quick ones do.
+// its clients' retries, which can make it sick in turn. So these dismissals draw on the detector's budget.
 //
 // journal/decisions/sick-servers.md, acting-sooner.md, no-room.md and where-the-time-goes.md have the evidence for these rules.
 package health
@@ -80,13 +80,13 @@ type Server struct {
 	RoundTrip    time.Duration // Of its latest round of renewals.
 	Zone         string
 	Failover     clock.Instant // When any server last lost its groups.
-	Patient      bool          // The store has used up its allowance of quick dismissals.
+	Kept         bool          // The last verdict would have dismissed it, but the store's budget did not allow that.
 	Busy         bool          // It serves so many requests that they could be the cause of its trouble.
 
 	Sick               bool
 	weak, slow         bool
 	weakness, slowness spell
-	reprieved          clock.Instant // When it fell sick, if load may have been the cause.
+	reprieved          clock.Instant // When it fell sick, if its load or the fleet's may have been the cause.
 	overloaded         clock.Instant // When most servers last had a queue.
 
 	portion
@@ -135,18 +135,18 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 	}
 	for i, s := range servers {
 		stalls := s.Stalled > usual.stallLimit()
-		if stalls && !s.Sick && s.Busy && carriesFarMore(i, well, load) {
+		if v.Full {
+			s.overloaded = now
+		}
+		ails, strained := stalls || s.weak || s.slow, s.overloaded.Within(ReliefTime, now)
+		if ails && !s.Sick && (strained || stalls && s.Busy && carriesFarMore(i, well, load)) {
 			s.reprieved = now
 		}
-		s.Sick = s.Sick || stalls || s.weak || s.slow
+		s.Sick = s.Sick || ails
 		if s.Sick {
 			sick++
 		}
-		if v.Full || s.Patient {
-			s.overloaded = now
-		}
-		excused := s.Busy && s.overloaded.Within(ReliefTime, now)
-		if s.slow || !excused && (s.weak || stalls && !s.reprieved.Within(ReliefTime, now)) {
+		if ails && !s.reprieved.Within(ReliefTime, now) && (s.slow || !s.Busy || !strained) {
 			v.Dismiss = append(v.Dismiss, i)
 		}
 	}

@@ -62,6 +62,10 @@ func apportion(now clock.Instant, servers []*Server, usual norm) (fallen bool) {
 			s.queueing, fallen = spell{now, s.Queue}, true
 			s.setShare(now, min(s.Share(), cut*s.pace))
 		}
+		if s.Kept && !s.Busy && s.Share() > 2*leastShare { // Its load is too little to be its trouble, or any to the others.
+			fallen = true
+			s.setShare(now, leastShare)
+		}
 	}
 	return fallen
 }

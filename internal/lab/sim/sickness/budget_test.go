@@ -1,0 +1,47 @@
+package sickness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/sim"
+	"github.com/ledgerline/tso/internal/lab/sim/scene"
+)
+
+// These scenarios are of the store's budget of dismissals; see journal/decisions/one-budget.md.
+
+// stallBriefly makes a server stall often enough to be sick, and never for long enough to be silent.
+func (f *fleet) stallBriefly(m *sim.Machine) (cure func()) {
+	return f.starve(m, 0.5, func() time.Duration { return 21 * sim.Milli })
+}
+
+// Servers that share their hosts all have work at once when the store wakes, so some of them stall.
+func TestPauseOfTheWholeStoreDismissesNoServer(t *testing.T) {
+	for _, pause := range []time.Duration{300 * sim.Milli, 2 * time.Second, 5 * time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			f := newFleet(t, 12, light)
+			scene.Each(f.Members, (*sim.Machine).Pause)
+			f.Run(pause)
+			scene.Each(f.Members, (*sim.Machine).Resume)
+			for _, m := range sim.Shuffled(f.Rand, f.Servers)[:3] {
+				f.After(600*sim.Milli, f.stallBriefly(m))
+			}
+			f.Run(5 * time.Second)
+			f.expectNoFailover()
+		})
+	}
+}
+
+func TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver(t *testing.T) {
+	f := newFleet(t, 12, light)
+	sick := sim.Shuffled(f.Rand, f.Servers)[:5]
+	for _, m := range sick {
+		f.stallBriefly(m)
+		f.Run(time.Second)
+	}
+	f.Run(2 * time.Second)
+	failovers := f.Catalog().History.Failovers
+	f.Expect(failovers == ids.GroupSize, "%d servers were dismissed", failovers)
+	f.Expect(len(sim.Where(sick, f.inUse)) == 0, "%v are sick, and still in use", sim.Where(sick, f.inUse))
+}
