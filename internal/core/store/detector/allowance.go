@@ -42,19 +42,20 @@ func (j Judge) allowanceUsed() (used, undecided int) {
 // they have for a lost zone.
 const sickShare = 6
 
-// roomForSick returns how many sick primaries may now be dismissed. They still serve, and can hand their groups over instead. So they
-// come last: every recent dismissal of a running server counts against them, but theirs makes no member patient with silence.
-func (j Judge) roomForSick() int {
-	if j.allowanceSpent.Within(sharedMemory, j.now) {
-		return 0
+// budgetCovers reports whether some sick primaries may now be dismissed. They still serve, and can hand their groups over instead. So
+// they come last: every server that was lately dismissed alive counts against them, but theirs makes no member patient with silence.
+// A machine counts once, since a group goes back to it if all the group's servers were dismissed.
+func (j Judge) budgetCovers(sick []*Server) bool {
+	machines := map[ids.Address]bool{}
+	for _, c := range sick {
+		machines[c.Address] = true
 	}
-	room := max(allowance, len(j.catalog.Servers)/sickShare)
 	for _, c := range j.all {
 		if c.deposed.Within(sharedMemory, j.now) && (c.sick || c.needless) {
-			room--
+			machines[c.Address] = true
 		}
 	}
-	return room
+	return len(machines) <= max(allowance, len(j.catalog.Servers)/sickShare)
 }
 
 // noteRunning finds out from a renewal whether a dismissed server was running. Such a server may take a new incarnation before it

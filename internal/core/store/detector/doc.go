@@ -47,9 +47,10 @@
 //	holds up        it keeps its lease, but for a lease, and for 250 ms  suspect
 //	tenants         at least, has lacked the entry that ends a seal
 //	sick            it keeps stalling, reads too slowly, or is on a      put it on trial; suspect it unless it
-//	                slow link: see package health                        is spared, the allowance is spent, or
-//	                                                                     over three, and a sixth of the fleet,
-//	                                                                     would have been dismissed alive in 10 s
+//	                slow link: see package health                        is spared, or is busy and the allowance
+//	                                                                     is spent; or over three machines, and
+//	                                                                     a sixth of all, would have been
+//	                                                                     dismissed alive in 10 s
 //	degraded        its renewal is overdue; or it cannot serve; or it    give it no groups; for a lease more,
 //	                is sick; or more of its renewals are bad than of     choose it last as a successor
 //	                the best server's. Every incarnation begins so.

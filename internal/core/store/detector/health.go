@@ -31,7 +31,7 @@ func (d *Detector) Full() bool { return d.full }
 
 // judgeHealth gives package health the symptoms of the servers that are running, and returns those that it would dismiss.
 // Load returns the usual rate of the groups that a server leads.
-func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnation) {
+func (j Judge) judgeHealth(load func(ids.Address) uint64) []ids.Incarnation {
 	if j.healthSwept != j.routesChanged() {
 		j.healthSwept = j.routesChanged()
 		maps.DeleteFunc(j.health, func(address ids.Address, _ *health.Server) bool { return j.catalog.Servers[address] == nil })
@@ -62,21 +62,21 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) (sick []ids.Incarnatio
 	if verdict.Strained {
 		j.lastStrain = j.now
 	}
-	for _, machine := range machines {
-		machine.Kept = false
-	}
+	var sick []*Server
 	for _, i := range verdict.Dismiss {
 		running[i].onTrial = true
-	}
-	condemned := slices.DeleteFunc(verdict.Dismiss, func(i int) bool { return j.spared(running[i]) })
-	affordable := len(condemned) > 0 && len(condemned) <= j.roomForSick()
-	for _, i := range condemned {
-		if affordable {
-			sick = append(sick, running[i].Incarnation)
+		if relieved := machines[i].Busy && j.allowanceSpent.Within(sharedMemory, j.now); !relieved && !j.spared(running[i]) {
+			sick = append(sick, running[i])
 		}
-		machines[i].Kept = !affordable
 	}
-	return sick
+	kept := len(sick) > 0 && !j.budgetCovers(sick)
+	for i, machine := range machines {
+		machine.Kept = kept && slices.Contains(sick, running[i])
+	}
+	if kept {
+		return nil
+	}
+	return incarnationsOf(sick)
 }
 
 // machineOf is like Health, but begins a record if there is none.

@@ -36,12 +36,16 @@ func TestPauseOfTheWholeStoreDismissesNoServer(t *testing.T) {
 func TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver(t *testing.T) {
 	f := newFleet(t, 12, light)
 	sick := sim.Shuffled(f.Rand, f.Servers)[:5]
+	before := map[*sim.Machine]ids.Incarnation{}
+	for _, m := range f.Servers {
+		before[m] = f.Catalog().Servers[m.Address].Incarnation
+	}
 	for _, m := range sick {
 		f.stallBriefly(m)
 		f.Run(time.Second)
 	}
 	f.Run(2 * time.Second)
-	failovers := f.Catalog().History.Failovers
-	f.Expect(failovers == ids.GroupSize, "%d servers were dismissed", failovers)
+	dismissed := sim.Where(f.Servers, func(m *sim.Machine) bool { return f.Catalog().Servers[m.Address].Incarnation != before[m] })
+	f.Expect(len(dismissed) == ids.GroupSize, "%v were dismissed", dismissed)
 	f.Expect(len(sim.Where(sick, f.inUse)) == 0, "%v are sick, and still in use", sim.Where(sick, f.inUse))
 }
