@@ -74,8 +74,8 @@ func (t *Table) SetOwn(heartbeat *msg.Heartbeat) (send bool) {
 		t.heartbeatSent = 0
 	}
 	t.Self.Heartbeat = *heartbeat
-	t.distance = t.measureDistance()
-	return t.heartbeatSent.TryReset(HeartbeatInterval, t.now)
+	t.distance, t.starved = t.measureDistance(), t.measureStarved()
+	return t.heartbeatSent.TryReset(t.interval(), t.now)
 }
 
 func hasNews(next, old *msg.Heartbeat) bool {

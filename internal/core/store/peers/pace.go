@@ -59,7 +59,7 @@ func (t *Table) KeepPaceWith(p *Peer, origin msg.Origin, quietSince clock.Instan
 	if leaderless && t.Reachable(p) { // Only fresh ones count here: a turn that a backlog set off could split the vote.
 		p.pace.sinceTurn.note(quietSince, p.Heartbeat.Origin)
 	}
-	overdue = p.pace.sinceHeartbeat.overdue(t.heartbeatSent, HeartbeatInterval)
+	overdue = p.pace.sinceHeartbeat.overdue(t.heartbeatSent, t.interval())
 	if overdue {
 		t.heartbeatSent = 0
 	}

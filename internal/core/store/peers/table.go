@@ -42,6 +42,7 @@ type Peer struct {
 	SnapshotSent clock.Instant // When Raft sent the peer a snapshot, or zero if none is outstanding.
 	Appended     ids.Position  // The last entry that Raft has sent the peer, with the term in which it did.
 	Lagged       clock.Instant // When the link to the peer was last seen to hold messages up.
+	Detoured     clock.Instant // When a heartbeat last went to the peer by every detour.
 	NextHedge    clock.Instant // When the peer may next be sent entries in datagrams.
 	RaftBeat     msg.Origin    // Of the latest Raft heartbeat that has come from the peer.
 }
@@ -64,6 +65,7 @@ type Table struct {
 
 	now           clock.Instant
 	distance      time.Duration // As of the last tick or heartbeat.
+	starved       time.Duration // As of the last tick.
 	heartbeatSent clock.Instant // When this member last sent its heartbeat, or zero if the next must not wait.
 }
 

@@ -66,7 +66,8 @@
 // commits next to nothing. So each member's heartbeats say whether it is healthy: its links are steady, and its disk is
 // quick, or not much slower than a majority's. A healthy majority treats the rest as dead. When two members cannot
 // reach each other, a third passes their messages on (core/store/peers/links.go). If a majority is far away, a member
-// lengthens its timeouts by the round trip (core/store/peers/distance.go). A near member that is of no use, such as one
+// lengthens its timeouts by the round trip (core/store/peers/distance.go), and sends fewer heartbeats. It waits longer
+// too if most members keep stalling (core/store/peers/starved.go). A near member that is of no use, such as one
 // with a hung disk, does not count toward that majority. While a connection between members lags, or carries a large
 // message, the small messages of elections, commits and reads are hedged: a copy goes in datagrams (hedges.go).
 //

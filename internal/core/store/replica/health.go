@@ -8,8 +8,10 @@ import (
 )
 
 // patience is added to a silence that would cause an election. An election takes several syncs in a row, so on slow disks
-// haste could depose each leader before it has committed anything.
-func (r *Replica) patience() time.Duration { return min(r.log.LastSaveTime(), time.Second) }
+// haste could depose each leader before it has committed anything. The same goes for members that are short of CPU.
+func (r *Replica) patience() time.Duration {
+	return min(r.log.LastSaveTime(), time.Second) + r.peers.Starved()
+}
 
 // selfHealthy reports whether this member's disk keeps up, it has steady links with a majority, and it is no useless leader.
 func (r *Replica) selfHealthy() bool {

@@ -38,6 +38,13 @@ func (r *Replica) sendHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) {
 	if r.peers.LinkWorks(p, r.peers.Self) {
 		return
 	}
+	// Where every link is late, all the detours would multiply each heartbeat by nine, and make the links later still.
+	if !p.Detoured.TryReset(r.peers.Distance()/2, r.now) {
+		if via := r.peers.NextHop(p); via != nil {
+			r.detour(via, p, &msg.Message{Heartbeat: heartbeat})
+		}
+		return
+	}
 	for _, via := range r.peers.All {
 		if via != r.peers.Self && via != p && r.peers.LinkWorks(via, r.peers.Self) {
 			r.detour(via, p, &msg.Message{Heartbeat: heartbeat})

@@ -24,6 +24,8 @@ const (
 	// quorumHeartbeats is how many Raft heartbeats a leader sends, with no answer from a majority, before it steps
 	// down.
 	quorumHeartbeats = 20
+	// ticksPerRoundTrip paces a far leader's heartbeats, and its repeats of reservations.
+	ticksPerRoundTrip = 6
 
 	// snapshotTimeout is how long a snapshot may be on its way before it counts as lost.
 	snapshotTimeout = time.Second
@@ -126,8 +128,8 @@ func (r *Replica) tickRaft() {
 }
 
 func (r *Replica) tickLeader() {
-	// The first answers to a new leader must come within quorumHeartbeats.
-	if !r.role.raftHeartbeat.TryReset(raftHeartbeatInterval+r.raftDistance()/quorumHeartbeats, r.now) {
+	// A long round trip may be a queue, which more ticks would lengthen. And a new leader's first answers must come within quorumHeartbeats.
+	if !r.role.raftHeartbeat.TryReset(raftHeartbeatInterval+r.raftDistance()/ticksPerRoundTrip, r.now) {
 		return
 	}
 	r.tickReservations()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -26,10 +25,18 @@ func TestFailoverIsInTimeThoughBusyMembersPathsHaveJitter(t *testing.T) {
 }
 
 func TestFailoverIsInTimeThoughMembersWithNoCapacityToSpareHaveJitter(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	failOverThroughJitter(t, 2000)
+}
+
+// The members' own heartbeats are more than a leader can handle. They must not grow in number as they fall behind.
+func TestFailoverIsInTimeThoughMembersCannotKeepUpWithTheirHeartbeats(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithMembers(6), scene.WithLease(scene.Adaptive))
+	for _, m := range s.Members {
+		m.Limit(sim.Capacity{Messages: 850, Queue: 3 * time.Second, LeasesApart: true})
+	}
+	s.Await(15*time.Second, func() bool { return false })
+	s.Primary(2).PowerOff()
+	s.Get(s.Clients[0], 2)
 }
 
 // failOverThroughJitter demands a failover of members that can each handle so many messages a second.
