@@ -35,25 +35,37 @@ func (s *Server) noteAdvances(d *view.Delta) {
 	for _, a := range m.Advanced {
 		known[a.Tenant] = a.Offset
 	}
-	var undated, latest []msg.Advanced
+	var undated, latest furthest
 	for tenant, record := range d.Offsets {
 		switch a := (msg.Advanced{Tenant: tenant, Offset: max(record.InUse, record.Announced)}); {
 		case a.Offset <= max(known[tenant], m.LeastOffset):
 		case d.Whole && known[tenant] == 0:
-			undated = append(undated, a)
+			undated.add(a)
 		default:
-			latest = append(latest, a)
+			latest.add(a)
 			delete(known, tenant)
 		}
 	}
-	byOffset := func(a, b msg.Advanced) int {
-		return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Tenant, b.Tenant))
-	}
-	slices.SortFunc(undated, byOffset)
-	slices.SortFunc(latest, byOffset)
 	kept := slices.DeleteFunc(slices.Clone(m.Advanced), func(a msg.Advanced) bool { return known[a.Tenant] == 0 })
 	all := slices.Concat(undated, kept, latest)
 	m.Advanced = slices.Clone(all[max(0, len(all)-msg.MaxAdvanced):])
+}
+
+// furthest is the msg.MaxAdvanced highest of some advances, in order. To sort all of a large delta's would outlast a lease.
+type furthest []msg.Advanced
+
+func (f *furthest) add(a msg.Advanced) {
+	byOffset := func(a, b msg.Advanced) int {
+		return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Tenant, b.Tenant))
+	}
+	if len(*f) == msg.MaxAdvanced {
+		if byOffset(a, (*f)[0]) < 0 {
+			return
+		}
+		*f = (*f)[1:]
+	}
+	at, _ := slices.BinarySearchFunc(*f, a, byOffset)
+	*f = slices.Insert(*f, at, a)
 }
 
 // otherMemories returns all that the server's files, and its own Memory, say of other clusters than one.
