@@ -35,3 +35,5 @@ KN5, and the remainders of CE2, VC2, CL1 and R9. [The decision on silent cells](
 - These have had only a short independent test: the fixes of rousing, of the objection to a new leader's log, and the last fixes of cells.
 - `TestRemovalJustAfterARevocationLeavesTheStoreAMajority` has never been seen to fail. Only a script of real commands has shown VZ3.
 - `TestEmptyingACellWaitsForTenantsThatHaveLeft` and `TestOperatorWhoReachesOneMemberIsToldHowToGetABackup` each failed once on overloaded cores, untraced.
+- `TestRemovedCellThatRunsOnIsNeitherGivenUpNorAnsweredFor` failed once in ten runs on two overloaded cores: a tenant was served just after its
+  members were paused. Perhaps one had not stopped yet. That was not traced.
