@@ -17,9 +17,8 @@ import (
 
 // ListID names a whole list by its contents.
 type ListID struct {
-	_      struct{} `cbor:",toarray"`
-	Digest uint64
-	Length uint32
+	Digest uint64 `cbor:"1,keyasint"`
+	Length uint32 `cbor:"2,keyasint"`
 }
 
 // ListPart is some consecutive tenants of a list.
