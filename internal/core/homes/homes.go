@@ -19,6 +19,11 @@ const (
 	streakGrowth  = 4
 	longestStreak = 32
 
+	// Of tenants with clients everywhere, up to half begin a streak by chance. So where over waryShare of first wins are not
+	// repeated, every tenant is doubted from the start. That share is taken over about trialMemory tenants.
+	waryShare   = 0.4
+	trialMemory = 256
+
 	// generation is how many tenants a Tracker remembers at least. It remembers twice as many at most.
 	generation = 1 << 15
 	// rateMemory is the weight that a tenant's earlier intervals keep in its rate, at each new one.
@@ -63,12 +68,11 @@ type record struct {
 
 	zone           uint16 // The last to win an interval.
 	streak, needed uint8
+	tried          bool // Its first win has been followed by another interval.
 	listed         bool // In one of Tracker.strays.
 }
 
 func (r *record) rate() float32 { return r.requests / r.seconds }
-
-func (r *record) hasHome() bool { return r.streak >= r.needed }
 
 // doubt ends the streak, and demands a longer one.
 func (r *record) doubt() { r.streak, r.needed = 0, min(r.needed*streakGrowth, longestStreak) }
@@ -77,8 +81,22 @@ func (r *record) doubt() { r.streak, r.needed = 0, min(r.needed*streakGrowth, lo
 type Tracker struct {
 	Zone uint16 // The server's.
 
-	recent, older map[ids.TenantID]*record
-	strays        []*strayList // One for each home.
+	recent, older    map[ids.TenantID]*record
+	strays           []*strayList // One for each home.
+	trials, failures float32      // Decaying counts of tenants' first wins, and of those that were not repeated.
+}
+
+func (t *Tracker) hasHome(r *record) bool {
+	wary := t.failures > waryShare*(t.trials+firstStreak*streakGrowth) // A few tenants say little of the rest.
+	return r.streak >= r.needed && (!wary || r.streak >= firstStreak*streakGrowth)
+}
+
+func (t *Tracker) noteTrial(repeated bool) {
+	const kept = 1 - 1.0/trialMemory
+	t.trials, t.failures = kept*t.trials+1, kept*t.failures
+	if !repeated {
+		t.failures++
+	}
 }
 
 // Note takes in a tenant's requests of the interval that has just ended.
@@ -94,6 +112,10 @@ func (t *Tracker) Note(now clock.Instant, interval time.Duration, tenant ids.Ten
 	r.seconds, r.asked = rateMemory*r.seconds+float32(now.Sub(r.asked).Seconds()), now
 
 	winner := vote.winner()
+	if r.streak == 1 && !r.tried {
+		r.tried = true
+		t.noteTrial(winner == r.zone)
+	}
 	if winner == 0 {
 		r.streak = 0
 		return
@@ -101,8 +123,8 @@ func (t *Tracker) Note(now clock.Instant, interval time.Duration, tenant ids.Ten
 	if r.zone != 0 && r.zone != winner {
 		r.doubt()
 	}
-	r.zone, r.streak = winner, min(r.streak+1, r.needed)
-	if r.hasHome() && r.zone != t.Zone && !r.listed {
+	r.zone, r.streak = winner, min(r.streak+1, longestStreak)
+	if t.hasHome(r) && r.zone != t.Zone && !r.listed {
 		t.straysFrom(r.zone).add(r)
 	}
 }

@@ -72,7 +72,7 @@ func (t *Tracker) TakeStrays(now clock.Instant, view *view.View, self ids.Addres
 			if g == nil || g.Primary != self {
 				r.doubt() // If it comes back, the move may have been a mistake.
 			}
-			r.listed = r.hasHome() && r.zone == l.zone && r.asked.Within(strayLife, now) && Regroupable(g)
+			r.listed = t.hasHome(r) && r.zone == l.zone && r.asked.Within(strayLife, now) && Regroupable(g)
 			if r.listed && room > 0 {
 				strays = append(strays, msg.Stray{Tenant: r.tenant, Group: g.ID, Home: r.zone, PerMinute: uint32(60 * r.rate())})
 				room--

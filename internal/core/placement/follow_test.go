@@ -63,6 +63,31 @@ func TestTenantsWithClientsInEveryZoneAreSoonLeftAlone(t *testing.T) {
 	}
 }
 
+// Most of these tenants ask so seldom that two requests in a row often come from one zone.
+func TestChanceMovesFewQuietTenantsWithClientsInEveryZone(t *testing.T) {
+	for servers, rate := range map[int]float64{6: 2000, 30: 300_000} {
+		s := beginRegion(t, servers, 400, 8000, rate)
+		s.pass(10)
+		if ops := len(s.pass(50)); ops > 50 {
+			t.Errorf("%d servers: %d operations in 50 s", servers, ops)
+		}
+	}
+}
+
+func TestStrainedFleetFollowsItsClientsOnlyOnceThatHasEnded(t *testing.T) {
+	s := beginRegion(t, 6, 200, 4000, 100_000)
+	s.deal(zoneNames...)
+	s.verdict.Strained = true
+	s.pass(30)
+	s.wantAtHome(0, "under strain")
+	if home := s.atHome(); home > 0.6 {
+		t.Fatalf("%.2f of the requests have been brought home under strain", home)
+	}
+	s.verdict.Strained = false
+	s.pass(15)
+	s.wantAtHome(0.9, "15 s after the strain")
+}
+
 func TestGroupsReturnHomeWhenTheirZoneDoes(t *testing.T) {
 	s := beginRegion(t, 6, 200, 4000, 100_000)
 	s.deal(zoneNames...)
