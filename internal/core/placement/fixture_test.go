@@ -104,7 +104,8 @@ func (s *fixture) plan(eager bool) []catalog.Operation {
 			return 0
 		}
 		return time.Hour
-	}, Share: func(server *view.Server) float64 { return s.healthOf(server.Address).Share() }})
+	}, Share: func(server *view.Server) float64 { return s.healthOf(server.Address).Share() },
+		Swamped: func(server *view.Server) bool { return s.healthOf(server.Address).Swamped() }})
 }
 
 // round returns the number of operations that it took.

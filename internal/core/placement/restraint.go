@@ -10,9 +10,11 @@ import (
 const (
 	// steadyPace is the operations a second by which the allowance returns.
 	steadyPace = 3
-	// widestGap is the most that is ever demanded for a group of the mean weight, as a share of the level. So a server that is
-	// nearly idle, or has lost most of its share, never waits.
-	widestGap = 0.6
+	// widestGap is the most that is ever demanded for a group of the mean weight, as a share of the level. So the heaviest
+	// groups of a server in trouble never wait.
+	widestGap = 1
+	// A server that has under idleShare of the level is given groups of any worth.
+	idleShare = 0.5
 )
 
 // restraint counts the operations that strain has lately caused.
@@ -24,9 +26,9 @@ type restraint struct {
 // allowance is how many operations are free: enough to relieve a good part of the fleet at once.
 func (r *round) allowance() float64 { return float64(max(len(r.groups)/8, maxTransfers)) }
 
-// leastWorth returns the worth below which a handover must wait.
-func (r *round) leastWorth() float64 {
-	if !r.Strained {
+// leastWorth returns the worth below which a handover between two servers must wait.
+func (r *round) leastWorth(from, to *server) float64 {
+	if !r.Strained || r.Swamped(from.Server) || to.load() < idleShare*r.level {
 		return 0
 	}
 	gap := widestGap * r.level * max(r.planner.restraint.debt/r.allowance()-1, 0)

@@ -27,11 +27,11 @@
 //	              and has half of the limit on stalls      budget allows, and else its share falls
 //	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
 //	              of over 20 ms; or sick twice in 30 s
-//	is well       it is not sick, and Queue is under       its share rises by 10% a second, once it has rested.
-//	              20 ms                                    While half have a queue it rises at once; after a
-//	                                                       dismissal, only as far as a queue's cut
-//	has rested    its share last fell 30 s ago, or 3 s     see above. The trouble may have moved on, and the
-//	              before another's whole share did         fleet needs the room
+//	is well       it is not sick, and Queue is under       its share rises by 10% a second, from 30 s after it
+//	              20 ms, or under the median               last fell
+//	is needed     half have a queue; or 3 s after its      its share rises at once, but only to a third above
+//	              own, the share of a server with a whole  its load. If only for the queues, a dismissed one
+//	              share or load has fallen                 gets what a queue's cut would leave, or a half
 //
 // So a machine that has got worse is dismissed, which its clients hear of from the other servers. One that only has too much
 // load hands groups over. But load can cause stalls too, under a CPU quota, and a dismissal would then pass on the load and

@@ -14,6 +14,10 @@ const (
 	// A share stays down for rest, and would then rise from nothing to an even one in regrowth. Only load can show whether a weak
 	// machine has recovered, and each overshoot costs a spell of queueing. A low share costs nothing until the others need room.
 	rest, regrowth = 30 * time.Second, 10 * time.Second
+	// swampGap is how long trouble may last before its server is relieved whatever that takes. That is still within a second.
+	swampGap = 4 * cutGap
+	// trialStep is how far a share may rise above the load that its server has shown that it can carry.
+	trialStep = 1.0 / 3
 	// leastBearable is the share that a recovered server gets while the others have queues, however little it read when it failed.
 	leastBearable = 0.5
 )
@@ -27,12 +31,17 @@ type portion struct {
 	struck     clock.Instant // When it last fell from a whole share, or under a whole load. Two weak servers must not end each other's rests by overshooting.
 
 	queueing      spell
+	swamping      spell // Like queueing, but not ended by a cut.
+	swamped       bool
 	dismissedSick clock.Instant // When it last lost its groups while it was sick.
 	apportioned   clock.Instant
 }
 
 // Share is the part of an even share of the load that the server should have.
 func (s *Server) Share() float64 { return 1 - s.withheld }
+
+// Swamped reports whether the server's trouble has outlasted the first attempts to relieve it.
+func (s *Server) Swamped() bool { return s.swamped }
 
 // NoteDismissed takes in that the server has lost its groups, for whatever reason. It may be in trouble only under load, which
 // it cannot show while it is idle. One that is sick for the second time would otherwise be given groups in each quiet spell.
@@ -53,8 +62,7 @@ func apportion(now clock.Instant, servers []*Server, usual norm) (fallen bool) {
 	for _, s := range servers {
 		if s.hasRoom(usual) {
 			elapsed := min(now.Sub(cmp.Or(s.apportioned, now)), cutGap) // Time in which it was away does not count.
-			rested := !s.lowered.Within(rest, now) || struck.Sub(s.lowered) > ReliefTime
-			s.regrow(elapsed, rested, usual.crowded)
+			s.regrow(elapsed, s.attainable(now, struck, usual.crowded))
 		}
 		s.apportioned, s.pace = now, float64(s.Rate+1)/float64(usual.Rate+1)
 		troubled := s.Busy && (s.Stalled > usual.stallLimit() || s.Queue > usual.queueLimit(s))
@@ -66,6 +74,7 @@ func apportion(now clock.Instant, servers []*Server, usual norm) (fallen bool) {
 			fallen = true
 			s.setShare(now, leastShare)
 		}
+		s.swamped = s.swamping.follow(now, troubled, s.Queue) >= swampGap || s.Kept && !s.Busy
 	}
 	return fallen
 }
@@ -94,15 +103,29 @@ func (s *Server) setShare(now clock.Instant, share float64) {
 	if s.withheld == 0 || s.pace >= 1 {
 		s.struck = now
 	}
+	if !s.lowered.Within(rest, now) {
+		s.unbearable = 0
+	}
 	s.withheld, s.lowered = 1-max(share, leastShare), now
 }
 
-// regrow credits a server with some time in which it has been well.
-func (s *Server) regrow(elapsed time.Duration, rested, urgent bool) {
-	if rested {
-		s.unbearable = 0
-	} else if !urgent {
-		return
+// attainable returns how far a well server's share may rise. Struck is the latest of all servers'.
+//
+// Until its rest is over, the share keeps within a step of the load that the server carries. Otherwise one that may not be
+// given groups yet would regain its share unproven, and then get all that load at once.
+func (s *Server) attainable(now, struck clock.Instant, crowded bool) float64 {
+	switch {
+	case !s.lowered.Within(rest, now):
+		return 1
+	case struck.Sub(s.lowered) > ReliefTime: // The trouble has probably moved on.
+		return min(s.pace+trialStep, 1)
+	case crowded:
+		return min(s.pace+trialStep, 1-s.unbearable)
 	}
-	s.withheld = max(s.withheld-float64(elapsed)/float64(regrowth), min(s.unbearable, s.withheld))
+	return 0
+}
+
+// regrow credits a server with some time in which it has been well.
+func (s *Server) regrow(elapsed time.Duration, upTo float64) {
+	s.withheld = max(s.withheld-float64(elapsed)/float64(regrowth), min(1-upTo, s.withheld))
 }
