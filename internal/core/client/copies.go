@@ -123,7 +123,7 @@ func (c *Core) doubtsPrimary(t *tenant) bool {
 // blamesOverload reports whether an overload explains a tenant's wait, and its primary has shown no sign of anything worse.
 func (c *Core) blamesOverload(t *tenant) bool {
 	primary := t.Primary()
-	if primary == nil || !c.overloaded() || c.fallenSilent(primary.address) {
+	if primary == nil || !c.overloaded() || c.storeShowsBlockedUDP() || c.fallenSilent(primary.address) {
 		return false
 	}
 	// A standby that has not said that it lacks a lease may be on the store's side of a partition.

@@ -59,7 +59,7 @@ func TestImpatientCallersAreServedThoughTwoPrimariesAreSlow(t *testing.T) {
 	p.expectServedAgain()
 }
 
-// One seed in fifty is late, by up to 2 s. A longer wait is no part of that bug.
+// One seed in two hundred is late, by up to 2 s. A longer wait is no part of that bug.
 func TestClientLeavesTwoSlowPrimariesThatAreCutOffThoughOnlyStreamsReachTheRest(t *testing.T) {
 	if knownbug.Expect(t, `served after 1[01]\.\d+s`) {
 		return
@@ -95,9 +95,9 @@ func TestBusyClientLeavesSlowServersThatAreCutOffThoughOnlyStreamsReachTheRest(t
 	s.Expect(len(late) == 0, "%d calls were not served in time", len(late))
 }
 
-// Only a few clients in a hundred are late, so it takes a crowd to show that under every seed.
+// Under one seed in fifteen, one client is late. Some 25 once were under each, which is no part of that bug.
 func TestEveryClientLeavesErraticServersThatAreCutOffThoughOnlyStreamsReachTheRest(t *testing.T) {
-	if knownbug.ExpectSlow(t, `\d+ clients were not served in time`) {
+	if knownbug.ExpectSlow(t, `: [1-3] clients were not served in time`) {
 		return
 	}
 	const tenants, clients, pause = 1200, 400, 500 * sim.Milli
