@@ -289,3 +289,31 @@ func TestThiefsListOfMembersDisplacesNoHonestServers(t *testing.T) {
 		}
 	}
 }
+
+// After an outage, a patient crowd sent the servers a tenth more requests, only to ask for the addresses of members that were answering.
+func TestClientAsksNoServerForTheMembersWhileTheyAnswer(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	questions := 0
+	for range 20 {
+		var queued []wire.Request
+		s.live(1500*ms, func(to ids.Address, r wire.Request) {
+			switch {
+			case to == "store":
+				questions++
+				s.redirect(r, 10, "primary", "standby")
+			case r.Mode == wire.Locate:
+				t.Fatalf("it asks %s", to)
+			default:
+				queued = append(queued, r)
+			}
+		})
+		for _, r := range queued {
+			s.core.Receive(s.at, &wire.Reply{ID: r.ID, Verdict: wire.Parked, Reason: wire.NoLease}, false)
+			s.flush()
+		}
+	}
+	if questions < 5 {
+		t.Errorf("the store got only %d questions, so the test has missed its point", questions)
+	}
+}
