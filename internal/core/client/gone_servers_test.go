@@ -7,14 +7,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // A tenant's server gets a new address every hour, as a pod may.
 func TestClientAsksNoServerThatHasBeenGoneForADay(t *testing.T) {
-	if knownbug.Expect(t, `which no route has named for a day`) {
-		return
-	}
 	s, lastNamed := begin(t), map[ids.Address]int{}
 	const hours = 48
 	server := ids.Address("primary")
