@@ -142,6 +142,21 @@ func (r *Replica) applyPage() {
 // a snapshot, whose members Raft would use at once, and to which it would then apply those older changes. spec/backlog.pml models the first.
 func (r *Replica) lagsCommits() bool { return len(r.role.backlog.entries) > 0 }
 
+// handover is a leader's call for this member to succeed it, which came while the member lagged its commits.
+type handover struct {
+	call *pb.Message // Nil if there is none.
+	came clock.Instant
+}
+
+// takeHandover gives Raft that call, as if it had been late. Each that is lost stops the leader's proposals for over half a second.
+func (r *Replica) takeHandover() {
+	h := r.role.handover
+	r.role.handover = handover{}
+	if h.came.Within(peers.LateLimit, r.now) {
+		r.stepNode(h.call)
+	}
+}
+
 // tickJob excuses the wait for a job, as for an entry that crosses a link, until a majority has shown that it can be done.
 func (r *Replica) tickJob() {
 	j := r.job

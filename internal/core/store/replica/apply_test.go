@@ -74,6 +74,23 @@ func TestJobIsDiscardedIfItsCatalogHasBeenReplaced(t *testing.T) {
 	}
 }
 
+func TestSuccessorTakesOverOnceItHasAppliedItsBacklog(t *testing.T) {
+	s := newStore(t)
+	leader, follower := s.leaderAndFollower()
+	job := s.holdJobs(follower)
+	leader.node.TransferLeader(follower.peers.Self.ID)
+	leader.endEvent()
+	s.run(100 * time.Millisecond)
+	if !leader.Leading() {
+		t.Fatal("the successor has campaigned with a backlog")
+	}
+	s.finish(follower, job)
+	s.run(100 * time.Millisecond)
+	if !follower.Leading() {
+		t.Error("the successor does not lead")
+	}
+}
+
 func TestLentCatalogDoesNotChange(t *testing.T) {
 	s := newStore(t)
 	leader, _ := s.leaderAndFollower()

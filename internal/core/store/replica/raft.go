@@ -54,6 +54,7 @@ type role struct {
 
 	unreserved reserve.Queue // Used only while this member leads.
 	backlog    backlog
+	handover   handover
 }
 
 // startRaft makes this member take part in Raft, with the log that it has loaded.
@@ -191,6 +192,7 @@ func (r *Replica) stepRaft(from *peers.Peer, sent *msg.Raft) {
 		}
 	case pb.MsgTimeoutNow:
 		if r.lagsCommits() {
+			r.role.handover = handover{message, r.now}
 			return
 		}
 	case pb.MsgPreVoteResp:

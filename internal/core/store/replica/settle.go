@@ -29,6 +29,8 @@ func (r *Replica) Settle() {
 			r.withdraw(life.FormedTooLate)
 		case r.life.InRaft() && r.node.HasReady():
 			r.handle(r.node.Ready())
+		case r.role.handover.call != nil && !r.lagsCommits():
+			r.takeHandover()
 		case !r.runStep():
 			return
 		}
