@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/notice"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -53,6 +53,18 @@ type upload struct {
 	clocksAhead   bool
 	waited        time.Duration
 	awaitsGoAhead bool
+}
+
+func (u *upload) file() []byte {
+	size := 0
+	for _, piece := range u.pieces {
+		size += len(piece)
+	}
+	file := codec.Buffer(size)
+	for _, piece := range u.pieces {
+		file = append(file, piece...)
+	}
+	return file
 }
 
 // receiveFile reads the parts of a backup file.
@@ -96,8 +108,7 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if err := checkCluster(ctx, s.store); err != nil { // Only now, since the store may have formed while the file arrived.
 		return err
 	}
-	// The file is copied a piece at a time. Go cannot interrupt one long copy, so a collection would stop the whole member until its end.
-	file := bytes.Join(u.pieces, nil)
+	file := u.file()
 	b, err := backup.Decode(file)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())

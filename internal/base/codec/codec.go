@@ -45,9 +45,20 @@ func Encode(v any) []byte {
 
 // EncodeLarge is Encode for a value of about some size. It makes one copy of the value, where Encode makes four.
 func EncodeLarge(v any, size int) []byte {
-	buffer := bytes.NewBuffer(append(make([]byte, 0, 1+size+size/4), version)) // Room that is never written takes no memory.
+	buffer := bytes.NewBuffer(append(Buffer(1+size), version))
 	assert.NoError(encoder.MarshalToBuffer(v, buffer))
 	return buffer.Bytes()
+}
+
+// Buffer returns an empty slice for about so many bytes, whose memory the kernel has already provided. Go cannot interrupt a copy, so
+// a collection that begins during one stops the whole process until its end. Page faults are nine tenths of a long copy's time.
+func Buffer(size int) []byte {
+	const pageBytes = 4096
+	buffer := make([]byte, size, size+size/4) // Room that is never written takes no memory.
+	for at := 0; at < size; at += pageBytes {
+		buffer[at] = 0
+	}
+	return buffer[:0]
 }
 
 // Part is a value that is already encoded. Encode copies it into any record that holds it.

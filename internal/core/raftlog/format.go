@@ -13,6 +13,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/ledgerline/tso/internal/base/codec"
 )
 
 // A file is a run of records, one for each Write. All numbers are big-endian.
@@ -49,7 +51,7 @@ func Encode(w Write) []byte {
 	if state := w.HardState; state != nil {
 		body.Term, body.Vote, body.Commit = new(state.GetTerm()), new(state.GetVote()), new(state.GetCommit())
 	}
-	record, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(make([]byte, HeaderBytes), body)
+	record, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(codec.Buffer(HeaderBytes + len(body.Snapshot.GetData()))[:HeaderBytes], body)
 	if err != nil {
 		panic(fmt.Sprintf("raftlog: cannot encode a write: %v", err))
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -97,7 +98,7 @@ func (r *Replica) sendSnapshot(p *peers.Peer, message *pb.Message) {
 	r.sendPeer(p, withImage(&msg.Message{Raft: &msg.Raft{}}, r.snapshotOf(r.catalog), func(m *msg.Message, w raftlog.Write) {
 		filled := proto.CloneOf(message)
 		filled.Snapshot = w.Snapshot
-		m.Raft = &msg.Raft{Origin: origin, Data: assert.Must(proto.Marshal(filled))}
+		m.Raft = &msg.Raft{Origin: origin, Data: assert.Must(proto.MarshalOptions{}.MarshalAppend(codec.Buffer(proto.Size(filled)), filled))}
 	}))
 }
 
