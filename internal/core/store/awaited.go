@@ -13,7 +13,9 @@ import (
 // The entry that ends a seal is of no use to its tenants until two servers have it: their new primary, and the old one, which
 // sends their parked requests there. Either server's upstream may be slow, and so may its connection. But the leader has just
 // shown that it is not, by committing the entry. So it sends both servers a copy in datagrams, and repeats that until they have it.
-// It sends the seal likewise. No tenant waits for that, but the balancer's relief of a slow server does. spec/seals.pml models this.
+// A server that still lacks it after a lease is suspected: see awaited.go in package detector.
+//
+// The leader sends the seal likewise. No tenant waits for that, but the relief of a slow server does. spec/seals.pml models all this.
 
 // awaited is the latest entry that a transfer needs a server to have.
 type awaited struct {

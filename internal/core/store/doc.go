@@ -25,7 +25,7 @@
 //	  witness    what running processes remember     who stands against a restart
 //
 // Start reading at Step and Tick in member.go. A failover runs from handleRenew and judgeServers in contacts.go to dismiss in
-// lead.go, and then through apply.go to publish.go.
+// lead.go, and then through apply.go to publish.go. awaited.go speeds a transfer's entries to the servers that it waits for.
 //
 // # A failover
 //
