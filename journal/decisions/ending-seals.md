@@ -54,6 +54,7 @@ the median and the worst. Both new builds are from before the leader copied the 
 
 A repeat of the waits of 580 ms showed no seal at work. It never reached the primary, which was dismissed after 2 s,
 most likely with its ceiling used up. That is why the leader copies the seal too.
+With that copy, the same row had 17 and 33 for a handover, and 11 and 17 for a split.
 
 **The cost** did not show in a stream of 200 deletions and creations a second, with six members and six servers on three
 cores. The store took 1.71 and 1.61 cores without the change, and 1.60 and 1.57 with it. The median deletion took 155
