@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -30,9 +31,20 @@ func TestFailoverIsInTimeThoughMembersWithNoCapacityToSpareHaveJitter(t *testing
 
 // The members' own heartbeats are more than a leader can handle. They must not grow in number as they fall behind.
 func TestFailoverIsInTimeThoughMembersCannotKeepUpWithTheirHeartbeats(t *testing.T) {
+	failOverWithCapacity(t, 850)
+}
+
+func TestFailoverIsInTimeThoughMembersHaveHalfTheCapacityThatTheirHeartbeatsNeed(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	failOverWithCapacity(t, 450)
+}
+
+func failOverWithCapacity(t *testing.T, messages int) {
 	s := scene.NewScenario(t, scene.WithMembers(6), scene.WithLease(scene.Adaptive))
 	for _, m := range s.Members {
-		m.Limit(sim.Capacity{Messages: 850, Queue: 3 * time.Second, LeasesApart: true})
+		m.Limit(sim.Capacity{Messages: messages, Queue: 3 * time.Second, LeasesApart: true})
 	}
 	s.Await(15*time.Second, func() bool { return false })
 	s.Primary(2).PowerOff()
