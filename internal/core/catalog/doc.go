@@ -75,7 +75,8 @@
 // A routine raise is a blanket: it covers all the groups that its server leads, and lists only those that are short of
 // values (raiseAll in servers.go). Creations and deletions change a group's floor and seal, which only its primary
 // uses. So each server gets a brief of such deltas, with the tenants, and the records of its own groups alone
-// (core/view/brief.go). A primary gets it at once, and other servers after their next renewals.
+// (core/view/brief.go). A primary gets it at once, and other servers after their next renewals. After a restart of the
+// store, registrations share entries, and an adoption's delta is as brief as a failover's.
 //
 // # A cluster is upgraded
 //

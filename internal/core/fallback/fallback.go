@@ -144,6 +144,7 @@ func (ps *Paths) NoteReceivedOnLink(from ids.Address, serial uint64) {
 // too slow to answer them must not have it send copies.
 func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
 	p := ps.getOrCreatePath(from)
+	//plant:handshake-draws-copies cond = false
 	if p.keyless.Within(p.rest+2*noticeInterval, now) {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// An older member skips an entry that has a field which it does not know. And the encoder omits no struct that it writes as an
+// An older member cannot take an entry that has a field which it does not know. And the encoder omits no struct that it writes as an
 // array, whatever the field's tag says.
 func TestFieldOfALaterVersionIsNotEncodedWhileItIsZero(t *testing.T) {
 	seen := map[reflect.Type]bool{}

@@ -71,6 +71,7 @@ func (m *Member) tellFollowers(d *view.Delta) {
 // deltasAreDue reports whether a server may be sent deltas that do not concern it. A stream of those goes to a large fleet
 // in batches. Members and keys concern every server.
 func (m *Member) deltasAreDue(c *contact) bool {
+	//plant:deltas-unspaced value = true
 	return c.follower.View.Before(m.kept) || !c.follower.SentAt.Within(m.spacingOf(budget.Deltas), m.now)
 }
 

@@ -39,6 +39,7 @@ func (m *Member) register(p *catalog.Proposal) {
 // proposeRegistrations proposes those that wait, if that is due. If it cannot, their servers repeat them.
 func (m *Member) proposeRegistrations() {
 	r, spacing := &m.duties.registrations, m.spacingOf(budget.Entry)
+	//plant:registrations-alone value = false
 	mayWait := m.catalog.Version >= version.SharedRegistrations && len(r.waiting) < maxRegistrations
 	if len(r.waiting) == 0 || mayWait && r.proposed.Within(spacing, m.now) {
 		return

@@ -44,6 +44,7 @@ func (m *Member) share(p *catalog.Proposal) {
 func (m *Member) proposeSharedIfDue() {
 	s := &m.duties.sharing
 	s.underWay = false
+	//plant:raises-unspaced cond = true
 	if s.awaited || !s.proposed.Within(m.spacingOf(budget.Entry), m.now) {
 		m.proposeShared()
 	}

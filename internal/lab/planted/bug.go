@@ -36,7 +36,7 @@ func (b bug) caughtByOutage() bug {
 }
 
 func allBugs() []bug {
-	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, timeBugs, gatherBugs, boundsBugs, clientBugs, cellBugs, commandBugs, workBugs)
+	return slices.Concat(bugs, testedBugs, storeBugs, copyBugs, markBugs, closingBugs, takenBugs, timeBugs, gatherBugs, boundsBugs, clientBugs, cellBugs, commandBugs, workBugs, budgetBugs)
 }
 
 func (b bug) isCalled(pattern string) bool {

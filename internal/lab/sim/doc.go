@@ -68,6 +68,6 @@
 // Sockets, the HTTP, gRPC and PD protocols, load shedding and the file system
 // are not simulated: the tests in test/ run them for real.
 // Events take no time here, so a machine is overloaded only if a scenario gives it a
-// [Capacity]. A disk that fails saves is modelled as a hung one. One run in four gives each log a fixed room.
+// [Capacity], or a member a [Processor]. A disk that fails saves is modelled as a hung one. One run in four gives each log a fixed room.
 // plumbing.go has the rest of what real shells do. Only a test in the folder simulator makes every log and delta large.
 package sim
