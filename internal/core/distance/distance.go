@@ -17,8 +17,8 @@ import (
 const (
 	// Enough is how many slow replies it takes to show that a peer is far, and not just busy.
 	Enough = 16
-	// surprise is the evidence that a peer is far: equally far peers give as much once in e^surprise, or 1,100, times.
-	surprise = 7
+	// A peer is far if equally far peers would give such evidence only once in rarity times, for each pair that could have given it.
+	rarity = 1000
 
 	// Round trips are counted in two bins for each doubling, from finest up to about a second.
 	finest = 1 << 16 * time.Nanosecond
@@ -58,7 +58,7 @@ func binOf(took time.Duration) int {
 //
 // If the two were equally far, each of the quickest of all their samples would be the near one's with a chance of its
 // share of the samples. So a run of them is evidence, whatever the noise is like, and a real distance shows in the end under any.
-func (t *Trips) beyond(near *Trips) bool {
+func (t *Trips) beyond(near *Trips, pairs int) bool {
 	if t.Least < near.Least+max(near.Least, wire.LeastDistance) {
 		return false
 	}
@@ -66,7 +66,7 @@ func (t *Trips) beyond(near *Trips) bool {
 	for _, count := range near.counts[:binOf(t.Least)] {
 		run += int(count)
 	}
-	return float64(run)*math.Log1p(float64(t.samples)/float64(near.samples)) >= surprise
+	return float64(run)*math.Log1p(float64(t.samples)/float64(near.samples)) >= math.Log(rarity*float64(pairs))
 }
 
 // Comparison is how some peers lie.
@@ -82,15 +82,21 @@ func (c Comparison) Apart() bool { return c.Far > 0 && 3*c.Far >= c.Known }
 func Compare[Peer any](peers []Peer, tripsOf func(Peer) *Trips) Comparison {
 	c := Comparison{Nearest: -1}
 	var nearest *Trips
+	sampled := 0
 	for i, peer := range peers {
-		if t := tripsOf(peer); t.samples > 0 && (nearest == nil || t.Least < nearest.Least) {
+		t := tripsOf(peer)
+		if t.samples == 0 {
+			continue
+		}
+		sampled++
+		if nearest == nil || t.Least < nearest.Least || t.Least == nearest.Least && t.samples > nearest.samples {
 			c.Nearest, nearest = i, t
 		}
 	}
 	for _, peer := range peers {
 		if t := tripsOf(peer); t.Known() {
 			c.Known++
-			if t.beyond(nearest) {
+			if t.beyond(nearest, max(sampled*(sampled-1)/2, 1)) {
 				c.Far++
 			}
 		}

@@ -39,10 +39,23 @@ func TestNoiseAloneShowsNoDistance(t *testing.T) {
 					misled++
 				}
 			}
-			if misled > 2 {
+			if misled > 1 {
 				t.Errorf("%d equally far peers, with %v of noise, seemed apart in %d surveys of 100", peers, noise, misled)
 			}
 		}
+	}
+}
+
+// A large fleet has thousands of clients, and among several peers some pair always differs.
+func TestHardlyOneSurveyInThousandsIsMisled(t *testing.T) {
+	misled := 0
+	for seed := range uint64(5000) {
+		if _, ever := survey(seed, 8, 400, 0, 10*ms); ever {
+			misled++
+		}
+	}
+	if misled > 1 {
+		t.Errorf("%d surveys of 5,000 were misled", misled)
 	}
 }
 

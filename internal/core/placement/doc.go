@@ -26,4 +26,7 @@
 // created, advanced or deleted. It waits while a silent primary is being replaced. It gives nothing to a server whose
 // round trip to the store is over 2 s. It gives less to a server that cannot keep up, and then runs at once: see
 // core/store/health.
+//
+// In a strained fleet it starts only what is needed: it repairs standbys, splits off busy tenants, and brings servers to within
+// the tolerance. If that too keeps coming, restraint.go puts off the handovers that do least.
 package placement

@@ -7,6 +7,7 @@ import (
 // On shared hosts one server after another falls short for a while, and to relieve each in full would never end. But most of a
 // relief is done by its first few handovers, which take the heaviest groups across the widest gaps. So once a strained fleet has
 // spent its allowance of operations, a handover must be worth more and more, until they come no faster than steadyPace.
+// Only a swamped server, or a nearly idle one, never waits.
 const (
 	// steadyPace is the operations a second by which the allowance returns.
 	steadyPace = 3
@@ -38,7 +39,7 @@ func (r *round) leastWorth(from, to *server) float64 {
 // worth is what a handover does for the worst servers: it grows with the weight, and faster with the gap between the two.
 func worth(weight, gap float64) float64 { return weight * gap * gap }
 
-// charge adds the round's operations to the debt, if trouble is still moving about the fleet.
+// charge adds the round's operations to the debt, if servers are being relieved. A zone that returns to a full fleet costs nothing.
 func (r *round) charge() {
 	c := &r.planner.restraint
 	c.debt, c.at = max(c.debt-steadyPace*float64(r.Now.Apart(c.at))/float64(stamp.Second), 0), r.Now

@@ -19,7 +19,8 @@ type region struct {
 	zones [3][]*sim.Machine
 }
 
-func newRegion(t *testing.T) *region {
+// newRegion calls prepare, if there is one, before any packet is sent.
+func newRegion(t *testing.T, prepare ...func(*region)) *region {
 	t.Parallel()
 	size := sim.Size{Servers: 6, Groups: 49, Tenants: 300, Clients: 6}
 	w := sim.NewWorld(sim.Setup{Size: size, Seed: *scene.ScenarioSeed, Members: 6, Zones: 3, Latency: 50 * sim.Us, Sync: sim.Milli})
@@ -29,6 +30,9 @@ func newRegion(t *testing.T) *region {
 	}
 	for _, zone := range s.zones {
 		w.Disturb(zone, w.Others(zone...), sim.Noise{Lag: zoneRoundTrip / 2})
+	}
+	for _, p := range prepare {
+		p(s)
 	}
 	w.Form()
 	w.Servers[0].BiasTime(time.Hour) // A move that lost its tenants' ceiling would show.
@@ -87,4 +91,33 @@ func TestAZoneThatIsLostWhileTenantsAreRegroupedGetsThemBack(t *testing.T) {
 	heal()
 	s.waits(30 * time.Second)
 	s.expectOneRoundTrip()
+}
+
+// home returns the share of the tenants that are served in their client's zone.
+func (s *region) home() (share float64) {
+	for tenant := range s.Setup.Tenants {
+		if s.Primary(ids.TenantID(1+tenant)).Index%3 == s.Clients[tenant%len(s.Clients)].Index%3 {
+			share += 1 / float64(s.Setup.Tenants)
+		}
+	}
+	return share
+}
+
+func TestTenantsFollowTheirClientsThoughJitterExceedsTheDistance(t *testing.T) {
+	s := newRegion(t, func(s *region) {
+		for range 2 {
+			s.Disturb(s.Machines, s.Machines, sim.Noise{Late: 0.9, Delay: 2 * zoneRoundTrip})
+		}
+	})
+	s.waits(30 * time.Second)
+	s.Expect(s.home() > 0.9, "only %.2f of the tenants are at home", s.home())
+}
+
+func TestTenantsLeaveAZoneThatHasNoMemberForTheirClients(t *testing.T) {
+	s := newRegion(t, func(s *region) {
+		movedOut := []*sim.Machine{s.Members[0], s.Members[3]}
+		s.DisturbBoth(movedOut, s.zones[0], sim.Noise{Lag: zoneRoundTrip / 2})
+	})
+	s.waits(30 * time.Second)
+	s.Expect(s.home() > 0.9, "only %.2f of the tenants are at home", s.home())
 }
