@@ -20,6 +20,7 @@ type waiter struct {
 	from  clientconn.Source // Of the reply that ended the call.
 	known bool              // The core has nothing to learn from where the call's values came from.
 	final bool              // The call's outcome needs no further check. See isFinal.
+	takes bool              // Once woken, the caller gives the core the calls that have arrived. See addWoken.
 	done  chan struct{}
 }
 
@@ -196,7 +197,8 @@ func (c *cell) accept(w *waiter) bool {
 func (c *cell) await(ctx context.Context, w *waiter) error {
 	callerLeft := patience.CallerLeft(ctx)
 	w.call.Patience, w.call.Relayed = async.PatienceOf(ctx), callerLeft != nil
-	c.submit(&w.call)
+	c.submitAndSleep(&w.call)
+	defer c.takeIfAsked(w)
 
 	select {
 	case <-w.done:

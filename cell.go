@@ -45,7 +45,8 @@ type cell struct {
 	arrivals async.Queue
 	// entering counts the events that wait for mu. They will take the arrivals, so no caller need race a reply for the lock.
 	entering atomic.Int32
-	writes   async.Held // See EndBurst.
+	takers   atomic.Int32 // The woken callers that will do so once they run. See addWoken.
+	writes   async.Held   // See EndBurst.
 
 	// The core makes every decision, and does no I/O. Whichever goroutine has an event for it (a call,
 	// a reply, or the timer) runs it between beginEvent and endEvent, which take and release mu.

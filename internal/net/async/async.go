@@ -136,9 +136,12 @@ func (q *Queue) Push(calls ...*Call) (wasEmpty bool) {
 	}
 }
 
+// Empty reports whether no call waits.
+func (q *Queue) Empty() bool { return q.newest.Load() == nil }
+
 // Take empties the queue, and passes its calls to begin, oldest first.
 func (q *Queue) Take(begin func(*Call)) {
-	if q.newest.Load() == nil {
+	if q.Empty() {
 		return
 	}
 	var oldest *Call
