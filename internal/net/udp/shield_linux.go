@@ -31,7 +31,8 @@ func (p *Polled) takeOver(conn *net.UDPConn, shielded bool) error {
 		return err
 	}
 	p.reader = &shield{p, poller, sync.OnceValue(func() error { return unix.Close(p.owner) })}
-	if err = poller.Watch(socket.Stream(p.owner)); err != nil {
+	err = poller.Watch(socket.Stream(p.owner))
+	if err != nil {
 		p.reader.Close()
 	}
 	return err
