@@ -6,10 +6,10 @@ import (
 
 // On shared hosts one server after another falls short for a while, and to relieve each in full would never end. But most of a
 // relief is done by its first few handovers, which take the heaviest groups across the widest gaps. So once a strained fleet has
-// spent its allowance of operations, a handover must be worth more and more, until they come no faster than steadyPace.
-// Only a swamped server, or a nearly idle one, never waits.
+// spent its allowance of handovers, a handover must be worth more and more, until they come no faster than steadyPace.
+// A swamped server never waits, and nor does a nearly idle one. Nor does one that simply has too much, as when a zone returns.
 const (
-	// steadyPace is the operations a second by which the allowance returns.
+	// steadyPace is the handovers a second by which the allowance returns.
 	steadyPace = 3
 	// widestGap is the most that is ever demanded for a group of the mean weight, as a share of the level. So the heaviest
 	// groups of a server in trouble never wait.
@@ -18,18 +18,23 @@ const (
 	idleShare = 0.5
 )
 
-// restraint counts the operations that strain has lately caused.
+// restraint counts the handovers that strain has lately caused.
 type restraint struct {
 	debt float64
 	at   stamp.Timestamp
 }
 
-// allowance is how many operations are free: enough to relieve a good part of the fleet at once.
+// allowance is how many handovers are free: enough to relieve a good part of the fleet at once.
 func (r *round) allowance() float64 { return float64(max(len(r.groups)/8, maxTransfers)) }
+
+// restrains reports whether a server's handovers count against the allowance.
+func (r *round) restrains(from *server) bool {
+	return r.Strained && !from.Draining && from.load() <= (1+tolerance)*r.level
+}
 
 // leastWorth returns the worth below which a handover between two servers must wait.
 func (r *round) leastWorth(from, to *server) float64 {
-	if !r.Strained || r.Swamped(from.Server) || to.load() < idleShare*r.level {
+	if !r.restrains(from) || r.Swamped(from.Server) || to.load() < idleShare*r.level {
 		return 0
 	}
 	gap := widestGap * r.level * max(r.planner.restraint.debt/r.allowance()-1, 0)
@@ -39,11 +44,14 @@ func (r *round) leastWorth(from, to *server) float64 {
 // worth is what a handover does for the worst servers: it grows with the weight, and faster with the gap between the two.
 func worth(weight, gap float64) float64 { return weight * gap * gap }
 
-// charge adds the round's operations to the debt, if servers are being relieved. A zone that returns to a full fleet costs nothing.
-func (r *round) charge() {
-	c := &r.planner.restraint
-	c.debt, c.at = max(c.debt-steadyPace*float64(r.Now.Apart(c.at))/float64(stamp.Second), 0), r.Now
-	if r.Strained && r.relieves {
-		c.debt = min(c.debt+float64(len(r.plan)), 2*r.allowance())
+// charge counts a handover that is about to be planned.
+func (r *round) charge(from *server) {
+	if r.restrains(from) {
+		r.planner.restraint.debt = min(r.planner.restraint.debt+1, 2*r.allowance())
 	}
+}
+
+// repay returns the allowance for the time since the last round.
+func (c *restraint) repay(now stamp.Timestamp) {
+	c.debt, c.at = max(c.debt-steadyPace*float64(now.Apart(c.at))/float64(stamp.Second), 0), now
 }

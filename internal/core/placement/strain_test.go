@@ -43,8 +43,6 @@ func TestTroubleThatKeepsMovingAboutTheFleetCausesFewMoves(t *testing.T) {
 		t.Run(fmt.Sprint(servers), func(t *testing.T) {
 			if ops := stolenFleet(t, servers).weakenInTurn(60); ops >= 5*60 {
 				t.Errorf("%d operations in the second minute", ops)
-			} else {
-				t.Log(ops)
 			}
 		})
 	}
@@ -66,6 +64,22 @@ func TestFleetThatHasSpentItsAllowanceStillRelievesAStarvedServerAndFillsANewOne
 	s.pass(1)
 	if load(starved) > 400 || load("new") < 800 {
 		t.Errorf("the starved server has %.0f requests a second, and the new one %.0f", load(starved), load("new"))
+	}
+}
+
+func TestZoneThatReturnsToAStolenFleetTakesItsLoadAtOnce(t *testing.T) {
+	s := stolenFleet(t, 60)
+	zone := s.ServersWhere(func(server *view.Server) bool { return server.Zone == "z1" })
+	for _, server := range zone {
+		s.kill(server.Address)
+	}
+	s.weakenInTurn(15)
+	for _, server := range zone {
+		s.start(server.Address, "z1")
+	}
+	s.weakenInTurn(8)
+	if skew := s.skew(); skew > 1.4 { // A seventh of the fleet's room is withheld, from servers that have lately fallen short.
+		t.Errorf("a server has %.2f times the mean load", skew)
 	}
 }
 
