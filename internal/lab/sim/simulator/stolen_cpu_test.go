@@ -15,10 +15,7 @@ var tunnelShape = shape{sim.Size{Servers: 12, Groups: 240, Tenants: 2400, Client
 // for 2 s. An echo takes the same paths.
 func (b *trial) stolenCPU(queue time.Duration) {
 	const length = 10 * time.Second
-	b.begin(tunnelShape)
-	b.DisturbBoth(b.Clients, b.Servers, sim.Noise{Lag: 4 * sim.Milli, Late: 1, Delay: 25 * sim.Milli})
-	b.DisturbBoth(b.Servers, b.Members, sim.Noise{Lag: 3 * sim.Milli, Late: 1, Delay: 10 * sim.Milli})
-	b.offer(2*time.Second, 1)
+	b.beginInTunnels()
 	usual := sim.Capacity{Messages: b.messagesAt(0.7), Queue: queue}
 	for i, m := range sim.Shuffled(b.Rand, b.Servers) {
 		m.Limit(usual)
@@ -51,4 +48,29 @@ func (b *trial) stolenCPU(queue time.Duration) {
 		b.score(fmt.Sprintf("the echo's p%g", 100*q), quantileOf(echoes, q))
 	}
 	b.score("failovers", float64(b.Catalog().History.Failovers))
+}
+
+// stolenCPUEverywhere gives no server a queue. But members and clients are often late, which must not pass for one.
+func (b *trial) stolenCPUEverywhere() {
+	const length = 6 * time.Second
+	b.beginInTunnels()
+	for _, host := range slices.Concat(b.Members, b.Clients[:len(b.Clients)/4]) {
+		for at := b.upTo(time.Second); at < length; at += b.Between(300*sim.Milli, time.Second) {
+			b.After(at, func() {
+				b.After(b.Between(50*sim.Milli, 250*sim.Milli), b.Disturb(b.Servers, []*sim.Machine{host}, sim.Noise{Lag: b.Between(20*sim.Milli, 100*sim.Milli)}))
+			})
+		}
+	}
+	calls := b.offer(length, 1)
+	b.offer(time.Second, 1)
+	for _, q := range []float64{0.5, 0.99, 0.999, 1} {
+		b.scoreWait(fmt.Sprintf("p%g ms", 100*q), calls, q)
+	}
+}
+
+func (b *trial) beginInTunnels() {
+	b.begin(tunnelShape)
+	b.DisturbBoth(b.Clients, b.Servers, sim.Noise{Lag: 4 * sim.Milli, Late: 1, Delay: 25 * sim.Milli})
+	b.DisturbBoth(b.Servers, b.Members, sim.Noise{Lag: 3 * sim.Milli, Late: 1, Delay: 10 * sim.Milli})
+	b.offer(2*time.Second, 1)
 }
