@@ -40,7 +40,7 @@
 // But the rest have no room for their load. Nor is any dismissed while the sick outnumber the well. And a successor inherits
 // its clients' retries, which can make it sick in turn. So these dismissals draw on the detector's budget.
 //
-// journal/decisions/sick-servers.md, acting-sooner.md, no-room.md and where-the-time-goes.md have the evidence for these rules.
+// journal/decisions/sick-servers.md, acting-sooner.md, no-room.md, one-budget.md and where-the-time-goes.md have the evidence for these rules.
 package health
 
 import (
