@@ -53,6 +53,8 @@ bounds the harm of a wrong verdict, but each excuse still prevents a needless fa
 - **Counting dismissals, and not machines.** If all three servers of a group are sick, it goes back to one of them, which could then not be
   dismissed again. The balancer takes a server's last group only slowly.
 - **Keeping quiet sick servers too while the allowance is spent.** Three dismissals within a second spend it, so the same group stayed.
+- **Giving a busy server with slow round trips the 3 s too.** On noisy machines the fleet is always strained, and that symptom is then the only one
+  for which a starved server is dismissed. It was taken back by reasoning, before any run on such machines.
 - **Cutting a kept quiet server's share by its rate,** as a busy one's is. Such rates are noise, and it kept 10 of its 16 groups. Its whole share goes.
 
 ## Still open

@@ -20,9 +20,9 @@
 //	has a backlog it is busy; and in the last 3 s it was   it is neither weak nor slow
 //	              silent for 0.3 s, or another failed
 //	              over and this one has not stalled
-//	is strained   in the last 3 s the median Queue was     if it falls sick, it has 3 s to recover. A busy one
-//	with the rest over 20 ms, as in an overload, or after  is not dismissed for stalls or weakness at all, and
-//	              a pause of the store                     its share falls instead
+//	is strained   in the last 3 s the median Queue was     a quiet one that falls sick has 3 s to recover. A
+//	with the rest over 20 ms, as in an overload, or after  busy one is dismissed only if it is slow, and else
+//	              a pause of the store                     its share falls
 //	is sick       until it neither queues nor is slow,     it gets no groups. It is dismissed if the store's
 //	              and has half of the limit on stalls      budget allows, and else its share falls
 //	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
@@ -146,7 +146,8 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 		if s.Sick {
 			sick++
 		}
-		if ails && !s.reprieved.Within(ReliefTime, now) && (s.slow || !s.Busy || !strained) {
+		excused := s.reprieved.Within(ReliefTime, now) || s.Busy && strained
+		if ails && !excused || s.slow && s.Busy {
 			v.Dismiss = append(v.Dismiss, i)
 		}
 	}

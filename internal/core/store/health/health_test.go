@@ -268,3 +268,17 @@ func BenchmarkJudge(b *testing.B) {
 		Judge(clock.Instant(time.Hour), servers, nil)
 	}
 }
+
+// On noisy machines a fleet is always strained.
+func TestOnlyAQuietServerOnASlowLinkIsGivenTimeInAStrainedFleet(t *testing.T) {
+	strained := slices.Repeat([]msg.Symptoms{smaller}, 4)
+	for busy, borne := range map[bool]time.Duration{true: slowGap, false: slowGap + ReliefTime} {
+		f := newFleet()
+		f.run(time.Second, strained...)
+		f.servers[0].RoundTrip, f.servers[0].Busy = time.Second, busy
+		early, late := f.run(borne-10*ms, strained...).Dismiss, f.run(10*ms, strained...).Dismiss
+		if early != nil || late == nil {
+			t.Errorf("busy: %t; %v are dismissed just before %v, and %v then", busy, early, borne, late)
+		}
+	}
+}
