@@ -9,6 +9,8 @@ Date: 2027-01-08
 - **Deciding figure.** With zones 1 ms apart, the share of clients' packets that cross fell from 67% to under 2%, and
   the median wait from 2.5 to 1.7 ms. **The target, 1.5 ms for nine requests in ten, is missed:** they take 2.0 to 2.4.
 
+[Settling](settling.md) supersedes how a client's zone is found.
+
 ---
 
 ## Figures

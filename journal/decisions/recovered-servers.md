@@ -10,6 +10,7 @@ Date: 2027-01-10
   4 seeds of 4 (a p99 of 128 ms under the first). Now 48 seeds of 48 are under 20 ms.
 
 This supersedes the regrowth of [sick servers](sick-servers.md), and takes up [these leads](third-gains.md#leads).
+[Settling](settling.md) supersedes a part of the rules for shares.
 
 ## Shares
 
