@@ -57,3 +57,5 @@ Alone this gains a zone nothing, since the election was hidden behind the 120 ms
 - Most of the longest calls waited at the standby that did not get their group. It redirects them, and they join the end of the
   successor's backlog, which is 15 to 25 ms long.
 - Servers that stop without a member, such as a rack's, still get 120 ms.
+- On many noisy machines, one zone's seven servers were dismissed after 123 to 317 ms of silence, most likely because their leases differed. The
+  first few could vouch for the rest. That was not built.
