@@ -139,6 +139,9 @@ func TestValueThatMayBeAThiefsIsNeitherRecentNorSafe(t *testing.T) {
 	if safe, err := c.Validate(impatient, 2, forged); safe || !errors.Is(err, ErrWentBack) {
 		t.Errorf("the thief's value is safe: %v, %v", safe, err)
 	}
+	if steps := c.Stats().StepsBack; steps != 2 {
+		t.Errorf("the client counts %d steps back; want one for each tenant", steps)
+	}
 }
 
 func TestRememberedTimestampHidesNoMistakeOfTheCallers(t *testing.T) {

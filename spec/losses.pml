@@ -5,7 +5,8 @@
  * second. It must not go back. Nor may the second answer under the first's ID while that has a tenant.
  *
  * A past is an offset, as in pasts.pml. The cell is lost only once the second or the third has heard its last header, and an operator's
- * word is true. Without the first of those no rule can help: see journal/bugs/emptied-for-good.md.
+ * word is true. A cell that is too old to promise is not answered for here, though the product does that: see retirement.go.
+ * Without that header no rule can help: see journal/bugs/emptied-for-good.md.
  */
 
 #include "judge.pml"
@@ -17,7 +18,8 @@ mtype = {
 	shares_summary,  /* A header carries the summaries of lost cells. */
 	stays_retired,   /* A cell that has promised it takes no tenant. */
 	needs_promise,   /* Only that promise, or its loss, lets another answer under its ID. */
-	awaits_new_link  /* Only a later add ends the promise, and no late header does. */
+	awaits_new_link, /* Only a later add ends the promise, and no late header does. */
+	binds_later_heirs /* The promise extends to each cell that the first hears of meanwhile. */
 };
 
 #define MOST 2
@@ -28,6 +30,7 @@ bool emptied, removed, runsOn, retired, lost, told; /* What the second knows of 
 byte inherited, summary, addedAt;
 bool thirdLost, thirdTold;                 /* And the third. */
 byte thirdSummary;
+bool laterAnswers, awaitsLater; /* A cell that is linked later answers under the first's ID, and has its promise. */
 
 #define SUMMARY (tells -> max(offset, others) : 0)
 #define GUESS (lost -> summary : 0)
@@ -36,7 +39,7 @@ active proctype world() {
 	if :: tells = true :: skip fi;
 end:
 	do
-	:: d_step { !off && !has && !(reopensAt > 0 && kept(stays_retired)) -> has = true }
+	:: d_step { !off && !has && !(reopensAt > 0 && kept(stays_retired)) && !awaitsLater -> has = true }
 	:: d_step { !off && has && offset < MOST -> offset++; highest = offset; heard = false }
 	:: d_step { !off && !removed && others < MOST -> others++ }
 	:: d_step { !off && has -> has = false }
@@ -48,7 +51,10 @@ end:
 		if :: !has && moved && tells -> reopensAt = addedAt + 1 :: else fi;
 		inherited = offset; removed = true; emptied = !has; runsOn = has; retired = !has && (reopensAt > 0 || !kept(needs_promise)) }
 	:: d_step { !off && addedAt < MOST -> addedAt++; removed = false; runsOn = false; retired = false }
-	:: d_step { !off && (!removed && addedAt >= reopensAt || !kept(awaits_new_link)) -> reopensAt = 0 } /* It hears a header of the second. */
+	:: d_step { !off && (!removed && addedAt >= reopensAt || !kept(awaits_new_link)) -> /* It hears a header of the second. */
+		awaitsLater = awaitsLater || reopensAt > 0 && laterAnswers && kept(binds_later_heirs); reopensAt = 0 }
+	:: d_step { removed && retired && moved -> laterAnswers = true } /* The later cell hears the second. */
+	:: d_step { !off && laterAnswers -> laterAnswers = false; awaitsLater = false } /* It adds the first. */
 	:: d_step { !off && heard -> off = true }
 	:: d_step { off -> /* The second removes it now. */
 		if :: !told && kept(asks_for_bound) -> summary = offset; told = true :: else fi;
@@ -60,6 +66,6 @@ end:
 		lost = lost || kept(believes_losses) || !emptied || thirdSummary > summary; summary = max(summary, thirdSummary);
 		assert(max(inherited, GUESS) >= highest);
 		assert(max(inherited, (kept(shares_summary) -> GUESS : 0)) >= highest) }
-	:: d_step { removed && retired && moved && !off -> assert(!has) }
+	:: d_step { (removed && retired && moved || laterAnswers) && !off -> assert(!has) }
 	od
 }

@@ -89,6 +89,9 @@ func TestThiefsHugeTimestampStopsOnlyItsTenantInTheClientThatTookIt(t *testing.T
 	if got, err := s.Client.Next(rig.Deadline(t, rig.Stall), 1); !errors.Is(err, tso.ErrWentBack) {
 		t.Errorf("after the thief's value, the client gave %d, %v", got, err)
 	}
+	if steps := s.Client.Stats().StepsBack; steps != 1 {
+		t.Errorf("the client counts %d steps back; want the one from the thief's value", steps)
+	}
 	s.Client = assert.Must(tso.Dial(t.Context(), s.Store(), tso.WithCertificates(s.Credentials().Dir())))
 	defer s.Client.Close()
 	s.ExpectServed(1)

@@ -68,3 +68,24 @@ func TestRestoreIsHeldToAnAdvanceThatACreateMadeByItself(t *testing.T) {
 	p.b.Must(os.Rename(notes, p.b.OperatorHome()))
 	rig.Rejects(t, p.b.Cluster, fmt.Sprintf(rig.RestoreCommand, backup, "none"), "would go back")
 }
+
+func TestRemovalThatIsRefusedRetiresNoCell(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 1).link()
+	p.a.Operate("tenant transfer --all --to b")
+	rig.Rejects(t, p.b.Cluster, "cell remove a --force --above 12", "cannot bound")
+	p.a.Operate("tenant create 70")
+}
+
+func TestIDIsCreatedAgainAtOnceAfterACellThatHasJustRestartedIsLost(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 2).link()
+	p.a.Operate("tenant transfer 2 --to b") // Cell b has a summary by now.
+	rig.KillAll(p.a.Processes())
+	p.a.Restart(p.a.Processes()...)
+	p.serves(p.a, 1)
+	rig.KillAll(p.a.Processes())
+	p.b.Operate("cell remove a --force")
+	p.b.Operate("tenant create 1")
+	p.serves(p.b, 1)
+}

@@ -53,7 +53,7 @@ type CellOperands struct {
 	Replaced []ids.TenantID `cbor:"13,keyasint,omitempty" since:"6"`
 	// Raised are offsets that it gives to withheld tenants, whose IDs the cell To has had ahead.
 	Raised []cells.Offset `cbor:"18,keyasint,omitempty" since:"6"`
-	// The leader says of the cell of a RemoveCell whether it has answered that it has tenants, has promised to take none, or could not be asked.
+	// The leader says of the cell of a RemoveCell whether it has answered that it has tenants, has agreed to retire, or could not be asked.
 	RunsOn  bool `cbor:"12,keyasint,omitempty" since:"6"`
 	Retired bool `cbor:"16,keyasint,omitempty" since:"6"`
 	Lost    bool `cbor:"14,keyasint,omitempty" since:"6"`
@@ -284,7 +284,7 @@ func (c *Catalog) checkWhereabouts(op Operation) *Error {
 	//plant:retired-cell-creates cond = false
 	if heirs := c.Cells.Heirs(); op.Kind == Create && len(heirs) > 0 {
 		return refuse("create it in another cell. To use this one again, run `tso cell add` for it there, or build a new cluster on empty disks",
-			"nothing was created: this cell has been retired by cell %s, which answers under its ID", strings.Join(heirs, " and "))
+			"nothing was created: this cell has been retired by cell %s, which may answer under its ID", strings.Join(heirs, " and "))
 	}
 	for _, tenant := range op.Tenants {
 		//plant:cells-created-twice cond = false

@@ -44,7 +44,7 @@ func (h host) Advances() (_ cells.Advances, kept bool) {
 type guessedPast struct {
 	ids  ids.Span
 	past stamp.Timestamp
-	// No other ID has exceeded both forgotten and clock. A new tenant needs nothing to pass the second.
+	// No other ID has exceeded both forgotten and clock. The second passes in a few seconds, so a new tenant waits for it.
 	forgotten, clock stamp.Timestamp
 }
 
@@ -79,16 +79,21 @@ func highestOf(guesses []guessedPast, tenants []ids.TenantID) (highest stamp.Tim
 
 // checkLoss refuses to give up a cell that has sent no summary, unless the operator gives one [asks_for_bound].
 func (c *Catalog) checkLoss(cell *cells.Cell, operands *CellOperands) *Error {
-	const next = "add --above, with a timestamp that none of its tenants has passed, deleted ones included. " +
-		"If it has never advanced one, any that `tso get` prints will do"
+	_, known := c.Bounds()
+	known = max(known, c.Time, highestOf([]guessedPast{guessPast(cell.Advances, c.Time)}, nil))
 	switch {
 	case c.Version < version.InheritedPasts && operands.Above != 0:
 		return refuse("run `tso upgrade finalize` first", "a cluster at version %d cannot keep a bound for another cell", c.Version)
 	case operands.Above > stamp.Max || operands.Above != 0 && c.Time.Past(operands.Above) > stamp.Ancient:
 		return refuse("check the value with `tso decode`", "nothing was removed: %d cannot bound a cell's timestamps", operands.Above)
+	case operands.Above.Past(known) > maxUnforcedJump: // Force is needed anyway, so it does not say that the value is meant.
+		return refuse("nothing can undo it, so check the value with `tso decode`. If it is right, first advance a spare tenant of this cell to it, "+
+			"or while this cell waits after a restore, restore again with it as --advanced-to",
+			"nothing was removed: %d is over a day beyond all that this cell knows of, at %s", operands.Above, c.dateOf(operands.Above))
 	//plant:pasts-no-summary-means-none cond = false
 	case c.Version >= version.InheritedPasts && operands.Lost && operands.Above == 0 && !cell.Summarized:
-		return refuse(next, "nothing was removed: "+noSummary, cell.Label())
+		return refuse(fmt.Sprintf("add --above, with a timestamp that none of its tenants has passed, deleted ones included. If it has never advanced one, %d will do", c.Time),
+			"nothing was removed: "+noSummary, cell.Label())
 	}
 	return nil
 }
@@ -97,7 +102,16 @@ const noSummary = "cell %s has never said which tenants it has advanced, as none
 
 // noteFate records what is known of a cell as it is removed, perhaps not for the first time.
 func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
-	cell.RunsOn, cell.Retired = operands.RunsOn, !operands.RunsOn && (cell.Retired || operands.Retired && cell.IsEmptied())
+	retired := cell.Standing == cells.Removed && !cell.Unbound || operands.Retired && cell.IsEmptied()
+	cell.RunsOn, cell.Unbound = operands.RunsOn, c.Version >= version.InheritedPasts && (operands.RunsOn || !retired)
+	//plant:pasts-bound-skips-withheld cond = false
+	if operands.Above != 0 && c.Cells.Withholding && !cell.Asked { // Any withheld tenant may have gone there since the backup.
+		var least stamp.Timestamp
+		for _, g := range c.inOrder {
+			least = max(least, offsetFor(operands.Above, c.startOfWithheld(g)))
+		}
+		c.host().Inherit(cell.Contact, least, nil)
+	}
 	if operands.Above > c.Time {
 		cell.Advances = cell.Advances.Join(cells.Advances{IDs: ids.EveryTenant, Offset: offsetFor(operands.Above, c.Time)})
 	}
@@ -106,16 +120,33 @@ func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
 	}
 }
 
+// startOfWithheld returns a value that a restored group will begin above.
+func (c *Catalog) startOfWithheld(g *view.Group) stamp.Timestamp {
+	return max(g.Floor, c.Time.Past(ClockSkew))
+}
+
+// WithheldToMend yields the tenants to ask each cell about, for MendWithheld. They can be read outside the core.
+func (c *Catalog) WithheldToMend() iter.Seq[ids.TenantID] {
+	withheld, mends := c.Cells.Withheld, c.Version >= version.InheritedPasts
+	return func(yield func(ids.TenantID) bool) {
+		for tenant := range withheld.All() {
+			if !mends || !yield(tenant) {
+				return
+			}
+		}
+	}
+}
+
 // MendWithheld returns the Exchange that a cell's answer about some withheld tenants calls for, or nil. An ID that the cell has deleted
 // may have been there before the backup or since, so its tenant stays, and goes on above that past.
 func (c *Catalog) MendWithheld(from cells.Index, a *cells.Answer) *CellOperands {
-	operands := &CellOperands{To: from, Replaced: a.Replaced}
+	operands := &CellOperands{To: from, Replaced: c.Cells.Replaced(from, a.Replaced)}
 	for _, f := range a.Found {
 		g := c.Groups[c.Cells.Withheld.Table.Of(f.Tenant)]
 		if f.Use != cells.Deleted || g == nil {
 			continue
 		}
-		past, start := min(f.Past, stamp.Max), max(g.Floor, c.Time.Past(ClockSkew))
+		past, start := min(f.Past, stamp.Max), c.startOfWithheld(g)
 		//plant:pasts-restored-below-namesake cond = false
 		if c.floorFor(f.Tenant, past) > start {
 			operands.Raised = append(operands.Raised, cells.Offset{Tenant: f.Tenant, Offset: offsetFor(past, start)})
@@ -292,14 +323,22 @@ func (c *Catalog) CoverForgotten(p *Probed, op Operation) (exchanges []CellOpera
 	var offsets []cells.Offset
 	var lift, highest stamp.Timestamp
 	inherits, waits := c.Version >= version.InheritedPasts, false
-	p.Advanced, p.AdvancedTo = nil, 0
+	p.Advanced, p.AdvancedTo, p.Early = nil, 0, false
 	for i, tenant := range p.Tenants {
-		past := p.Forgotten
+		past, clock := p.Forgotten, stamp.Timestamp(0)
 		if !op.Force || op.To == 0 {
-			past = max(past, highestOf(p.Guessed, p.Tenants[i:i+1]))
+			past, clock = max(past, highestOf(p.Guessed, p.Tenants[i:i+1])), p.guessedClock()
 		}
 		if offset, _ := c.OffsetOf(tenant); offset > c.LeastOffset && past > max(op.To, c.Horizon.Time) { // Perhaps by an earlier attempt.
 			p.Advanced, p.AdvancedTo = append(p.Advanced, tenant), max(p.AdvancedTo, past)
+		}
+		switch floor := c.floorFor(tenant, clock); {
+		//plant:pasts-usual-lead-ignored cond = true
+		case !inherits || clock <= past || c.startsAbove(op, tenant, clock):
+		case floor > c.Horizon.Time+Lead && floor <= c.Time+usualLimit+ClockSkew:
+			p.Early = p.Refusal == nil
+		default:
+			past = clock
 		}
 		switch floor := c.floorFor(tenant, past); {
 		case c.startsAbove(op, tenant, past):
@@ -315,7 +354,7 @@ func (c *Catalog) CoverForgotten(p *Probed, op Operation) (exchanges []CellOpera
 	}
 	const problem = "a cell that is restored, removed or silent may have given these IDs timestamps up to %d"
 	switch {
-	case highest == 0 || p.Refusal != nil:
+	case highest == 0 || p.Refusal != nil || p.Early:
 	case waits:
 		p.object(busy(problem, highest))
 	case !inherits:

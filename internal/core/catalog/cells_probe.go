@@ -144,6 +144,8 @@ type Probed struct {
 	Forgotten stamp.Timestamp // The highest of any cell.
 	Past      stamp.Timestamp // The highest of any tenant that another cell has deleted.
 	Guessed   []guessedPast   // For the cells that are silent or lost.
+	// Early says that such a cell's usual lead has yet to pass. CoverForgotten must be called again, with no new probe.
+	Early bool
 
 	// Advanced are the new tenants that start ahead though the operator has not asked for that, and AdvancedTo is how far at most.
 	// A restore from an earlier backup must be told of them.
@@ -157,10 +159,15 @@ func (p *Probed) Bound() stamp.Timestamp {
 	if len(p.Tenants) == 0 {
 		return bound
 	}
+	return max(bound, p.guessedClock(), highestOf(p.Guessed, p.Tenants))
+}
+
+// guessedClock returns a value that no silent or lost cell's tenant has exceeded without an advance.
+func (p *Probed) guessedClock() (clock stamp.Timestamp) {
 	for _, g := range p.Guessed {
-		bound = max(bound, g.clock)
+		clock = max(clock, g.clock)
 	}
-	return max(bound, highestOf(p.Guessed, p.Tenants))
+	return clock
 }
 
 // Judge adds one cell's answer, or the reason that there is none.
@@ -230,7 +237,8 @@ func (c *Catalog) checkSilence(op Operation, cell *cells.Cell, failure error) *E
 			"nothing was created: "+problem, cell.Label(), failure)
 	//plant:cells-force-for-slip cond = false
 	case c.checkGuards(unforced, c.Time) != nil:
-		return refuse("repeat the command once it is back; or if you know that the IDs are free there, create them with --force alone, and then advance them",
+		return refuse(fmt.Sprintf("repeat the command once it is back; or if you know that the IDs are free there, create them with --force and --above %d, "+
+			"and advance them before their first use", c.Time),
 			"nothing was created: "+problem, cell.Label(), failure)
 	case c.Version >= version.InheritedPasts && op.To == 0 && !cell.Summarized:
 		return refuse("repeat the command once it is back, or add --above, with a timestamp that these IDs have not passed there",

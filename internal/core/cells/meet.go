@@ -94,7 +94,7 @@ func (s *State) header(h Host) Header {
 	for i, c := range s.Cells {
 		header[i] = Listing{
 			Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked, Own: c.Common.Own, Theirs: c.Common.Theirs,
-			AddedAt: c.AddedAt, Retired: c.Retired,
+			AddedAt: c.AddedAt, Unbound: c.Unbound, Heir: c.ReopensAt != 0,
 		}
 		if c.LostAt != 0 {
 			header[i].Advances, header[i].LostAt = c.Advances, c.LostAt
@@ -197,6 +197,7 @@ func (s *State) meetSelf(l Listing, unasked bool) error {
 }
 
 func (s *State) meetOther(h Host, l Listing) (Index, error) {
+	_, kept := h.Advances()
 	at, known := s.WithID(l.ID)
 	if !known {
 		if len(s.Cells) == MaxCells {
@@ -207,7 +208,11 @@ func (s *State) meetOther(h Host, l Listing) (Index, error) {
 			c.Name = ""
 		}
 		if l.Removed {
-			c.Standing, c.Retired = Removed, l.Retired
+			c.Standing, c.Unbound = Removed, kept && l.Unbound
+		}
+		//plant:retired-forgets-later-heir cond = false
+		if !l.Removed && len(s.Heirs()) > 0 { // It may have learnt of the retirement from an heir, and answer under this cell's ID [binds_later_heirs].
+			c.ReopensAt = 1
 		}
 		s.Cells = append(s.Cells, c)
 		s.askAgain()
@@ -221,8 +226,9 @@ func (s *State) meetOther(h Host, l Listing) (Index, error) {
 		if !slices.Equal(c.Advertised, l.Members) {
 			c.Members, c.Advertised = l.Members, l.Members
 		}
-		c.Cluster, c.Generation, c.Retired = l.Cluster, l.Generation, false // Its backup may lack the promise.
-		c.Common.Theirs = ids.EveryTenant                                   // The restore may have brought namesakes back.
+		c.Cluster, c.Generation = l.Cluster, l.Generation
+		c.Unbound = kept && c.Standing == Removed // Its backup may lack the promise.
+		c.Common.Theirs = ids.EveryTenant         // The restore may have brought namesakes back.
 		s.forgetPromises(h, c)
 		//plant:cells-ask-once drop
 		s.askAgain()
@@ -247,7 +253,7 @@ func (s *State) link(c *Cell) {
 	if c.Standing != Linked {
 		c.doubtAll()
 	}
-	c.Standing, c.RunsOn, c.Retired, c.LostAt = Linked, false, false, 0
+	c.Standing, c.RunsOn, c.Unbound, c.LostAt = Linked, false, false, 0
 	//plant:cells-late-link-unasked cond = false
 	if s.Cells[Here].Generation > 0 && !c.Asked && c.AskFrom == 0 {
 		c.AskFrom = 1

@@ -27,7 +27,9 @@ type Listing struct {
 	Summarized bool `cbor:"12,keyasint,omitempty" since:"6"`
 	// These are as in the sender's Cell.
 	AddedAt stamp.Timestamp `cbor:"10,keyasint,omitempty" since:"6"`
-	Retired bool            `cbor:"11,keyasint,omitempty" since:"6"`
+	Unbound bool            `cbor:"11,keyasint,omitempty" since:"6"`
+	// Heir says that the cell has the sender's promise to take no tenant.
+	Heir bool `cbor:"13,keyasint,omitempty" since:"6"`
 }
 
 // Call is what one cell's leader says to another's. One with no Turn is a greeting, which only tells who and where the cells are.
@@ -97,8 +99,8 @@ type Answer struct {
 	Replaced []ids.TenantID `cbor:"17,keyasint,omitempty" since:"6"`
 	// Delay says why the cell has placed no offer for now.
 	Delay string `cbor:"16,keyasint,omitempty" since:"6"`
-	// Retired is the promise that Call.Retire asks for.
-	Retired bool `cbor:"18,keyasint,omitempty" since:"6"`
+	// Declines refuses the promise that Call.Retire asks for.
+	Declines bool `cbor:"18,keyasint,omitempty" since:"6"`
 }
 
 // Arrival confirms a move.

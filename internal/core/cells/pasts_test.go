@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
 )
@@ -36,18 +37,30 @@ func (c *cell) retire(other *cell) {
 	c.w.t.Helper()
 	call, removal := c.Greeting(other.id), remove(other.name, false)
 	call.Retire = true
-	removal.Cell.Retired = other.exchange(catalog.CellOperands{Call: call}).Answer.Retired
+	owesPromise := other.Version >= version.InheritedPasts && other.Cells.Moves.Len() > 0 && !slices.Contains(c.Cells.Heirs(), other.name)
+	removal.Cell.Retired = !other.exchange(catalog.CellOperands{Call: call}).Answer.Declines
 	c.inherit(other)
 	c.must(removal)
+	if at, _ := other.Cells.WithID(c.id); owesPromise != (other.Cells.Cells[at].ReopensAt != 0) {
+		c.w.fail("cell %s owes cell %s a promise: %v, and its heirs are %v", other.name, c.name, owesPromise, other.Cells.Heirs())
+	}
+}
+
+// cover takes a leader's steps between a probe and its Create.
+func (c *cell) cover(probed *catalog.Probed, op catalog.Operation) {
+	for c.CoverForgotten(probed, op); probed.Early; c.CoverForgotten(probed, op) {
+		c.w.pass(stamp.Second)
+	}
+	for _, operands := range c.CoverForgotten(probed, op) {
+		c.exchange(operands)
+	}
 }
 
 // createAsLeader takes all of a leader's steps, and waits while it must.
 func (c *cell) createAsLeader(op catalog.Operation, failure error) *catalog.Error {
 	for range 20 {
 		probed := c.probe(op, 0, failure)
-		for _, operands := range c.CoverForgotten(&probed, op) {
-			c.exchange(operands)
-		}
+		c.cover(&probed, op)
 		err := c.submit(probed.With(op)).Err
 		c.work()
 		if err == nil || !err.Busy {
@@ -257,7 +270,7 @@ func TestTenantOfASilentOrLostCellGoesOnAboveItsPast(t *testing.T) {
 func (c *cell) dropReplaced(other *cell) {
 	at, _ := c.Cells.WithID(other.id)
 	call := c.Greeting(other.id)
-	call.Probe, call.JustLooks, call.Restored = slices.Collect(c.Cells.MayHaveBeenReplaced(at)), true, true
+	call.Probe, call.JustLooks, call.Restored = slices.Collect(c.WithheldToMend()), true, true
 	if operands := c.MendWithheld(at, other.AnswerProbe(call, func(ids.TenantID) bool { return false })); operands != nil {
 		c.exchange(*operands)
 	}

@@ -1,7 +1,6 @@
 package cells
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -24,7 +23,7 @@ func (s *State) Saved() (saved State, undone []Departure) {
 	for _, c := range s.Cells {
 		saved.Cells = append(saved.Cells, Cell{
 			Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), Unsure: s.unsure(&c),
-			Gave: c.Gave, RunsOn: c.RunsOn, Retired: c.Retired, LostAt: c.LostAt, Advances: c.Advances, Summarized: c.Summarized,
+			Gave: c.Gave, RunsOn: c.RunsOn, Unbound: c.Unbound, LostAt: c.LostAt, Advances: c.Advances, Summarized: c.Summarized,
 			AddedAt: c.AddedAt, ReopensAt: c.ReopensAt,
 		})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
@@ -230,20 +229,16 @@ func (s *State) rankOfAll() (rank uint64) {
 // A cell forgets its deletions, and a create in another then leaves no move on record. So before a restored cell asks for moves, it
 // asks which of its tenants' IDs the other has made sure to be alone with. The backup's tenants of those IDs had been deleted by then.
 
-// MayHaveBeenReplaced yields the withheld tenants to ask a cell about. They can be read outside the core.
-func (s *State) MayHaveBeenReplaced(by Index) iter.Seq[ids.TenantID] {
-	withheld, unsure := s.Withheld, s.Cells[by].Unsure
-	return func(yield func(ids.TenantID) bool) {
-		if unsure == nil {
-			return
-		}
-		for tenant := range withheld.All() {
-			//plant:pasts-namesake-replaced drop term1
-			if !unsure.Has(tenant) && !yield(tenant) {
-				return
-			}
+// Replaced returns those of the IDs that a cell is alone with, which it is known to have lacked when the backup was taken.
+func (s *State) Replaced(by Index, alone []ids.TenantID) (replaced []ids.TenantID) {
+	unsure := s.Cells[by].Unsure
+	for _, tenant := range alone {
+		//plant:pasts-namesake-replaced drop term2
+		if unsure != nil && !unsure.Has(tenant) {
+			replaced = append(replaced, tenant)
 		}
 	}
+	return replaced
 }
 
 // IsAloneWith reports whether a tenant that is served here has never been in a cell, which is known to have lacked its ID.

@@ -74,8 +74,9 @@ type Cell struct {
 	Gave bool `cbor:"54,keyasint,omitempty" since:"6"`
 	// RunsOn says that it answered, and had tenants, when it was removed. It is not gone, whatever the operator has said.
 	RunsOn bool `cbor:"9,keyasint,omitempty" since:"6"`
-	// Retired says that it has promised to take no tenant. LostAt is when this cell or another removed it, if it could not be asked.
-	Retired bool            `cbor:"50,keyasint,omitempty" since:"6"`
+	// Unbound says that it is removed, but has not promised to take no tenant, though version 6 could have asked that.
+	// LostAt is when this cell or another removed it, if it could not be asked.
+	Unbound bool            `cbor:"50,keyasint,omitempty" since:"6"`
 	LostAt  stamp.Timestamp `cbor:"51,keyasint,omitempty" since:"6"`
 	// Advances covers all that its headers have said. It stands in for the cell's pasts while those are out of reach.
 	Advances Advances `cbor:"52,keyasint,omitzero" since:"6"`

@@ -47,9 +47,7 @@ func TestForcedCreateHeedsAThirdCellsSummaryOfOneThatIsSilent(t *testing.T) {
 	probed := b.probe(op, 0, nil)
 	at, _ := b.Cells.WithID(a.id)
 	b.Judge(&probed, op, b.Cells.Cells[at].Contact, nil, errDown)
-	for _, operands := range b.CoverForgotten(&probed, op) {
-		b.exchange(operands)
-	}
+	b.cover(&probed, op)
 	b.must(probed.With(op))
 	w.ask(1, false)
 }

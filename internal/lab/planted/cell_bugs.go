@@ -78,6 +78,12 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestRetiredCellTakesNoTenantUntilItIsAddedAgain"),
 	plant("retired-reopened-by-late-header", "a header from before its removal reopens a retired cell").
 		caughtBy(cellsPackage, "TestRetiredCellTakesNoTenantUntilItIsAddedAgain"),
+	plant("retired-forgets-later-heir", "a retired cell reopens while one that was linked later answers under its ID").
+		caughtBy(cellsPackage, "TestRetiredCellAwaitsAnHeirThatWasLinkedLater"),
+	plant("pasts-bound-skips-withheld", "a restored cell gives up another, and serves its own tenants below that one's bound").
+		caughtBy(cellsPackage, "TestBoundOfALostCellCoversTheTenantsThatItsRemovalReleases"),
+	plant("pasts-usual-lead-ignored", "an ID starts at the clock, though its cell has only just failed").
+		caughtBy(cellsPackage, "TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed"),
 	plant("pasts-restored-below-namesake", "a restore brings back a tenant below what its ID has since had in another cell").
 		caughtBy(cellsPackage, "TestRestoredTenantGoesOnAboveWhatItsIDHasSinceHadInAnotherCell"),
 	plant("pasts-replaced-untold", "a restore brings back a tenant whose deletion was forgotten, and whose ID another cell has").

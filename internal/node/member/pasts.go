@@ -86,10 +86,7 @@ func (n *Node) redirect(ctx context.Context, peer *peer) error {
 // dropReplaced asks a cell which of the withheld tenants had been deleted, and their IDs given to tenants of its own.
 func (n *Node) dropReplaced(ctx context.Context, cell ids.ClusterID) error {
 	var tenants iter.Seq[ids.TenantID]
-	peer, err := n.connectTo(cell, func(c *catalog.Catalog) {
-		at, _ := c.Cells.WithID(cell)
-		tenants = c.Cells.MayHaveBeenReplaced(at)
-	})
+	peer, err := n.connectTo(cell, func(c *catalog.Catalog) { tenants = c.WithheldToMend() })
 	if err != nil {
 		return err
 	}
@@ -113,8 +110,8 @@ func (n *Node) takePasts(ctx context.Context, operands catalog.CellOperands) err
 	return err
 }
 
-// askToRetire reports whether a cell promises to take no tenant. See cells/retirement.go.
-func (n *Node) askToRetire(ctx context.Context, cell ids.ClusterID) (promised bool, _ error) {
+// askToRetire reports whether a cell agrees to take no tenant. See cells/retirement.go.
+func (n *Node) askToRetire(ctx context.Context, cell ids.ClusterID) (agrees bool, _ error) {
 	var keeps bool
 	peer, err := n.connectTo(cell, func(c *catalog.Catalog) { keeps = c.Version >= version.InheritedPasts })
 	if err != nil {
@@ -128,7 +125,19 @@ func (n *Node) askToRetire(ctx context.Context, cell ids.ClusterID) (promised bo
 	if answer == nil { // One that objects may still tell its pasts.
 		return false, unreachedError{err}
 	}
-	return err == nil && answer.Retired, nil
+	return err == nil && !answer.Declines, nil
+}
+
+// retire asks for a cell's promise and then for its pasts, so that those are its last. It returns how many tenants the cell has.
+func (n *Node) retire(ctx context.Context, cell ids.ClusterID, removal *catalog.Operation) (tenants uint64, err error) {
+	removal.Cell.Retired, err = n.askToRetire(ctx, cell)
+	if err != nil {
+		return 0, err
+	}
+	if removal.Force {
+		return n.inherit(ctx, cell, evenIfOccupied)
+	}
+	return n.inherit(ctx, cell, ifEmpty)
 }
 
 // PrepareRemoval implements api.Cells.
@@ -144,18 +153,15 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 	if err != nil || cell.ID == 0 || !op.Force && (cell.Standing != cells.Linked && !cell.RunsOn || owesAnswer) {
 		return err
 	}
-	how := ifEmpty
-	if dryRun {
-		how = justLook
-	} else if op.Force {
-		how = evenIfOccupied
+	if _, err := n.Plan(*op); err != nil { // A command that is refused must not retire the cell.
+		return err
 	}
 	var tenants uint64
-	if !dryRun && (op.Force || op.Cell.Above == 0) { // First, so that the pasts are its last.
-		op.Cell.Retired, err = n.askToRetire(ctx, cell.ID)
+	if dryRun || !op.Force {
+		tenants, err = n.inherit(ctx, cell.ID, justLook)
 	}
-	if err == nil {
-		tenants, err = n.inherit(ctx, cell.ID, how)
+	if !dryRun && err == nil && tenants == 0 {
+		tenants, err = n.retire(ctx, cell.ID, op)
 	}
 	op.Cell.RunsOn, op.Cell.Lost = tenants > 0, err != nil
 	_, unreached := errors.AsType[unreachedError](err)

@@ -110,7 +110,11 @@ func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcom
 func (n *Node) coverForgotten(ctx context.Context, probed *catalog.Probed, op catalog.Operation) error {
 	var exchanges []catalog.CellOperands
 	cover := func(clock.Instant) { exchanges = n.member.Catalog().CoverForgotten(probed, op) }
-	n.Do(cover)
+	for n.Do(cover); probed.Early; n.Do(cover) {
+		if !dial.Sleep(ctx, callPause) {
+			return ctx.Err()
+		}
+	}
 	if len(exchanges) == 0 {
 		return nil
 	}
