@@ -7,8 +7,8 @@ Date: 2027-01-10. It supersedes what [the decision on pasts](pasts.md) says of e
   the guess was wrong: a count of gains, a comparison of summaries at a retired cell, and the same at an emptied one. Each left a hole.
 - **Choice.** There is no such guess. A cell that cannot be asked is removed only by force, and as lost. Every summary of a lost cell counts. If it
   sent none, the operator gives one. A cell answers under a removed one's ID only on that cell's promise, or an operator's word that it is gone.
-- **Deciding figure.** Five new cases sent an ID back an hour under the old rules, and none does now. The model has 36,496 states, and needs each of its
-  seven rules. Two of its failing variants are the old guesses.
+- **Deciding figure.** Five new cases sent an ID back an hour under the old rules, and none does now. The model has 40,543 states, and needs each of its
+  eight rules. Two of its failing variants are the old guesses.
 
 ## Options
 
@@ -30,7 +30,11 @@ Date: 2027-01-10. It supersedes what [the decision on pasts](pasts.md) says of e
 
 - "Has sent a summary" was first a part of the summary, and so was passed on. A running cell of 0.4.0 would then have cleared it each second, and
   a third cell set it again. Each cell now goes by its own knowledge and its own operator.
-- At first any empty cell promised. Two empty cells that removed each other would both have been closed. A cell promises nothing to one that it has removed.
+- At first any empty cell promised. Two empty cells that removed each other would both have been closed. A cell then promised nothing to one that it had
+  removed, which was too wide. Now it promises nothing to one whose promise it has.
+- At first a cell answered for another only on a recorded promise. That [stranded the callers](../bugs/retirement-stranded-its-callers.md) of every
+  removal below version 6. To refuse such removals would not have helped those that 0.4.0 has made.
+- A promise could be passed on in a header, and [the cell that made it did not know](../bugs/later-heir-had-no-promise.md).
 
 ## What it costs
 
@@ -39,7 +43,6 @@ Date: 2027-01-10. It supersedes what [the decision on pasts](pasts.md) says of e
 - To remove a cell of 0.4.0 takes `--force` and `--above` in each other cell. An `admin` program of 0.4.0 cannot give the second.
 - A removal takes one more call, and one more entry in the removed cell. A forced dry run now asks the cell.
 - A retired cell whose heir is lost cannot be reopened. It is empty, so it is built anew.
-- No cell answers under the ID of one that was removed below version 6, or ran that version, until the removal is repeated by force once it is off.
 - The code for cells is longer: the deleted guesses were short, and the promise and the flag are new.
 
 ## What is left
@@ -47,4 +50,4 @@ Date: 2027-01-10. It supersedes what [the decision on pasts](pasts.md) says of e
 - An advance that no other cell has heard of: see [the two histories](../bugs/emptied-for-good.md#why-no-rule-can-cover-the-rest).
 - A cluster below version 6 keeps no summary of any cell, and asks for none. It has the rules of 0.4.0 until it is finalized.
 - A forced removal is the operator's word. If the cell was only cut off, it can take tenants while another answers under its ID.
-- A cell that knows of a retirement only from a third's header does not hear that the cell has been added again, until it is added there too.
+- If either cell is below version 6 at the removal, there is no promise, and the heir answers under the other's ID all the same.

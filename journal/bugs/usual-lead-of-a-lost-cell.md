@@ -1,0 +1,13 @@
+# An ID went back if it was created just after its cell was lost
+
+Date: 2027-01-10. Found by the tester of [the rules for lost and retired cells](../decisions/silent-cell-is-lost.md), with real processes.
+
+- **How it showed.** A cell restarted, which put its tenants 6 s ahead, and was then lost. An ID that was at once created in another went 1 to 2.6 s
+  back, with no advance anywhere. Release 0.4.0 has it too.
+- **Cause.** A create left out the usual lead of a silent or lost cell, as if the clock had passed that.
+- **Fix.** The leader waits until a group can be lifted above that lead, and does not probe again meanwhile. No tenant gets an offset for it.
+- **A wrong guess.** For a silent cell the lead was first counted from the start of the probe, to hide the wait in it. The ID still went 180 ms back,
+  probably since the catalog's time is that of its last entry. It is now counted from the probe's failure.
+- **Cost.** A create that is forced past a silent cell takes about 7 s, where it took under 4. Others wait only in the 3 s after a forced removal.
+  A survivor below version 6 does not wait, and so still has the bug.
+- **Tests.** `TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed` and `TestIDIsCreatedAgainAtOnceAfterACellThatHasJustRestartedIsLost`.
