@@ -20,7 +20,7 @@ No message is new. Neither end knows in which direction a loss was, so both coun
 | client to server, and its replies | No reply in 2 s, while some server has acknowledged one and there is no long queue. |
 | server to member, and back | A renewal that says that the last grant was missed. |
 | forwarder to primary, and back | A forwarded request that is a repeat. It needs version 5. |
-| any two processes | The notice on their link that no datagram arrives. |
+| any two processes | The notice on their link that no datagram arrives, [if one was sent](../bugs/starting-member-moved-its-ports.md). |
 
 **Not covered.** A flow between two members that is lossy and not dead: nothing counts lost heartbeats. A client's flow
 to a member: it asks the members in turn. TCP links keep their ports until they stall and are replaced.
