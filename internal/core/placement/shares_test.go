@@ -29,6 +29,21 @@ func TestServerWithAStandingQueueIsGivenLessThoughItNeverFails(t *testing.T) {
 	s.wantPrimaries("s1", 17, 23)
 }
 
+// The groups' rates were still rising when it was relieved, so it is left with all that it can carry.
+func TestRelievedServerKeepsItsMarginWhenItsLoadRises(t *testing.T) {
+	s := evenlyBusy(t)
+	s.limits = map[ids.Address]float64{"s1": 1100}
+	s.pass(2)
+	kept := s.Leads("s1")
+	for tenant, group := range s.Owners.All() {
+		if s.Groups[group].Primary == "s1" {
+			s.rates[tenant] = 1080 / float64(20*kept)
+		}
+	}
+	s.pass(20)
+	s.wantPrimaries("s1", 1, kept-1)
+}
+
 func TestOverloadedFleetUsesEveryServerInFull(t *testing.T) {
 	s := evenlyBusy(t)
 	s.limits = map[ids.Address]float64{"s1": 0}
