@@ -53,6 +53,7 @@ func TestOneLateReplySlowsAPathOnlyIfItsRoundWasLateToo(t *testing.T) {
 		least, most           time.Duration
 	}{
 		{"a full link", 10 * ms, 60 * ms, 70 * ms, 300 * ms, 500 * ms},
+		{"a queue that the store must see", 10 * ms, 25 * ms, 70 * ms, 0, 20 * ms},
 		{"a stalled client", 10 * ms, 60 * ms, 10 * ms, 0, 20 * ms},
 		{"a slow member", 10 * ms, 5 * ms, 70 * ms, 0, 0},
 		{"a stalled client and a far store", 300 * ms, 60 * ms, 350 * ms, 0, 20 * ms},
