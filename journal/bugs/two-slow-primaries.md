@@ -28,3 +28,8 @@ Date: 2027-01-09. Found by an independent test of the clients (CA3, CA5).
 - **Still late with two tenants (2027-01-10).** `TestClientLeavesTwoSlowPrimariesThatAreCutOffThoughOnlyStreamsReachTheRest`
   waits 10 to 12 s under 5 seeds of 200 at 159d6021, and 3 of 200 since. A new random draw in servers made seed 1 one of those. It is CA5,
   so the test is now marked with it, and fails for a wait of 12 s. To take the draw out of small fleets would only have hidden it again.
+- **Narrowed (2027-01-10).** Traces showed the cause. The slow servers made the client patient, so its search took a step in 2.5 s, and a
+  member gets every fourth step. While members are silent, a search now slows down only once it has dialled one. If that answers on the stream
+  alone, no overload holds the search back. Of the 400 clients, 17 to 28 were late under each seed. Now one is, under 4 seeds of 60, and the client
+  with two tenants under 1 of 200. Both marks stay, and the crowd's test fails if over three are late. It costs a patient client about half a dial
+  more to a member in each outage. [The clients' budget](../decisions/clients-budget.md#slow-servers-that-are-cut-off) has the rules that lost.

@@ -11,7 +11,6 @@ KN5, and the remainders of CE2, VC2, CL1 and R9. [The decision on silent cells](
 - A dismissed server gets few groups back for 30 s. LI1's tail is 14 s, LI2's median stays near 20 ms, and clients of 0.4.0 take 16 s to recover.
 - No test in CI has the whole loop of either collapse. P285 and P350 have no test.
 - With a server stopped for 20 ms in every 40, the longest wait of 2,400 HTTPS callers was 633 ms, and 70 ms at 0.4.0. That is one run of each.
-- A client with many dead primaries spends its tokens on them: see [the fleet that rested in step](../bugs/resting-in-step-after-a-command.md).
 - Three runs of the peak in turn on 32 cores, 124ed0dca against 159d6021: the longest wait was 34 to 45 ms against 31 to 53 when calm, and
   94 to 130 against 83 to 556 when a zone is lost.
 

@@ -39,9 +39,11 @@
 // Rule 2: Slow down behind a queue (path/roundtrip.go). If a server's round trips show a queue, its datagrams go one at
 // a time, three times the queue's delay apart unless they are full. A delay that lasts is no queue: the client gets
 // used to as much as 50 ms, little by little, unless it loses datagrams. Nor is the time for which a reply says that it
-// was held, while the store confirmed it. A longer path looks like a queue too. So a server that is serving gets as
-// many full datagrams at a time as give every tenant that waits for it a turn in 2 s, within its path's window. That is
-// eight, and grows by half in each round trip, up to 128, while round trips stay level and under 1 s (path/window.go).
+// was held, while the store confirmed it. But if one reply is over 25 ms late and was also held for unusually long, the
+// server's link is filling, and datagrams are at once twelve times the excess apart, up to 0.5 s. A longer path looks
+// like a queue too. So a server that is serving gets as many full datagrams at a time as give every tenant that waits
+// for it a turn in 2 s, within its path's window. That is eight, and grows by half in each round trip, up to 128, while
+// round trips stay level and under 1 s (path/window.go).
 //
 // Rule 3: Pay for retries from one budget (budget.go). A datagram costs a token, unless it carries a new call to a
 // server that is answering. It gets the token back if it serves a call, or if a standby promptly parks a tenant's first
@@ -68,6 +70,8 @@
 // every answer takes over 50 ms while callers give up, copies say that the client is impatient, and a standby that is
 // much quicker claims the group (impatience.go). One such answer is enough, except in an overload.
 //
+//   - While no token is saved, a silent primary gives every other token to a standby, for a copy. It does not in an
+//     overload, or while needless timeouts are common.
 //   - A slow moment is soon forgotten, however seldom the client calls. From 10 s after its last needless timeout,
 //     timeouts count as rare. A path counts as longer than 50 ms only while some recent reply took half as long.
 //   - A false alarm is cheap (haste.go). For 200 ms a copy is only a watch. A standby that has had a queue keeps it in
@@ -99,7 +103,8 @@
 // another source port (core/flow). Switches then choose another path for them.
 //
 // The journal has what the budget (journal/decisions/retry-budget.md), patience (journal/decisions/patience.md) and the
-// later rules (journal/decisions/false-alarms.md) are worth. The constants are in client.go and in path.
+// later rules (journal/decisions/false-alarms.md) are worth, and what each remedy costs its receiver
+// (journal/decisions/clients-budget.md). The constants are in client.go and in path.
 //
 // # The most that a client adds
 //
@@ -111,7 +116,8 @@
 //     outage refills the eight saved tokens, once in 5 s at most.
 //   - A patient client's trickle falls to one a second, or one for each waiting server in 5 s, and nothing refills its
 //     tokens. It asks the store once a second, and its search takes a step in 2.5 s. Those figures are for the longest
-//     patience. The search is no longer slowed once no server has sent a datagram for 3 s.
+//     patience. The search is no longer slowed once no server has sent a datagram for 3 s. While members are silent,
+//     it is slowed only once it has dialled one, and not at all if that answers on the stream alone (blocked.go).
 //   - Copies cost a standby and the primary several packets. They share datagrams only if the standby is serving, and
 //     the primary is bypassed: it has left three datagrams unanswered for 200 ms or one for 0.5 s, and for twice as
 //     long as the slowest recent reply; or a copy has shown it to be hidden or replaced; or it still says that it has
