@@ -14,18 +14,36 @@ import (
 )
 
 // slowTenants is a number of tenants whose creation is a job for a member's shell.
-const slowTenants = 3000
+const slowTenants = 5000
 
 func TestEntryThatIsSlowForEveryMemberCostsNoElection(t *testing.T) {
 	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive))
-	for i, m := range s.Members {
-		m.JobTime = peers.StallLimit + time.Duration(i+1)*100*sim.Milli
+	for _, m := range s.Members {
+		m.JobTime = peers.StallLimit
 	}
+	s.Leader().JobTime += 800 * sim.Milli
 	term, began := s.Catalog().Applied.Term, s.Now()
 	s.Perform(createRandom(s, slowTenants))
 	s.Expect(s.Now()-began > peers.StallLimit, "the entry was applied in an event")
 	s.Run(2 * time.Second)
 	s.Expect(s.Catalog().Applied.Term == term, "there was an election")
+}
+
+func TestFailoverDoesNotWaitForEverySlowCommand(t *testing.T) {
+	const jobTime = 300 * sim.Milli
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive))
+	s.UntilLeasesAreShortest()
+	for _, m := range s.Members {
+		m.JobTime = jobTime
+	}
+	for range 12 {
+		s.Begin(createRandom(s, slowTenants))
+	}
+	s.Run(50 * sim.Milli)
+	s.Primary(2).PowerOff()
+	began := s.Now()
+	s.Get(s.Clients[0], 2)
+	s.Expect(s.Now()-began < 6*jobTime, "the tenant waited %v", s.Now()-began)
 }
 
 func TestLeaderWhoseJobIsStuckIsReplacedAsQuicklyAsASilentOne(t *testing.T) {
