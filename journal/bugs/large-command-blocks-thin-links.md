@@ -8,5 +8,5 @@ Date: 2027-01-10. Found by a test of real processes on thin links (NC1).
 - **Fix.** From cluster version 6 [the list goes ahead in parts](../decisions/busy-members.md#lists-in-parts), with other entries between them.
 - **Cost.** Six more commits for 100,000 IDs on quick links, and up to 24 on thin ones. Other commands of operators still wait behind the list,
   and are told to repeat. The delta to each server is still one message.
-- **Tests.** `TestLargeCommandEndsThoughItTakesSevenSecondsToCrossTheLinks`, `TestFailoverPassesALongListOnThinLinks`,
+- **Tests.** `TestLargeCommandEndsThoughItTakesSevenSecondsToCrossTheLinks`, `TestRaisesAndAFailoverPassALongListOnThinLinks`,
   `TestLongListTakesEffectWholeThroughTheStoresFailures`, `TestCommandTakesItsOwnWholeListOrNone`, and `spec/lists.pml`.

@@ -44,13 +44,40 @@ of members. Such a member must not campaign (`spec/backlog.pml`), nor take a sna
   leader spent 300 ms under its lock on the dry run and on the report. Those read a clone now, and the same runs logged 11 and 1.
 - **That smaller parts are safer.** Parts of 1,024 tenants deposed the leader at 50 KB a second. A link reports only a message of over 16 KB as
   large, and a smaller one held up the probes unexcused. The least part has 4,096.
+- **That a part should be judged by the quickest so far.** The second was then always doubled, and held the log for 1.6 to 3.4 s at 50 KB a second.
+- **That a failover passes between parts by itself.** Each of its entries waited behind one, and at 16 KB a second it missed the 10 s. The next part
+  now gives way to a failover, for up to 2 s.
 
 ## Lists in parts
 
 Applying off the lock does nothing for the crossing of links. At 50 KB a second, 100,000 IDs hold every later entry up for 18 s. So from cluster
 version 6 the leader sends the list first, and the catalog only keeps it. The command's own entry names the list by its hash, and is checked and
 applied as before. So there is no state in between that a restart, a backup or another command could meet. Parts double while they commit within
-100 ms of the quickest, so quick links need six entries. The catalog keeps the last list, which costs a snapshot 900 KB at most, and spares a retry.
+300 ms, beside syncs and distance, so quick links need six entries. The catalog keeps the last list, which costs a snapshot 900 KB at most, and spares a retry.
+
+## On 32 cores
+
+Six members and nine servers under TLS, with 10,000 calls a second: `experiments/scale merge bulk above restore`, three runs. The host withheld much CPU
+in the last two. These three steps had no election and no failover.
+
+| step | took, s | longest call, ms |
+|---|---|---|
+| a merge of 4,095 groups | 10, 14, 16 | 205, 221, 194 |
+| ten million random IDs | 45, 59, 61 | 62, 180, 173 |
+| 100,000 created above a value, and deleted | 8, 11, 10 | 90, 171, 147 |
+
+The first run's restore had no election, and no event of over 20 ms. Our time limit cut the other two short, and one of them had an election during
+the upload, after a stop of 343 ms. The likely cause is a collection that waited for the copy of the file, which Go cannot interrupt. In a small
+program, joining 100 MB stopped the world for 86 to 110 ms, and for 12 to 14 once the pages had been touched first. `codec.Buffer` does that now.
+gRPC's own copy of a backup, and a follower's of a snapshot, remain.
+
+## The patches that might have gone
+
+| removed | result |
+|---|---|
+| `largeEntryMustWait` | Behind twelve slow commands a failover took 3.6 s. It stays, and now has a test. |
+| the allowances for thin links | Three scenarios fail, since a part is still large there. They stay, and snapshots need them too. |
+| `linkQueue` | Not measured. It answers a thousand waiters for the lock, and not a long event. |
 
 ## What stands in the way
 

@@ -9,7 +9,7 @@ import (
 )
 
 // A long list of tenants goes ahead of its command, one part at a time: see catalog/lists.go. The parts grow as TCP's window does,
-// until one takes longer to commit than the quickest has. So the links' delay costs few round trips, and their rate holds no other
+// until one takes longer to commit than a small entry would. So the links' delay costs few round trips, and their rate holds no other
 // entry up for long.
 
 const (
@@ -17,8 +17,8 @@ const (
 	// broken while that held up its probes.
 	leastPart = largeTenants
 	mostPart  = 8 * leastPart
-	// partDelay is how much longer than the quickest a part may take, and still be followed by a larger one.
-	partDelay = 100 * time.Millisecond
+	// partTime is how long a part may take among near members with quick disks, and still be followed by a larger one.
+	partTime = 300 * time.Millisecond
 )
 
 // listing is the leader's progress with the list of the first waiting submission.
@@ -27,7 +27,7 @@ type listing struct {
 	id       catalog.ListID
 	part     int           // The size of the latest part.
 	proposed clock.Instant // When that was proposed, or zero once it has been applied.
-	quickest time.Duration
+	applied  clock.Instant // When the last one was.
 }
 
 // goesAhead reports whether a submission's tenants go through the log before it. A list that is too long is only refused.
@@ -39,11 +39,12 @@ func (m *Member) goesAhead(s *catalog.Submit) bool {
 // sendList proposes the next part of a submission's list, if that is due. It reports whether the catalog has the whole list.
 func (m *Member) sendList(s *catalog.Submit) (whole bool) {
 	l, tenants := &m.duties.submissions.listing, s.Operations[0].Tenants
-	if l.proposed != 0 || !m.caughtUp() {
+	// Each of a failover's entries would otherwise wait behind a part.
+	if l.proposed != 0 || !m.caughtUp() || m.failsOver() && l.applied.Within(backlogLimit, m.now) {
 		return false
 	}
 	if l.of != s {
-		*l = listing{of: s, id: catalog.IDOfList(tenants), part: leastPart, quickest: time.Hour}
+		*l = listing{of: s, id: catalog.IDOfList(tenants), part: leastPart}
 	}
 	listed := m.catalog.Listed(l.id)
 	if listed == len(tenants) {
@@ -66,8 +67,8 @@ func (m *Member) noteListPart() {
 		return
 	}
 	took := m.now.Sub(l.proposed)
-	l.proposed, l.quickest, m.tickAt = 0, min(l.quickest, took), m.now
-	if took <= l.quickest+partDelay {
+	l.proposed, l.applied, m.tickAt = 0, m.now, m.now
+	if took <= partTime+2*(m.peers.VotersSyncTime()+m.peers.Distance()) { // A commit takes up to two syncs and two round trips.
 		l.part = min(2*l.part, mostPart)
 	} else {
 		l.part = max(l.part/2, leastPart)

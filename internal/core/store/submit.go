@@ -408,9 +408,12 @@ func (m *Member) mustWaitForLog(op catalog.Operation) bool {
 // it. So large entries go one at a time, and give way for a while to a failover or a transfer that has begun.
 func (m *Member) largeEntryMustWait() bool {
 	s := &m.duties.submissions
-	failsOver := m.replica.FailoverWaits() || m.duties.dismissing || m.duties.dismissed
 	transfers := m.duties.rebalance || slices.ContainsFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Sealed != 0 })
-	return len(s.proposed) > 0 || !m.caughtUp() || (failsOver || transfers) && s.waitingSince.Within(backlogLimit/2, m.now)
+	return len(s.proposed) > 0 || !m.caughtUp() || (m.failsOver() || transfers) && s.waitingSince.Within(backlogLimit/2, m.now)
+}
+
+func (m *Member) failsOver() bool {
+	return m.replica.FailoverWaits() || m.duties.dismissing || m.duties.dismissed
 }
 
 // refuseForClocks turns a restore away while it cannot be given a time. In the queue it would hold up every other command.
