@@ -86,11 +86,14 @@ func TestThiefsHugeTimestampStopsOnlyItsTenantInTheClientThatTookIt(t *testing.T
 	s.MisleadOnce(func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Issued, First: math.MaxInt64} })
 	s.Revoke()
 	s.ExpectServed(2)
+	if steps := s.Client.Stats().StepsBack; steps != 0 {
+		t.Errorf("the client counts %d steps back before any true value of that tenant", steps)
+	}
 	if got, err := s.Client.Next(rig.Deadline(t, rig.Stall), 1); !errors.Is(err, tso.ErrWentBack) {
 		t.Errorf("after the thief's value, the client gave %d, %v", got, err)
 	}
-	if steps := s.Client.Stats().StepsBack; steps != 1 {
-		t.Errorf("the client counts %d steps back; want the one from the thief's value", steps)
+	if steps := s.Client.Stats().StepsBack; steps == 0 { // The call asks again and again, and each value counts.
+		t.Error("the client counts no step back from the thief's value")
 	}
 	s.Client = assert.Must(tso.Dial(t.Context(), s.Store(), tso.WithCertificates(s.Credentials().Dir())))
 	defer s.Client.Close()
