@@ -141,3 +141,12 @@ These are at 900,000 a second, in turn, with only this entry's changes between t
 | p99; the longest wait, ms | 706, 18; 1,886, 50 | 19, 12; 51, 39 |
 
 The last run's echo took 8.58 µs, which makes a ratio of 1.43. That is a slower echo, and no cheaper server: others took 8.0 to 8.3.
+
+Other cases ran once each, on a host that withheld from 0.4 to 18% of the CPU. That decided their waits, which therefore show nothing either way.
+
+| before; after | the host withheld, % | longest wait, ms | the store's µs a request |
+|---|---|---|---|
+| 600,000 a second | 2.6; 0.4 | 309; 22 | 6.9; 5.5 |
+| a server is killed | 10; 8 | 42; 96 | 10.0; 7.4 |
+| a server is starved | 18; 5 | 176; 65 | 7.0; 7.3 |
+| a zone is killed | 10; 8 | the run was cut off; 1,554 | |
