@@ -85,4 +85,5 @@ gRPC's own copy of a backup, and a follower's of a snapshot, remain.
   behind a handover. A large entry now gives way to transfers that have begun, as it did to failovers.
 - **A merge of 4,095 groups takes 20 s** on five shared cores, with no election. Each source copies the target's whole list.
 - **Members that share too few cores still stall.** Beside a delete of 100,000 among three million, a member spent 6% of a core under its lock, yet
-  single events took 290 ms, while six members' jobs and collectors shared five cores. See [starved members](../bugs/starved-members-keep-no-leader.md).
+  single events took 290 ms, while six members' jobs and collectors shared five cores. A second run of ten million on those
+  cores took 109 s, and had elections and one failover in its last ten seconds. See [starved members](../bugs/starved-members-keep-no-leader.md).
