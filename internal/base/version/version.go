@@ -157,6 +157,15 @@ const (
 
 	// WrappedPD refuses timestamps to TiKV's client, unless it shows that it is wrapped or an operator admits it.
 	WrappedPD = Sixth
+
+	// SharedRegistrations lets several servers register in one entry, which is then one delta to the fleet.
+	SharedRegistrations = Sixth
+
+	// BriefAdoptions makes the delta of an adoption name each group's new primary, in place of the group's whole record.
+	BriefAdoptions = Sixth
+
+	// ListsGoAhead lets a command's long list of tenants go ahead of it through the log, in small entries: see catalog/lists.go.
+	ListsGoAhead = Sixth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
