@@ -59,6 +59,6 @@ bounds the harm of a wrong verdict, but each excuse still prevents a needless fa
 
 ## Still open
 
-- A sick server beyond the budget may keep its last group until the budget has room, for up to 10 s.
+- A stalling server beyond the budget [may keep groups for 3 s](../bugs/many-sick-servers-were-all-kept.md).
 - A server that loses most of its grants is judged apart from the budget, since it may be unable to hand anything over. So
   [KN28](../bugs/full-port-looks-quiet.md) is as it was.

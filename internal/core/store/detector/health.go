@@ -62,21 +62,20 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) []ids.Incarnation {
 	if verdict.Strained {
 		j.lastStrain = j.now
 	}
-	var sick []*Server
+	var sick, kept []*Server
 	for _, i := range verdict.Dismiss {
 		running[i].onTrial = true
 		if relieved := machines[i].Busy && j.allowanceSpent.Within(sharedMemory, j.now); !relieved && !j.spared(running[i]) {
 			sick = append(sick, running[i])
 		}
 	}
-	kept := len(sick) > 0 && !j.budgetCovers(sick)
+	overBudget := len(sick) > 0 && !j.budgetCovers(sick)
 	for i, machine := range machines {
-		machine.Kept = kept && slices.Contains(sick, running[i])
+		if machine.TryKeep(j.now, overBudget && slices.Contains(sick, running[i])) {
+			kept = append(kept, running[i])
+		}
 	}
-	if kept {
-		return nil
-	}
-	return incarnationsOf(sick)
+	return incarnationsOf(slices.DeleteFunc(sick, func(c *Server) bool { return slices.Contains(kept, c) }))
 }
 
 // machineOf is like Health, but begins a record if there is none.

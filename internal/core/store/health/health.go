@@ -23,8 +23,9 @@
 //	is strained   in the last 3 s the median Queue was     a quiet one that falls sick has 3 s to recover. A
 //	with the rest over 20 ms, as in an overload, or after  busy one is dismissed only if it is slow, and else
 //	              a pause of the store                     its share falls
-//	is sick       until it neither queues nor is slow,     it gets no groups. It is dismissed if the store's
-//	              and has half of the limit on stalls      budget allows, and else its share falls
+//	is sick       until it neither queues nor is slow,     it gets no groups, and is dismissed. Beyond the
+//	              and has half of the limit on stalls      store's budget it first has 3 s to hand them over,
+//	                                                       unless it is slow
 //	is dismissed  it was busy, and sick or with a Queue    its share falls to next to nothing
 //	              of over 20 ms; or sick twice in 30 s
 //	is well       it is not sick, and Queue is under       its share rises by 10% a second, from 30 s after it
@@ -80,12 +81,13 @@ type Server struct {
 	RoundTrip    time.Duration // Of its latest round of renewals.
 	Zone         string
 	Failover     clock.Instant // When any server last lost its groups.
-	Kept         bool          // The last verdict would have dismissed it, but the store's budget did not allow that.
 	Busy         bool          // It serves so many requests that they could be the cause of its trouble.
 
 	Sick               bool
 	weak, slow         bool
 	weakness, slowness spell
+	kept               bool          // See TryKeep.
+	firstKept          clock.Instant // In this sickness.
 	reprieved          clock.Instant // When it fell sick, if its load or the fleet's may have been the cause.
 	overloaded         clock.Instant // When most servers last had a queue.
 
@@ -110,6 +112,16 @@ func (s *Server) String() string {
 		return fmt.Sprintf("it has stalled or had a queue, and so gets %.0f%% of an even share; its queue is now %v", 100*s.Share(), queue)
 	}
 	return ""
+}
+
+// TryKeep takes in whether the last verdict would dismiss the server beyond the store's budget, and reports whether it is to hand its
+// groups over instead. It has ReliefTime for that, since a pin or a pause may forbid it. A slow path passes on to no successor.
+func (s *Server) TryKeep(now clock.Instant, overBudget bool) bool {
+	if overBudget {
+		s.firstKept = cmp.Or(s.firstKept, now)
+	}
+	s.kept = overBudget && !s.slow && s.firstKept.Within(ReliefTime, now)
+	return s.kept
 }
 
 // Verdict is what a judgement asks of the store.
@@ -180,7 +192,7 @@ func (s *Server) examine(now clock.Instant, usual norm) (well bool) {
 	if s.slow || s.Stalled >= usual.stallLimit()/2 || s.Queue > limit {
 		return false
 	}
-	s.Sick, s.weak, s.reprieved = false, false, 0
+	s.Sick, s.weak, s.reprieved, s.firstKept = false, false, 0, 0
 	return s.Queue <= harmlessQueue
 }
 

@@ -70,11 +70,11 @@ func apportion(now clock.Instant, servers []*Server, usual norm) (fallen bool) {
 			s.queueing, fallen = spell{now, s.Queue}, true
 			s.setShare(now, min(s.Share(), cut*s.pace))
 		}
-		if s.Kept && !s.Busy && s.Share() > 2*leastShare { // Its load is too little to be its trouble, or any to the others.
+		if s.kept && !s.Busy && s.Share() > 2*leastShare { // Its load is too little to be its trouble, or any to the others.
 			fallen = true
 			s.setShare(now, leastShare)
 		}
-		s.swamped = s.swamping.follow(now, troubled, s.Queue) >= swampGap || s.Kept && !s.Busy
+		s.swamped = s.swamping.follow(now, troubled, s.Queue) >= swampGap || s.kept && !s.Busy
 	}
 	return fallen
 }

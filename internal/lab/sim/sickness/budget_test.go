@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -48,4 +49,28 @@ func TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver(t *testing.T
 	dismissed := sim.Where(f.Servers, func(m *sim.Machine) bool { return f.Catalog().Servers[m.Address].Incarnation != before[m] })
 	f.Expect(len(dismissed) == ids.GroupSize, "%v were dismissed", dismissed)
 	f.Expect(len(sim.Where(sick, f.inUse)) == 0, "%v are sick, and still in use", sim.Where(sick, f.inUse))
+}
+
+// A paused balancer hands nothing over, and stops no failover.
+func TestSickServersBeyondTheBudgetLoseTheirGroupsThoughTheBalancerIsPaused(t *testing.T) {
+	for name, c := range map[string]struct {
+		sicken func(*fleet, []*sim.Machine)
+		within time.Duration
+	}{
+		"stalls": {func(f *fleet, sick []*sim.Machine) {
+			scene.Each(sick, func(m *sim.Machine) { f.stallBriefly(m) })
+		}, 6 * time.Second},
+		"a slow path": {func(f *fleet, sick []*sim.Machine) {
+			f.DisturbBoth(sick, f.Members, sim.Noise{Lag: 28 * sim.Milli})
+		}, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 12, light)
+			f.Perform(catalog.Operation{Kind: catalog.Pause})
+			sick := sim.Shuffled(f.Rand, f.Servers)[:5]
+			c.sicken(f, sick)
+			f.Run(c.within)
+			f.Expect(len(sim.Where(sick, f.inUse)) == 0, "%v are sick, and still in use", sim.Where(sick, f.inUse))
+		})
+	}
 }
