@@ -42,6 +42,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A path of their own for renewals](decisions/grants.md) †
 - [Half-broken members, and successors that fail](decisions/half-broken.md) †
 - [Judging a server by its service](decisions/judging.md) †
+- [A zone that falls silent](decisions/silent-zone.md)
 
 ### The store
 
@@ -76,6 +77,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Raising the floor to cluster version 5](decisions/floor-at-five.md)
 - [One gate for all that is asked about tenants](decisions/gate-of-reads.md)
 - [Evidence that is unread holds the command](decisions/unread-evidence.md)
+- [A member does slow work outside its events](decisions/busy-members.md)
 
 ### Moving tenants
 
@@ -108,6 +110,9 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The store carries a command to its end](decisions/carried-commands.md)
 - [A check still holds when its entry is applied](decisions/checks-hold-when-applied.md)
 - [A cell takes over another's pasts before it stops asking that one](decisions/pasts.md)
+- [A seal is confirmed to every member, and the leader sends its end](decisions/ending-seals.md)
+- [A balancer that acts on what it knows, and settles](decisions/settling.md)
+- [A cell that cannot be asked is lost, whatever was known of it](decisions/silent-cell-is-lost.md)
 
 ### A request
 
@@ -124,6 +129,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One round trip for each hop of a forwarded call](decisions/end-to-end.md) (**superseded**)
 - [A reply must be fresh](decisions/fresh-replies.md) (**superseded**)
 - [Machines that are restored from a snapshot](decisions/snapshots.md) †
+- [Three needless wake-ups, and why a full server stays dear](decisions/needless-wake-ups.md)
 
 ### Other clients
 
@@ -182,6 +188,9 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The overload that kept returning](decisions/returning-overload.md) †
 - [A busy fleet recovers from an outage](decisions/busy-recovery.md) †
 - [A process that is behind is not one whose UDP is blocked](decisions/behind-is-not-blocked.md)
+- [What a client's remedies cost, and the tail at a weak server](decisions/clients-budget.md)
+- [A budget for a large fleet's remedies](decisions/fleets-budget.md)
+- [A budget for dismissals of running servers](decisions/one-budget.md)
 
 ### Measuring and watching
 
@@ -229,6 +238,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What the rules of cluster version 3 cost](decisions/cost-of-version-3.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [What the fixes after 0.2.0 cost](decisions/cost-of-fixes.md)
+- [The peak on many machines, without needless moves](decisions/peak-without-moves.md)
 
 ### Checking
 
@@ -328,17 +338,18 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A very far server took its long path for congestion, and claimed too late](bugs/far-server-taken-for-congested.md)
 - [A primary that woke only for moments kept its groups under a long lease](bugs/woke-for-a-moment.md)
 - [One of many troubled servers was dismissed as if it had died alone](bugs/short-lease-among-troubled.md)
-- [Jitter alone moves tenants](bugs/jitter-moves-tenants.md) (**open**)
+- [Jitter alone moved tenants](bugs/jitter-moves-tenants.md)
 - [The bound `min` stands still behind a resting primary](bugs/min-stands-still.md) (**open**)
 - [The only server in reach never serves if it keeps pausing](bugs/pausing-server-never-claims.md) (**open**)
 - [With a zone down, a member's reboot costs 2.2 s](bugs/reboot-beside-a-lost-zone.md) (**open**)
 - [A server that keeps stalling counts as well once it rests](bugs/resting-server-seems-well.md) (**open**)
 - [Stalls that all servers share move groups](bugs/shared-stalls-move-groups.md) (**open**)
 - [A drain or a restore gives groups to a sick server](bugs/sick-server-is-given-groups.md) (**open**)
-- [One slow member holds sealed tenants for 2 s](bugs/slow-member-holds-a-seal.md) (**open**)
 - [Short stalls made a nearly idle server keep new callers out](bugs/stalls-kept-newcomers-out.md)
 - [A large fleet rested in step after a command](bugs/resting-in-step-after-a-command.md)
 - [An idle server's own renewal undid its rousing](bugs/resting-server-undid-its-rousing.md)
+- [Chance gave quiet tenants a home](bugs/chance-gave-tenants-a-home.md)
+- [One slow process held sealed tenants, with no deadline (RV3)](bugs/slow-member-holds-seals.md)
 
 ### Elections, restarts and the members of the store
 
@@ -389,6 +400,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Jitter deposed a leader that was committing](bugs/jitter-bars-the-leader.md)
 - [Slow links made busy members send each other more](bugs/slow-links-multiply-messages.md) (**open**)
 - [In a chaos run, the waiting callers held up the network](bugs/callers-held-up-the-network.md)
+- [Every command had a field that members of 0.4.0 do not know](bugs/empty-list-in-every-command.md)
+- [A successor with a backlog dropped the leader's handover](bugs/handover-dropped-behind-a-backlog.md)
+- [A large command held up every other entry on thin links](bugs/large-command-blocks-thin-links.md) (**open** in part)
+- [Large commands and snapshots held members up until they lost their leader](bugs/large-commands-depose-the-leader.md)
+- [Members that were short of CPU kept no leader](bugs/starved-members-keep-no-leader.md) (**open** in part)
 
 ### Full, slow and failing disks
 
@@ -604,7 +620,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The agent's readiness probe left a namesake's mark](bugs/probe-marked-a-namesake.md)
 - [Running callers do not follow a tenant to a cell at a removed one's addresses](bugs/rebuilt-cell-is-not-followed.md) (**open**)
 - [Records of moves between cells are never dropped](bugs/records-of-moves-pile-up.md) (**open**)
-- [An agent answers for a removed cell that runs on](bugs/removed-cell-is-answered-for.md) (**open** in part)
+- [An agent answered for a removed cell that ran on](bugs/removed-cell-is-answered-for.md) (**limit** below version 6)
 - [A repeated delete gave the bound of the wrong cell](bugs/repeated-delete-took-the-first-cell.md)
 - [Callers noticed a cell's replacement only while looking for a tenant](bugs/replaced-cell-stayed-replaced.md)
 - [Retiring a cell sent its deleted tenants back](bugs/retired-pasts.md)
@@ -631,6 +647,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A cell that was once retired never counted as lost](bugs/retired-for-good.md)
 - [A create noted its highest advance for all its tenants](bugs/create-noted-the-highest-advance.md) (**open**)
 - [A second retirement stranded the first cell's callers](bugs/second-retirement.md)
+- [Three pieces of advice could not, or must not, be followed](bugs/advice-in-a-circle.md)
+- [A lost cell's bound did not cover the tenants that its removal released](bugs/bound-skipped-the-withheld.md)
+- [A retired cell reopened while a later heir answered under its ID](bugs/later-heir-had-no-promise.md)
+- [A lost cell that had sent no summary counted as having advanced nothing](bugs/lost-cell-without-a-summary.md)
+- [A restore missed a deleted namesake in a cell that was linked after the backup](bugs/namesake-in-a-later-cell.md) (**limit** in part)
+- [A cell that was retired below version 6 stranded its callers](bugs/retirement-stranded-its-callers.md)
+- [A removal took any bound that was ahead, and a refused one retired its cell](bugs/slips-of-a-removal.md)
+- [A cell ignored a third's summary of a lost one](bugs/summary-was-doubted.md)
+- [An ID went back if it was created just after its cell was lost](bugs/usual-lead-of-a-lost-cell.md) (**limit** below version 6)
 
 ### Second stores, and clients that follow a change of members
 
@@ -799,7 +824,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client kept a relay that served only some of its tenants](bugs/poor-relay-was-kept.md)
 - [A client whose round trips all take over 2 s is never served](bugs/round-trips-over-two-seconds.md) (**open** in part)
 - [A client dialled a second stream while its first was opening](bugs/second-dial-on-a-stale-reading.md)
-- [A client never forgets a server](bugs/client-forgets-no-server.md) (**open**)
+- [A client never forgot a server](bugs/client-forgets-no-server.md)
+- [After an outage, clients asked servers for members that were answering](bugs/needless-questions-for-members.md)
+- [A client spent all its tokens on dead primaries](bugs/tokens-spent-on-dead-primaries.md)
 
 ### Transports and names
 
@@ -829,6 +856,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Groups stayed sealed where large datagrams were dropped](bugs/large-confirmations-never-arrived.md)
 - [Processes froze under `GODEBUG=asyncpreemptoff=1`](bugs/preemption-off.md)
 - [No command reached a store whose addresses had an IPv6 zone](bugs/zone-in-a-grpc-target.md)
+- [A member that was starting moved all its grants to a spare port](bugs/starting-member-moved-its-ports.md)
 
 ### Overload and memory
 
@@ -858,13 +886,19 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One client's idle health watches stopped all failover](bugs/idle-health-watches.md)
 - [One tenant's made-up milestones stalled other tenants' forwarded calls](bugs/made-up-milestones-stalled-forwarding.md)
 - [A key for a few tenants could take all of a server's room for waiting requests](bugs/seventeen-floods-filled-a-server.md)
-- [The leader sends more than a link queues](bugs/appends-outrun-the-link.md) (**open**)
+- [The leader sends more than a link queues](bugs/appends-outrun-the-link.md)
 - [A member that fell behind was taken for blocked UDP, and the copies kept it behind](bugs/copies-keep-members-down.md)
 - [A full device queue is counted nowhere](bugs/device-drops-are-uncounted.md) (**open**)
 - [After a spell of starved servers, clients' dials kept the fleet down](bugs/dials-keep-servers-down.md)
 - [A server never caught up with a stream of large deltas](bugs/large-deltas-starved-a-view.md)
 - [A busy member had two processors for all its other work](bugs/two-processors.md)
 - [A relay's stream that brought nothing was kept](bugs/useless-relay-was-kept.md)
+- [Acknowledgements filled a link that clients were trying to relieve](bugs/acknowledgements-filled-a-link.md)
+- [If over three servers fell sick together, none was dismissed](bugs/many-sick-servers-were-all-kept.md)
+- [A pause of the store was followed by a chain of dismissals](bugs/pause-of-the-store-dismissed-healthy-servers.md)
+- [A recovered server stayed idle beside overloaded ones](bugs/recovered-server-stayed-idle.md)
+- [A relieved server was left with all that it could carry](bugs/relieved-server-lost-its-margin.md)
+- [A large fleet's own remedies kept its members full after a blackout](bugs/thousand-servers-recover-late.md) (**open** in part)
 
 ### Tenants' limits
 

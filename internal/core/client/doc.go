@@ -39,11 +39,9 @@
 // Rule 2: Slow down behind a queue (path/roundtrip.go). If a server's round trips show a queue, its datagrams go one at
 // a time, three times the queue's delay apart unless they are full. A delay that lasts is no queue: the client gets
 // used to as much as 50 ms, little by little, unless it loses datagrams. Nor is the time for which a reply says that it
-// was held, while the store confirmed it. But if one reply is over 25 ms late and was also held for unusually long, the
-// server's link is filling, and datagrams are at once twelve times the excess apart, up to 0.5 s. A longer path looks
-// like a queue too. So a server that is serving gets as many full datagrams at a time as give every tenant that waits
-// for it a turn in 2 s, within its path's window. That is eight, and grows by half in each round trip, up to 128, while
-// round trips stay level and under 1 s (path/window.go).
+// was held, while the store confirmed it. A longer path looks like a queue too. So a server that is serving gets as
+// many full datagrams at a time as give every tenant that waits for it a turn in 2 s, within its path's window. That is
+// eight, and grows by half in each round trip, up to 128, while round trips stay level and under 1 s (path/window.go).
 //
 // Rule 3: Pay for retries from one budget (budget.go). A datagram costs a token, unless it carries a new call to a
 // server that is answering. It gets the token back if it serves a call, or if a standby promptly parks a tenant's first

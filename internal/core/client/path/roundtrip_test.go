@@ -44,34 +44,3 @@ func TestTimeoutFollowsAQueueAndForgetsItOnceItHasDrained(t *testing.T) {
 		t.Errorf("after a quick reply, the timeout is still %v", timeout)
 	}
 }
-
-// A quiet client's mean took a second to follow a link that had lost half of its speed, and the link overflowed meanwhile.
-func TestOneLateReplySlowsAPathOnlyIfItsRoundWasLateToo(t *testing.T) {
-	for _, c := range []struct {
-		name                  string
-		usualHeld, trip, held time.Duration
-		least, most           time.Duration
-	}{
-		{"a full link", 10 * ms, 60 * ms, 70 * ms, 300 * ms, 500 * ms},
-		{"a queue that the store must see", 10 * ms, 25 * ms, 70 * ms, 0, 20 * ms},
-		{"a stalled client", 10 * ms, 60 * ms, 10 * ms, 0, 20 * ms},
-		{"a slow member", 10 * ms, 5 * ms, 70 * ms, 0, 0},
-		{"a stalled client and a far store", 300 * ms, 60 * ms, 350 * ms, 0, 20 * ms},
-	} {
-		var n Network
-		var p Path
-		now := start
-		reply := func(trip, held time.Duration) {
-			now = now.Add(500 * ms)
-			n.Sample(now, &p, trip+held, held, true)
-			n.NoteReply(now, &p, trip+held, held)
-		}
-		for range 100 {
-			reply(5*ms, c.usualHeld)
-		}
-		reply(c.trip, c.held)
-		if gap := n.Gap(now, &p); gap < c.least || gap > c.most {
-			t.Errorf("after %s the gap is %v", c.name, gap)
-		}
-	}
-}

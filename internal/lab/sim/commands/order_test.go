@@ -172,16 +172,15 @@ func TestSuccessorFailsAtEveryStepOfItsPromotionAndLeadsLater(t *testing.T) {
 	}
 }
 
+// The lease is long, since a successor is dismissed once it has not heard of its group for a lease.
 func TestLeaseAloneDoesNotMakeAPrimary(t *testing.T) {
-	s := scene.NewOrderScenario(t)
+	s := scene.NewOrderScenario(t, scene.WithLease(3*time.Second))
 	successor, client := s.Standby(1), s.NewClient()
 	heal := s.AddNoise(successor, sim.Noise{Stall: true, Only: scene.Deltas})
 	s.Perform(scene.Handover(1, successor))
 	call := client.Call(1, 1, sim.RecoveryLimit)
-	for range time.Second / sim.Milli { // Once the successor has been dismissed for it, another answers.
-		s.Run(sim.Milli)
-		s.Expect(!call.Ended || s.Group(1).Primary != successor.Address, "it answered before it had heard of its floor: %v", call.Call)
-	}
+	s.Run(time.Second)
+	s.Expect(!call.Ended, "it answered before it had heard of its floor: %v", call.Call)
 	heal()
 	s.Served()
 }
