@@ -9,6 +9,19 @@ import (
 )
 
 // The list takes 18 s to cross. The judge holds every timestamp meanwhile to the promised lag.
+func TestFailoverPassesALongListOnThinLinks(t *testing.T) {
+	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.CompactBytes = 0 })
+	narrowLinks(s, lossyRate/5)
+	s.Run(time.Second)
+	leader, before := s.Leader(), s.Catalog().Owners.Len()
+	s.Begin(createRandom(s, 100_000))
+	s.Run(2 * time.Second)
+	s.Primary(2).PowerOff()
+	s.Get(s.Clients[0], 2)
+	s.ExpectRealTime()
+	s.Expect(s.Leader() == leader && s.Catalog().Owners.Len() == before, "the failover needed an election, or the command's end")
+}
+
 func TestRaisesAndAFailoverPassALongListOnThinLinks(t *testing.T) {
 	s := scene.NewScenario(t, scene.WithLease(scene.Adaptive), func(s *sim.Setup) { s.CompactBytes = 0 })
 	narrowLinks(s, lossyRate/5)
