@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // movingTo is a process's links while a large message is on its way to an address.
@@ -110,5 +112,38 @@ func TestALogThatHasBegunToArriveIsSentOnceAndHasTheLinkToItself(t *testing.T) {
 	}
 	if copies != 1 || probes > 30 {
 		t.Errorf("%d copies of the log were sent, and %d probes beside them", copies, probes)
+	}
+}
+
+// A link that has lost its connection keeps what it is given for a second, and does not count as sending meanwhile.
+func TestALargeAppendIsNotQueuedManyTimesWhileItsLinkReconnects(t *testing.T) {
+	if knownbug.Expect(t, `the entry was queued \d+ times`) {
+		return
+	}
+	s := newStore(t)
+	leader := s.running[s.running["a:1"].Leader().Address]
+	slow := addresses[slices.IndexFunc(addresses, func(a ids.Address) bool { return s.running[a] != leader })]
+	const bytes = 32 << 10
+	leader.propose(catalog.Command{Note: &catalog.Event{What: strings.Repeat("x", bytes)}})
+	copies := 0
+	for end := s.now.Add(time.Second); s.now < end; s.now = s.now.Add(5 * time.Millisecond) {
+		for _, address := range addresses {
+			p := s.running[address]
+			s.tick(p)
+			p.outbox.Messages = slices.DeleteFunc(p.outbox.Messages, func(m msg.Addressed) bool {
+				queued := m.To == slow && m.Message.Raft != nil && len(m.Message.Raft.Data) > bytes
+				if queued {
+					copies++
+				}
+				return queued
+			})
+			s.deliverFrom(p)
+		}
+	}
+	if copies == 0 {
+		t.Fatal("the entry was never sent")
+	}
+	if copies > 2 {
+		t.Errorf("the entry was queued %d times", copies)
 	}
 }
