@@ -893,7 +893,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server never caught up with a stream of large deltas](bugs/large-deltas-starved-a-view.md)
 - [A busy member had two processors for all its other work](bugs/two-processors.md)
 - [A relay's stream that brought nothing was kept](bugs/useless-relay-was-kept.md)
-- [Acknowledgements filled a link that clients were trying to relieve](bugs/acknowledgements-filled-a-link.md)
+- [A client that kept to small datagrams was never acknowledged](bugs/small-datagrams-went-unacknowledged.md)
 - [If over three servers fell sick together, none was dismissed](bugs/many-sick-servers-were-all-kept.md)
 - [A pause of the store was followed by a chain of dismissals](bugs/pause-of-the-store-dismissed-healthy-servers.md)
 - [A recovered server stayed idle beside overloaded ones](bugs/recovered-server-stayed-idle.md)

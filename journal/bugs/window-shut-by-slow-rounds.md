@@ -10,5 +10,4 @@ Date: 2027-01-06. Found by an independent tester.
 - **Fix.** While rounds are late, a server again acknowledges the requests of a client with a backlog: those that stand
   for several calls, or that share a datagram. A lone call still gets one reply.
 - **Cost.** One more packet for each such datagram, also in an overload.
-  That proved [too much](acknowledgements-filled-a-link.md), so a backlog is now eight values.
 - **Test.** `TestClientWithABacklogIsAcknowledgedWhileRoundsAreSlow`, in `internal/core/server`.

@@ -4,14 +4,14 @@ Date: 2027-01-10
 
 - **Problem.** On shared machines, p99 was three times an echo's and the longest wait four times. And a repeat costs a server as much as
   its original, which was thought to keep overloads going (P160).
-- **Choice.** A server acknowledges only a datagram that asks for eight values. A client slows down at one late reply, if that reply's round was
-  late too. Repeats are still served: to drop them was built, and gained too little.
-- **Deciding figure.** Where simulated links lose speed, the first change took p99 from 747 ms to about 410 with the balancer paused. The
-  second took it from 693 to 497, on a later build with the balancer at work. **The multiple of the echo's is still over two.**
+- **Choice.** Neither pacing nor repeats change. Three changes were built, and all lost. Fewer acknowledgements [starved clients with small
+  datagrams](../bugs/small-datagrams-went-unacknowledged.md). A gap that follows one late reply took a stall for a full link. To drop repeats gained too little.
+- **Deciding figure.** Where simulated links lose speed, the first took p99 from 747 ms to about 410, and the second from 693 to 497. But the first cost one client 46 s,
+  the second made a stall of 150 ms cost 751 ms, and [on many machines](peak-without-moves.md) neither gained anything that could be told from the hosts' noise.
 
 ---
 
-Figures are the simulator's scoreboard unless they say otherwise. None was taken on many machines.
+Figures are the simulator's scoreboard unless they say otherwise. Rows in bold were in the product for a while; `experiments/repeats` has them.
 
 ## Each remedy, and its bound
 
@@ -24,7 +24,7 @@ CPU was measured by itself. The bounds are those of `go doc ./internal/core/clie
 | a watch | 1 packet at a standby with a queue; otherwise as a copy | a token, and after 8 one a second | kept for 300 ms |
 | a copy | 7 packets, at two servers | the same, unless the primary is bypassed | 50 a second, only while it has no lease |
 | a request to forward | as a copy | 2 a second; after 8, one in 2 s while any server answers | none |
-| the reply *parked* | a packet more, for the server | | one for 8 values, or while the request cannot be served |
+| the reply *parked* | a packet more, for the server | | one for a datagram of two values, or while the request cannot be served |
 | a question to the store | 2 packets at a member | one a second after 8, from a quiet client | none, but for a flood |
 | a question for the members | 2 packets at a server | one a second, only while the store is silent | none |
 | a dial | a handshake: [about 1 ms](fleets-budget.md), or 50 to 80 calls | 2 a second, or one in 2.5 s when patient | [a tenth of its CPU](behind-is-not-blocked.md), while behind |
@@ -42,7 +42,7 @@ of clients, and are bounded only by patience.
 Of the slowest call in 2,000, with the short queue, 150 ms passed before it was sent, 720 in retries, 150 on the way and 30 for its round. With the long queue each of
 the first three took 270 to 300. Traces showed why:
 
-1. The server [answered twice](../bugs/acknowledgements-filled-a-link.md) for each datagram that held two calls.
+1. The server answered twice for each datagram that held two calls.
 2. The gap follows a mean of eight samples, which is over a second's. It was 20 to 100 ms when 300 were needed. So the link filled, and timeouts and patience did the
    pacing, at 500 to 700 ms for an unlucky call.
 

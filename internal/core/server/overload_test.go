@@ -83,26 +83,6 @@ func TestStandbyWithoutALeaseForwardsOnlyATrickleOfCopiesUnlessTheyAreServed(t *
 
 // A client's window stays shut until it hears from the server, so it got only eight datagrams through in each round.
 func TestClientWithABacklogIsAcknowledgedWhileRoundsAreSlow(t *testing.T) {
-	s := beginWithSlowRounds(t)
-	for range backlogValues {
-		s.ask(wire.Request{Tenant: 1, Mode: wire.Direct, Acknowledge: true, Client: 7})
-	}
-	s.expect(wire.Parked)
-}
-
-// Behind a queue, clients save packets by putting two or three calls in a datagram. Acknowledgements took most of that back.
-func TestFewCallsInADatagramGetOneReplyThoughRoundsAreSlow(t *testing.T) {
-	s := beginWithSlowRounds(t)
-	for client := range uint16(10) {
-		s.ask(wire.Request{Tenant: 1, Count: 2, Mode: wire.Direct, Acknowledge: true, Client: client})
-		s.ask(wire.Request{Tenant: 3, Mode: wire.Direct, Acknowledge: true, Client: client})
-	}
-	if answers := s.takeAnswers(); len(answers) > 0 {
-		t.Errorf("%d replies came before the round", len(answers))
-	}
-}
-
-func beginWithSlowRounds(t *testing.T) *fixture {
 	s := beginWithLease(t, 0)
 	for range 5 {
 		s.pass(time.Millisecond)
@@ -110,5 +90,7 @@ func beginWithSlowRounds(t *testing.T) *fixture {
 		s.grant(members...)
 	}
 	s.takeAnswers()
-	return s
+	s.ask(wire.Request{Tenant: 1, Mode: wire.Direct, Acknowledge: true, Client: 7})
+	s.ask(wire.Request{Tenant: 3, Mode: wire.Direct, Acknowledge: true, Client: 7})
+	s.expect(wire.Parked)
 }
