@@ -51,3 +51,4 @@ Date: 2027-01-10. It supersedes what [the decision on pasts](pasts.md) says of e
 - A cluster below version 6 keeps no summary of any cell, and asks for none. It has the rules of 0.4.0 until it is finalized.
 - A forced removal is the operator's word. If the cell was only cut off, it can take tenants while another answers under its ID.
 - If either cell is below version 6 at the removal, there is no promise, and the heir answers under the other's ID all the same.
+- Nor is there one to a cell that has had no part in a move, since [it may be the one that leaves](../bugs/promise-that-nobody-could-end.md).

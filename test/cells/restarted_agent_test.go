@@ -104,3 +104,18 @@ func TestNewAgentServesTheCallersOfACellWhoseHeirIsRetiredToo(t *testing.T) {
 	rig.KillAll(p.b.Processes())
 	expectServedAs(&fleet{Rig: c}, c.RunAgent(), first)
 }
+
+func TestNewAgentServesTheCallersOfACellThatItsOwnHadOnlyHeardOf(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 1).link()
+	first, c := p.a.OwnCluster(), p.startEmpty()
+	c.Operate("init --groups 1 --tenants 0")
+	p.b.Operate("cell add c %s", c.StoreFlag())
+	c.Operate("cell add b %s", p.b.StoreFlag())
+	p.a.Operate("tenant transfer --all --to b")
+	p.b.Operate("cell remove a")
+	c.Operate("cell remove a")
+	rig.KillAll(p.a.Processes())
+	p.b.Operate("tenant transfer --all --to c")
+	expectServedAs(&fleet{Rig: c}, c.RunAgent(), first)
+}

@@ -157,7 +157,10 @@ func (c *Catalog) checkCellCommand(op Operation) *Error {
 	}
 	at, err := c.CellNamed(operands.Name)
 	switch {
+	case op.Kind == RemoveCell && !op.Force && operands.Above != 0:
+		return refuse("add --force if it is gone for good", "nothing was removed: --above is for a cell that is lost")
 	case c.Cells.Awaits(operands.Name) && op.Kind == RemoveCell && (op.Force || !c.awaitsTrust()):
+		return c.checkAwaitedLoss(at, operands)
 	case c.Cells.Awaits(operands.Name):
 		return refuse("run `tso cell add` there, with this cell's ca.crt as --authority", "cell %s does not trust this one yet", operands.Name)
 	case err != nil:
@@ -168,8 +171,6 @@ func (c *Catalog) checkCellCommand(op Operation) *Error {
 		return refuse("run the command on the other cells", "%s is this cell itself", operands.Name)
 	case op.Force:
 		return c.checkLoss(&c.Cells.Cells[at], operands)
-	case operands.Above != 0:
-		return refuse("add --force if it is gone for good", "nothing was removed: --above is for a cell that is lost")
 	case len(c.Cells.Cells[at].Leaving) > 0:
 		return refuse("let it come back, or give --force if it is gone for good", "cell %s has not confirmed the arrival of %s, which nobody would then serve",
 			operands.Name, report.Count(len(c.Cells.Cells[at].Leaving), "tenant"))
@@ -252,6 +253,8 @@ func (c *Catalog) startCellCommand(op Operation) {
 		if at != cells.Here {
 			c.noteFate(&c.Cells.Cells[at], operands)
 			c.Cells.Remove(c.host(), at)
+		} else {
+			c.noteFate(standInFor(operands.Name), operands)
 		}
 		c.settleMoves()
 	case Offer:

@@ -98,6 +98,21 @@ func (c *Catalog) checkLoss(cell *cells.Cell, operands *CellOperands) *Error {
 	return nil
 }
 
+// checkAwaitedLoss is checkLoss for a cell that does not trust this one yet. If at is cells.Here, only its name is known.
+func (c *Catalog) checkAwaitedLoss(at cells.Index, operands *CellOperands) *Error {
+	switch {
+	case at != cells.Here:
+		return c.checkLoss(&c.Cells.Cells[at], operands)
+	case operands.Above != 0 && !c.Cells.Withholding:
+		return refuse("remove it without --above, and give that value to the create of any ID that it has had",
+			"nothing was removed: cell %s has never answered this one, which can keep no bound for it", operands.Name)
+	}
+	return c.checkLoss(standInFor(operands.Name), operands)
+}
+
+// standInFor returns a record of a cell whose ID is unknown. It is not kept, so a bound lasts only as the least offset of a restored cell.
+func standInFor(name string) *cells.Cell { return &cells.Cell{Contact: cells.Contact{Name: name}} }
+
 const noSummary = "cell %s has never said which tenants it has advanced, as none does below cluster version 6, so any ID may be ahead"
 
 // noteFate records what is known of a cell as it is removed, perhaps not for the first time.

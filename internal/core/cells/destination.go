@@ -63,7 +63,7 @@ func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
 		a.Page = s.answerPage(h, t, call.Ask)
 		return ""
 	case call.Retire:
-		a.Declines = s.retire(h, c, call.Header.listingOf(s.Cells[Here].ID))
+		a.Declines = s.retire(h, c, call)
 		return ""
 	case call.Turn == ids.Position{}:
 		return ""

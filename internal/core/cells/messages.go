@@ -49,7 +49,9 @@ type Call struct {
 
 	Ask *Page `cbor:"9,keyasint,omitempty"` // From a restored caller, with what it knows itself.
 	// Retire asks the cell to take no more tenants, since the caller is about to remove it. It comes with no Turn.
-	Retire bool `cbor:"15,keyasint,omitempty" since:"6"`
+	// A Bystander has had no part in a move, and only asks whether the cell would.
+	Retire    bool `cbor:"15,keyasint,omitempty" since:"6"`
+	Bystander bool `cbor:"16,keyasint,omitempty" since:"6"`
 
 	// These come with no Turn, and never enter a log. See probe.go and pasts.go.
 	Probe     []ids.TenantID `cbor:"10,keyasint,omitempty"`

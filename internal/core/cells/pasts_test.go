@@ -36,8 +36,9 @@ func (c *cell) inherit(other *cell) {
 func (c *cell) retire(other *cell) {
 	c.w.t.Helper()
 	call, removal := c.Greeting(other.id), remove(other.name, false)
-	call.Retire = true
-	owesPromise := other.Version >= version.InheritedPasts && other.Cells.Moves.Len() > 0 && !slices.Contains(c.Cells.Heirs(), other.name)
+	call.Retire, call.Bystander = true, c.Cells.IsBystander()
+	owesPromise := other.Version >= version.InheritedPasts && other.Cells.Moves.Len() > 0 && c.Cells.Moves.Len() > 0 &&
+		!slices.Contains(c.Cells.Heirs(), other.name)
 	removal.Cell.Retired = !other.exchange(catalog.CellOperands{Call: call}).Answer.Declines
 	c.inherit(other)
 	c.must(removal)

@@ -3,23 +3,29 @@ package cells
 // Callers go on naming a cell after its tenants have left, so a cell that removes it answers under its ID. That is true only while
 // the removed cell has no tenant. So it first promises to take none, until the other adds it again. spec/losses.pml models this.
 
-// retire makes that promise to a cell whose header lists this one so. A cell that has had no part in a move is nobody's former
-// cell, and may go on as a cluster of its own. So may one that has the other's promise, or both would be closed.
-func (s *State) retire(h Host, heir *Cell, self Listing) (declines bool) {
+// IsBystander reports whether this cell has had no part in a move. It is then nobody's former cell or heir, and may go on alone.
+func (s *State) IsBystander() bool { return s.Moves.Len() == 0 }
+
+// retire makes that promise to a caller. A cell that has the caller's promise declines, or both would be closed.
+func (s *State) retire(h Host, heir *Cell, call *Call) (declines bool) {
+	self := call.Header.listingOf(s.Cells[Here].ID)
 	if _, kept := h.Advances(); !kept { // It can keep no promise, and its callers must still be served.
 		return false
 	}
-	if s.Withholding || self.Heir || s.Moves.Len() == 0 || h.Tenants() > 0 {
+	if s.Withholding || self.Heir || s.IsBystander() || h.Tenants() > 0 {
 		return true
 	}
-	heir.ReopensAt = max(heir.ReopensAt, self.AddedAt+1)
+	if !call.Bystander { // It may be the one that is leaving, and would never add this cell again.
+		heir.ReopensAt = max(heir.ReopensAt, self.AddedAt+1)
+	}
 	return false
 }
 
 // reopen ends the promise to a cell that has added this one since. A late header shows no later add [awaits_new_link].
+// A cell below version 6 does not say when it added this one, so its link is enough.
 func (c *Cell) reopen(self Listing) {
 	//plant:retired-reopened-by-late-header drop term2
-	if self.Linked && self.AddedAt >= c.ReopensAt {
+	if self.Linked && (self.AddedAt >= c.ReopensAt || !c.Summarized) {
 		c.ReopensAt = 0
 	}
 }

@@ -112,8 +112,10 @@ func (n *Node) takePasts(ctx context.Context, operands catalog.CellOperands) err
 
 // askToRetire reports whether a cell agrees to take no tenant. See cells/retirement.go.
 func (n *Node) askToRetire(ctx context.Context, cell ids.ClusterID) (agrees bool, _ error) {
-	var keeps bool
-	peer, err := n.connectTo(cell, func(c *catalog.Catalog) { keeps = c.Version >= version.InheritedPasts })
+	var keeps, bystander bool
+	peer, err := n.connectTo(cell, func(c *catalog.Catalog) {
+		keeps, bystander = c.Version >= version.InheritedPasts, c.Cells.IsBystander()
+	})
 	if err != nil {
 		return false, err
 	}
@@ -121,7 +123,7 @@ func (n *Node) askToRetire(ctx context.Context, cell ids.ClusterID) (agrees bool
 	if !keeps {
 		return false, nil
 	}
-	answer, err := peer.ask(ctx, cells.Call{Retire: true})
+	answer, err := peer.ask(ctx, cells.Call{Retire: true, Bystander: bystander})
 	if answer == nil { // One that objects may still tell its pasts.
 		return false, unreachedError{err}
 	}
@@ -150,7 +152,7 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 		return nil
 	})
 	owesAnswer := len(cell.Leaving) > 0 || cell.AskFrom != 0 // The catalog refuses that in its own words.
-	if err != nil || cell.ID == 0 || !op.Force && (cell.Standing != cells.Linked && !cell.RunsOn || owesAnswer) {
+	if err != nil || cell.ID == 0 || !op.Force && (cell.Standing == cells.Removed && !cell.RunsOn || owesAnswer) {
 		return err
 	}
 	if _, err := n.Plan(*op); err != nil { // A command that is refused must not retire the cell.
