@@ -653,6 +653,10 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A lost cell that had sent no summary counted as having advanced nothing](bugs/lost-cell-without-a-summary.md)
 - [A restore missed a deleted namesake in a cell that was linked after the backup](bugs/namesake-in-a-later-cell.md) (**limit** in part)
 - [A cell that was retired below version 6 stranded its callers](bugs/retirement-stranded-its-callers.md)
+- [The bound of a cell whose trust was awaited was dropped, or not checked](bugs/bound-of-an-awaited-cell.md)
+- [A cell was closed for good by a promise that nobody could end](bugs/promise-that-nobody-could-end.md)
+- [A cell that was only known by hearsay was removed unasked](bugs/mentioned-cell-was-not-asked.md)
+- [Restoring an heir undoes its removal of a cell that still runs](bugs/restore-undoes-a-removal.md) (**open**)
 - [A removal took any bound that was ahead, and a refused one retired its cell](bugs/slips-of-a-removal.md)
 - [A cell ignored a third's summary of a lost one](bugs/summary-was-doubted.md)
 - [An ID went back if it was created just after its cell was lost](bugs/usual-lead-of-a-lost-cell.md) (**limit** below version 6)
