@@ -24,7 +24,7 @@ mtype = {
 
 #define MOST 2
 
-bool tells, has, off, moved, heard = true; /* Of the first cell. */
+bool tells, cluster_has, off, moved, heard = true; /* Of the first cell. */
 byte offset, others, reopensAt;
 bool emptied, removed, runsOn, retired, lost, told; /* What the second knows of it. */
 byte inherited, summary, addedAt;
@@ -39,17 +39,17 @@ active proctype world() {
 	if :: tells = true :: skip fi;
 end:
 	do
-	:: d_step { !off && !has && !(reopensAt > 0 && kept(stays_retired)) && !awaitsLater -> has = true }
-	:: d_step { !off && has && offset < MOST -> offset++; highest = offset; heard = false }
+	:: d_step { !off && !cluster_has && !(reopensAt > 0 && kept(stays_retired)) && !awaitsLater -> cluster_has = true }
+	:: d_step { !off && cluster_has && offset < MOST -> offset++; highest = offset; heard = false }
 	:: d_step { !off && !removed && others < MOST -> others++ }
-	:: d_step { !off && has -> has = false }
-	:: d_step { !off && has -> has = false; moved = true }
+	:: d_step { !off && cluster_has -> cluster_has = false }
+	:: d_step { !off && cluster_has -> cluster_has = false; moved = true }
 	:: d_step { !off -> heard = true; summary = SUMMARY; told = tells }
 	:: d_step { !off -> heard = true; thirdSummary = SUMMARY; thirdTold = tells }
-	:: d_step { !off && !has -> inherited = offset; emptied = true }
+	:: d_step { !off && !cluster_has -> inherited = offset; emptied = true }
 	:: d_step { !off -> /* The second removes it while it answers. */
-		if :: !has && moved && tells -> reopensAt = addedAt + 1 :: else fi;
-		inherited = offset; removed = true; emptied = !has; runsOn = has; retired = !has && (reopensAt > 0 || !kept(needs_promise)) }
+		if :: !cluster_has && moved && tells -> reopensAt = addedAt + 1 :: else fi;
+		inherited = offset; removed = true; emptied = !cluster_has; runsOn = cluster_has; retired = !cluster_has && (reopensAt > 0 || !kept(needs_promise)) }
 	:: d_step { !off && addedAt < MOST -> addedAt++; removed = false; runsOn = false; retired = false }
 	:: d_step { !off && (!removed && addedAt >= reopensAt || !kept(awaits_new_link)) -> /* It hears a header of the second. */
 		awaitsLater = awaitsLater || reopensAt > 0 && laterAnswers && kept(binds_later_heirs); reopensAt = 0 }
@@ -66,6 +66,6 @@ end:
 		lost = lost || kept(believes_losses) || !emptied || thirdSummary > summary; summary = max(summary, thirdSummary);
 		assert(max(inherited, GUESS) >= highest);
 		assert(max(inherited, (kept(shares_summary) -> GUESS : 0)) >= highest) }
-	:: d_step { (removed && retired && moved || laterAnswers) && !off -> assert(!has) }
+	:: d_step { (removed && retired && moved || laterAnswers) && !off -> assert(!cluster_has) }
 	od
 }
