@@ -1,4 +1,4 @@
-# Leads that the first fixes under cluster version 6 left
+# Leads that the fixes under cluster version 6 left
 
 Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reproduced. This has what was only seen, read or not run.
 
