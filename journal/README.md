@@ -265,7 +265,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What the outside check excuses, and what CI leaves out](decisions/strict-judges.md)
 - [The simulator's judge decides when a hung disk is no excuse](decisions/hung-disk-judge.md)
 - [Leads that 0.3.0 leaves untried](decisions/leads-left.md)
-- [Leads that the first fixes under cluster version 6 left](decisions/leads-after-version-6.md)
+- [Leads that the fixes under cluster version 6 left](decisions/leads-after-version-6.md)
 
 ### The code and its tests
 

@@ -4,15 +4,29 @@ Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reprod
 
 ## Wrong answers that are still open
 
-KN5, and the remainders of CE2, VC2, CL1 and R9. [The decision on silent cells](silent-cell-is-lost.md) closed the others that were listed here.
+KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first. These have no test:
 
-## Overload
+- No `--above` is demanded for a lost cell that is known only by name, and its bound is not passed on to third cells.
+- A restored tenant is not raised by a third cell's summary of a lost cell that was linked after the backup. To raise one above a namesake leaves no note.
+- An ID that is created within seconds of its cell's loss goes back, if the survivor is below version 6.
 
-- A dismissed server gets few groups back for 30 s. LI1's tail is 14 s, LI2's median stays near 20 ms, and clients of 0.4.0 take 16 s to recover.
-- No test in CI has the whole loop of either collapse. P285 and P350 have no test.
+## The peak and overloads
+
+[The peak's table](peak-without-moves.md) says what stands in the way there.
+
+- **Not run on many machines:** `experiments/fleet` with 1,000 servers, and the case of "One failover leads to the next". Run the first at version 6, and let servers keep
+  their data over the blackout. With 104 servers on three cores, a blackout cost 72 and 18 s, and 37 before [the budget](fleets-budget.md); that needs more cores.
+- **Not done:** a repeat that costs less than its original; deleting the detector's excuses; P32, P160, K22 and KN15; a case of either collapse on real processes in CI.
+  The first two were built, and lost. The product grew by about 2,200 lines.
+- **Not rerun:** LI1 and LI2's own scripts, KN11, KN18, KN21, and a pause of the store among 350 servers. A restore of ten million tenants had one clean run and one election.
+- NC1 still shows on real links of 4 Mbit/s. Repeats by detours and heartbeats are [the suspects](../bugs/large-command-blocks-thin-links.md).
+- A fleet that is always strained never follows its clients. On full cores, 79 tenants of 120 had reached their zone after 32 s, where 0.4.0 took 10.
+- Where hosts overload several servers each second, the simulator's balancer still makes 15 moves a second. A new leader forgets all shares.
+- `NoteSilentMember` ignores the member's zone, so any silent member shortens the wait for another zone's servers.
+- A client of 0.4.0 whose noise is all on its own side can still name a zone. With exactly two descriptors free, `Dial` fails.
+- A client with small datagrams and 20,000 tenants waited 13 s once at 7f0a0d2c, after two of three servers died 125 ms from the store. That was not traced.
 - With a server stopped for 20 ms in every 40, the longest wait of 2,400 HTTPS callers was 633 ms, and 70 ms at 0.4.0. That is one run of each.
-- Three runs of the peak in turn on 32 cores, 124ed0dca against 159d6021: the longest wait was 34 to 45 ms against 31 to 53 when calm, and
-  94 to 130 against 83 to 556 when a zone is lost.
+- `TestLargeCommandOnThinLinksCostsNoElection` fails under one seed of 300, and `TestJitterAloneMovesNoTenant` under those that tell clients their zones.
 
 ## Restores and commands
 
@@ -25,6 +39,8 @@ KN5, and the remainders of CE2, VC2, CL1 and R9. [The decision on silent cells](
 - `init --tenants` after `cell add` asks no cell. The hand-over at the end of `transfer --all` can fail under load, with a warning.
 - Read only: a late header that lists a cell as removed could end its reservations after a new link. A restored cell does not take over
   offsets at or below its `LeastOffset`, and `Unrecorded` may not cover them.
+- A removal does not say that its bound has put every tenant ahead, and neither the status nor `cell list` shows that a cell is retired. One that fails after the
+  promise leaves the cell closed. `CheckLeadsCovered` may refuse a true `--above`. spec/losses.pml lacks the promise's two exceptions.
 - Each test of these fixes found more, and the code grew by over a quarter. The guesses about a lost cell's past want one simpler rule.
 - The agent's rules have no model in spec/.
 

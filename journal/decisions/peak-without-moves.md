@@ -126,6 +126,17 @@ is the same. Most likely those calls had waited at a slow server, which was bein
 | `full`: a server's µs a request | 13.7, 12.2, 12.2 | 12.2, 12.2, 12.2 | |
 | `full`: the store's | 3.4, 3.4, 3.6 | **2.8, 2.7, 2.9** | a fifth less |
 
+The faults ran again at 98c6a147, without those two changes. The host withheld CPU from 0.4.0's first run again.
+
+| longest wait | 0.4.0 | now |
+|---|---|---|
+| `silent` | 193, 188, 454 | **113, 111, 113** |
+| `starved`, twice in each run | 54, 63, 48; 49, 47, 48 | 71, 56, 48; 51, 52, 54 |
+| `kill` | 53, 38, 35 | 35, 34, 40 |
+| `zone` | 109, 470, 95 | 85, 103, 100 |
+
+So the median of `starved` is about 5 ms longer, though the ranges overlap. That was not traced.
+
 ## What stands in the way
 
 - **A call crosses its server's queue twice,** as a request and as a round, and the echo once. A quarter of the requests are forwarded, and cross a second server's too. Where that
