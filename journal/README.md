@@ -350,6 +350,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An idle server's own renewal undid its rousing](bugs/resting-server-undid-its-rousing.md)
 - [Chance gave quiet tenants a home](bugs/chance-gave-tenants-a-home.md)
 - [One slow process held sealed tenants, with no deadline (RV3)](bugs/slow-member-holds-seals.md)
+- [A leader on a lossy link can last for 7 s, if every disk is slow](bugs/lossy-leader-lasts-by-chance.md) (**open**)
 
 ### Elections, restarts and the members of the store
 
@@ -660,6 +661,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A removal took any bound that was ahead, and a refused one retired its cell](bugs/slips-of-a-removal.md)
 - [A cell ignored a third's summary of a lost one](bugs/summary-was-doubted.md)
 - [An ID went back if it was created just after its cell was lost](bugs/usual-lead-of-a-lost-cell.md) (**limit** below version 6)
+- [A cell that has left keeps a retired one closed](bugs/cell-that-left-keeps-one-closed.md) (**open**)
+- [To remove a cell that is known only by hearsay links it to the remover](bugs/removal-links-a-cell.md) (**open**)
 
 ### Second stores, and clients that follow a change of members
 

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
@@ -113,5 +114,50 @@ func TestRestoredHeirAnswersForARetiredCellThatStillCallsIt(t *testing.T) {
 	w.heal()
 	if !b.answersFor(a) {
 		t.Error("the removed cell's callers are refused")
+	}
+}
+
+func TestRetiredCellReopensThoughALaterHeirHasLeft(t *testing.T) {
+	if knownbug.Expect(t, `retired by cell c`) {
+		return
+	}
+	w := newWorld(t, 1, 0, 0, 0)
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	a.add(b)
+	b.add(a)
+	w.transfer(a, b, 1)
+	b.retire(a)
+	b.add(c)
+	c.add(b)
+	w.heal()
+	b.retire(c)
+	b.add(a)
+	a.add(b)
+	w.heal(a, b)
+	a.must(remove("c", true))
+	if err := a.submit(create(2)).Err; err != nil {
+		t.Errorf("a create got %v", err)
+	}
+}
+
+func TestRemovalLinksNoCellThatIsKnownOnlyByHearsay(t *testing.T) {
+	if knownbug.Expect(t, `has linked the one that removed it`) {
+		return
+	}
+	w := newWorld(t, 1, 0, 0, 0)
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	for _, spare := range []*cell{b, c} {
+		a.add(spare)
+		spare.add(a)
+	}
+	w.heal()
+	standing := func() cells.Standing {
+		at, _ := b.Cells.Named("c")
+		return b.Cells.Cells[at].Standing
+	}
+	before := standing()
+	c.retire(b)
+	if before != cells.Linked && standing() == cells.Linked {
+		t.Error("the cell has linked the one that removed it")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -33,6 +34,9 @@ func TestLossyLeaderMakesWayDuringARestart(t *testing.T) {
 
 // The leader's link passes half of its small messages, and no large ones. So it keeps its majority, and commits nothing.
 func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
+	if knownbug.Expect(t, `service took 10\.[0-4]`) {
+		return
+	}
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := scene.NewScenario(t, scene.WithLease(3*time.Second), func(setup *sim.Setup) { setup.Seed += seed })

@@ -45,9 +45,10 @@ func TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver(t *testing.T
 		f.stallBriefly(m)
 		f.Run(time.Second)
 	}
-	f.Run(2 * time.Second)
+	f.Run(time.Second) // The fourth has not used up its time for that.
 	dismissed := sim.Where(f.Servers, func(m *sim.Machine) bool { return f.Catalog().Servers[m.Address].Incarnation != before[m] })
 	f.Expect(len(dismissed) == ids.GroupSize, "%v were dismissed", dismissed)
+	f.Run(time.Second)
 	f.Expect(len(sim.Where(sick, f.inUse)) == 0, "%v are sick, and still in use", sim.Where(sick, f.inUse))
 }
 

@@ -85,6 +85,8 @@ func TestASickServerIsOnRecordWithItsEvidence(t *testing.T) {
 func TestThrottledTenantsAddNoEntryToTheLog(t *testing.T) {
 	const tenants, during = 300, 20 * time.Second
 	s := scene.NewScenario(t, func(s *sim.Setup) { s.Tenants = tenants })
+	s.Primary(1).BiasTime(0) // Just below its ceilings, it would ask for a raise whenever a large call came by chance.
+	s.Run(5 * time.Second)
 	entries := func() ids.Revision {
 		before := s.Catalog().Applied.Revision
 		s.Run(during)
