@@ -1035,6 +1035,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A scenario of a repeated restore failed under some seeds, on one build](bugs/repeated-restore-test-not-traced.md)
 - [A scenario restarted the store while a server's mark was still on its way](bugs/test-not-sure-that-a-mark-was-gone.md)
 - [A new leader's log overtook its heartbeat, and the store halted](bugs/log-overtakes-heartbeat.md)
+- [A test of throttled tenants counted raises that came by chance](bugs/test-counted-chance-raises.md)
 
 ## Words that have changed
 

@@ -8,4 +8,4 @@ Date: 2027-01-10. Found by CI, once other changes had sent the scenario's first 
   claimed the group from its new primary, and that needless handover took another 0.5 s.
 - **Possible fixes,** not made, since either would send every scenario's seeds another way with no time to check them. Judge a leader by the share of its entries that commit, or
   drop a claim that waited out an election.
-- **Test,** marked as expected to fail under some seeds. `TestLossyLeaderMakesWayThoughEveryDiskIsSlow`. A wait of 10.5 s still fails it.
+- **Test,** whose first case is marked as expected to fail under some seeds. `TestLossyLeaderMakesWayThoughEveryDiskIsSlow`. A wait of 10.5 s still fails it.

@@ -11,3 +11,4 @@ Date: 2027-01-10
 - **Cost.** A store that is wrong about many stalling servers dismisses those that still lead groups 3 s later.
 - **Test.** `TestSickServersBeyondTheBudgetLoseTheirGroupsThoughTheBalancerIsPaused`, in `internal/lab/sim/sickness`.
   `TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver` now counts dismissals a second sooner, before the fourth server's 3 s are up.
+  It also demands that the fourth has handed over by then, and that nobody else is dismissed in that second.

@@ -27,7 +27,8 @@ KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first. These have 
 - A client with small datagrams and 20,000 tenants waited 13 s once at 7f0a0d2c, after two of three servers died 125 ms from the store. That was not traced.
 - With a server stopped for 20 ms in every 40, the longest wait of 2,400 HTTPS callers was 633 ms, and 70 ms at 0.4.0. That is one run of each.
 - A server with a slow path is dismissed outside the budget. Try an overload that delays only some servers' round trips.
-- `TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver` sees a fourth dismissal under three seeds of 32, and failed under four before the 3 s were set.
+- `TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver` still fails under seeds 11, 12 and 20 of 32, with a fourth dismissal that comes too soon. That is
+  untraced and unmarked. It failed under four seeds before the 3 s were set.
 - `TestLargeCommandOnThinLinksCostsNoElection` fails under one seed of 300, and `TestJitterAloneMovesNoTenant` under those that tell clients their zones.
 
 ## Restores and commands

@@ -34,11 +34,11 @@ func TestLossyLeaderMakesWayDuringARestart(t *testing.T) {
 
 // The leader's link passes half of its small messages, and no large ones. So it keeps its majority, and commits nothing.
 func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
-	if knownbug.Expect(t, `service took 10\.[0-4]`) {
-		return
-	}
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if seed == 0 && knownbug.Expect(t, `the whole recovery took 10\.[0-4]`) {
+				return
+			}
 			s := scene.NewScenario(t, scene.WithLease(3*time.Second), func(setup *sim.Setup) { setup.Seed += seed })
 			began, primary := s.Now(), s.Primary(2)
 			scene.Each(s.Members, func(m *sim.Machine) { m.SlowDisk(200 * sim.Milli); reboot(m) })
@@ -51,7 +51,7 @@ func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 			primary.Kill()
 			s.Run(3 * time.Second) // Every earlier lease runs out.
 			s.Served()
-			s.Expect(s.Now()-began <= sim.RecoveryLimit, "service took %v", s.Now()-began)
+			s.Expect(s.Now()-began <= sim.RecoveryLimit, "the whole recovery took %v", s.Now()-began)
 		})
 	}
 }

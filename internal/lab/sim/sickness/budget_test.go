@@ -45,10 +45,12 @@ func TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver(t *testing.T
 		f.stallBriefly(m)
 		f.Run(time.Second)
 	}
+	dismissed := func(m *sim.Machine) bool { return f.Catalog().Servers[m.Address].Incarnation != before[m] }
 	f.Run(time.Second) // The fourth has not used up its time for that.
-	dismissed := sim.Where(f.Servers, func(m *sim.Machine) bool { return f.Catalog().Servers[m.Address].Incarnation != before[m] })
-	f.Expect(len(dismissed) == ids.GroupSize, "%v were dismissed", dismissed)
+	f.Expect(len(sim.Where(f.Servers, dismissed)) == ids.GroupSize, "%v were dismissed", sim.Where(f.Servers, dismissed))
+	f.Expect(!f.inUse(sick[3]), "the fourth has not handed its groups over")
 	f.Run(time.Second)
+	f.Expect(len(sim.Where(f.Servers, dismissed)) == len(sim.Where(sick[:4], dismissed)), "%v were dismissed", sim.Where(f.Servers, dismissed))
 	f.Expect(len(sim.Where(sick, f.inUse)) == 0, "%v are sick, and still in use", sim.Where(sick, f.inUse))
 }
 
