@@ -48,8 +48,12 @@ func (s *Shell) HearStore(now clock.Instant, members func() []ids.Address) {
 	if s.Keyring.Informed() {
 		return
 	}
-	for member, ip := range s.Keyring.Weigh(time.Now(), members(), now.Sub(s.startedAt)) {
+	waited := now.Sub(s.startedAt)
+	for member, ip := range s.Keyring.Weigh(time.Now(), members(), waited) {
 		s.Endpoint.Seek(string(member), ip)
+	}
+	for _, path := range s.Keyring.Relays(waited) {
+		s.Endpoint.HearThrough(path)
 	}
 }
 

@@ -35,6 +35,7 @@
 //
 // A member sends the list and the secrets back along each link that a process opens to it. A starting process takes no
 // message from a peer until a majority of the members have sent their lists, and none of those lists another of them.
+// A member that lacks a direct link to some of them has another relay its connection, and takes part 2 s after its start.
 // Two revoked members mislead it only if it hears no honest member at its addresses for 2 s, or if the thief has more
 // of those addresses. It cannot refuse them outright, since a store whose members have been replaced looks the same.
 //

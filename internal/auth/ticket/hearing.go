@@ -20,6 +20,9 @@ import (
 //
 // One of those two is not the thief, so the group is a true majority. A revocation is saved by a majority without the
 // revoked member. So somebody in the group would have listed the thief, even if one disk has forgotten.
+//
+// A member that starts beside a cut link may reach its majority only through another, which then relays a TLS connection. What is
+// said on that counts toward a majority. It never counts as said at an address, since the relay may be the thief.
 
 const (
 	// Patience is how long the members at a process's own addresses have to answer, before it turns to any others.
@@ -28,13 +31,22 @@ const (
 	// hintTurn is how long one member's word on the others' IPs is tried. They take turns, since one may be a thief.
 	hintTurn = 250 * time.Millisecond
 
+	// relayDelay is how long a member tries only direct links. It leaves time for a relay to be ready when Patience ends.
+	relayDelay = Patience / 2
+
 	// maxStatements bounds the members that are heard, and the addresses that each may name.
 	maxStatements = 32
 )
 
+// Path is how a member was dialled.
+type Path struct {
+	At  ids.Address
+	Via ids.Address // The member that relays the connection, if any.
+}
+
 // statement is what one member has last shared, on a link that is still open.
 type statement struct {
-	at      ids.Address // Where the member was dialled.
+	path    Path
 	from    trust.Identity
 	shared  Shared
 	revoked trust.Revocations // The same as in shared.
@@ -53,9 +65,9 @@ type hearing struct {
 	changed    bool // Since the statements were last weighed.
 }
 
-// hear records a statement in place of the last from its address.
+// hear records a statement in place of the last by its path.
 func (h *hearing) hear(now time.Time, s *statement) {
-	h.statements, h.changed = filter(h.statements, func(old *statement) bool { return old.at != s.at }), true
+	h.statements, h.changed = filter(h.statements, func(old *statement) bool { return old.path != s.path }), true
 	if len(h.statements) < maxStatements && len(s.shared.Members) <= maxStatements {
 		s.revoked.Add(now, s.shared.Revoked)
 		h.statements = append(h.statements, s)
@@ -98,9 +110,12 @@ func (h *hearing) prevails(group []*statement) bool {
 
 // expected returns those of this process's addresses at which some statements were made.
 func (h *hearing) expected(statements []*statement) []ids.Address {
-	return filter(h.addresses, func(a ids.Address) bool {
-		return slices.ContainsFunc(statements, func(s *statement) bool { return s.at == a })
-	})
+	return filter(h.addresses, func(a ids.Address) bool { return madeAt(statements, a) })
+}
+
+// madeAt reports whether one of some statements was made at an address, with no relay.
+func madeAt(statements []*statement, a ids.Address) bool {
+	return slices.ContainsFunc(statements, func(s *statement) bool { return s.path == Path{At: a} })
 }
 
 func holdsMost(some, all []ids.Address) bool {
@@ -141,7 +156,7 @@ func (r *Keyring) Weigh(now time.Time, addresses []ids.Address, waited time.Dura
 	for i, s := range h.statements {
 		for _, member := range s.shared.Members {
 			switch {
-			case member == h.self || slices.ContainsFunc(h.statements, func(s *statement) bool { return s.at == member }):
+			case member == h.self || madeAt(h.statements, member):
 			case i == turn%len(h.statements) && turn >= 0:
 				unheard[member] = s.shared.IPs[member]
 			case !unheard[member].IsValid():
@@ -150,6 +165,25 @@ func (r *Keyring) Weigh(now time.Time, addresses []ids.Address, waited time.Dura
 		}
 	}
 	return unheard
+}
+
+// Relays returns the paths by which a member that has waited so long should try the members that it has not heard directly.
+// A server has no use for any: it needs a majority's grants, which take no detour.
+func (r *Keyring) Relays(waited time.Duration) (paths []Path) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := r.hearing
+	if h == nil || h.self == "" || waited < relayDelay {
+		return nil
+	}
+	for _, s := range h.statements {
+		for _, member := range s.shared.Members {
+			if s.path.Via == "" && member != h.self && !madeAt(h.statements, member) {
+				paths = append(paths, Path{At: member, Via: s.path.At})
+			}
+		}
+	}
+	return paths
 }
 
 // concludeHearing ends the hearing if a group is credible. That group is believed first, so that its list decides whether

@@ -3,13 +3,13 @@ package ticket
 import (
 	"math"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // In these tests an address is one letter. The key of the member at an address is that letter in lower case, and a thief's
@@ -26,7 +26,7 @@ func addressesOf(letters string) (addresses []ids.Address) {
 func stated(text string) *statement {
 	parts := strings.Split(text, ":")
 	at := addressesOf(parts[0])[0]
-	s := &statement{at: at, from: trust.Identity{Role: trust.Store, Name: string(at), Key: ids.KeyID(text[0])}}
+	s := &statement{path: Path{At: at}, from: trust.Identity{Role: trust.Store, Name: string(at), Key: ids.KeyID(text[0])}}
 	s.shared.Members = addressesOf(parts[1])
 	for _, key := range parts[2] {
 		s.shared.Revoked = append(s.shared.Revoked, ids.RevokedKey{Key: ids.KeyID(key), Until: math.MaxInt64, KnewSecrets: true})
@@ -100,14 +100,37 @@ func TestThiefAtTheLastKnownAddressDisputesNothingOnceItHasLeft(t *testing.T) {
 	}
 }
 
-// Member d is down, and the link from a to b is cut. The store could restart by a detour through c, but b's list takes none.
+func relayed(via ids.Address, text string) *statement {
+	s := stated(text)
+	s.path.Via = via
+	return s
+}
+
+// Member d is down, and the link from a to b is cut.
 func TestStartingMemberTakesPartThoughItReachesItsMajorityOnlyByADetour(t *testing.T) {
-	if knownbug.Expect(t, `believes nobody`) {
-		return
-	}
 	r := starting("a", "abcd", time.Hour)
 	r.learn(time.Now(), stated("c:abcd:"))
-	if !r.Informed() {
-		t.Error("the member believes nobody")
+	if paths := r.Relays(time.Hour); r.Informed() || !slices.Equal(paths, []Path{{"b", "c"}, {"d", "c"}}) {
+		t.Errorf("informed: %t; it tries %v", r.Informed(), paths)
+	}
+	r.learn(time.Now(), relayed("c", "b:abcd:"))
+	if !r.Informed() || r.Relays(time.Hour) != nil {
+		t.Errorf("informed: %t; it tries %v", r.Informed(), r.Relays(time.Hour))
+	}
+}
+
+// The thief has the address of b, and the old keys of b, c and d.
+func TestThiefThatRelaysToItselfGainsNoAddressAndSilencesNobody(t *testing.T) {
+	r := starting("a", "abcd", 0)
+	for _, s := range []*statement{stated("B:abcd:cd"), relayed("b", "C:abcd:cd"), stated("c:abcd:BCD"), relayed("b", "C:abcd:cd"), relayed("b", "D:abcd:cd")} {
+		r.learn(time.Now(), s)
+	}
+	r.Weigh(time.Now(), addressesOf("abcd"), time.Hour)
+	if r.Informed() {
+		t.Fatal("the thief was believed")
+	}
+	r.learn(time.Now(), stated("d:abcd:BCD"))
+	if !r.Informed() || !r.revoked.Has('B') || r.revoked.Has('c') {
+		t.Errorf("informed: %t; refuses %v", r.Informed(), r.revoked.List())
 	}
 }

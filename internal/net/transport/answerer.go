@@ -21,15 +21,24 @@ import (
 const askName = 0
 
 // dialing returns the TLS configuration for one of a peer's addresses.
-func (e *Endpoint) dialing(peer, candidate string) *tls.Config {
+func (e *Endpoint) dialing(protocol, peer, candidate string) *tls.Config {
+	config := e.dialingByName(protocol, peer)
+	if !e.names.Lists(peer, candidate) {
+		requireOwnName(config, peer, candidate)
+	}
+	return config
+}
+
+func (e *Endpoint) dialingByName(protocol, peer string) *tls.Config {
 	config := e.credentials.Dialing(peer, trust.Process)
-	config.NextProtos = []string{peerProtocol, trust.ProcessHint}
+	config.NextProtos = []string{protocol, trust.ProcessHint}
 	if e.keyring.OfMember() {
 		config.NextProtos = append(config.NextProtos, memberHint)
 	}
-	if e.names.Lists(peer, candidate) {
-		return config
-	}
+	return config
+}
+
+func requireOwnName(config *tls.Config, peer, candidate string) {
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verify(state); err != nil {
@@ -41,7 +50,6 @@ func (e *Endpoint) dialing(peer, candidate string) *tls.Config {
 		}
 		return checkAnswerer(peer, candidate, answerer.Name)
 	}
-	return config
 }
 
 // greet checks who has answered a connection without TLS.

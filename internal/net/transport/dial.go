@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -34,16 +35,29 @@ func dialerFrom(local *net.UDPAddr) net.Dialer {
 }
 
 // dialPeer connects to a peer at whichever of its addresses answers first, as the right process (see answerer.go).
-// While TCP gets no answer it begins a new attempt at every dial.HedgeDelay, and it has the peer's name looked up again.
 func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) {
-	dialer := dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connect: e.Connect, Connected: tuneConnected}
+	dialer := e.peerDialer()
 	if e.credentials != nil {
-		dialer.TLS = func(candidate string) *tls.Config { return e.dialing(peer, candidate) }
+		dialer.TLS = func(candidate string) *tls.Config { return e.dialing(peerProtocol, peer, candidate) }
 	} else {
 		dialer.Greet = func(ctx context.Context, candidate string, conn net.Conn) error {
 			return e.greet(ctx, peer, candidate, conn)
 		}
 	}
+	return e.dialWith(ctx, dialer, peer)
+}
+
+func (e *Endpoint) peerDialer() dial.Dialer {
+	return dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connect: e.Connect, Connected: tuneConnected}
+}
+
+// hedged repeats some addresses, so that a dialer begins a new attempt at every dial.HedgeDelay while TCP gets no answer.
+func hedged(addresses ...string) []string {
+	return slices.Repeat(addresses, int(farTimeout/dial.HedgeDelay))
+}
+
+// dialWith tries a peer's addresses with a dialer that checks who answers. Meanwhile it has the peer's name looked up again.
+func (e *Endpoint) dialWith(ctx context.Context, dialer dial.Dialer, peer string) (net.Conn, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
@@ -51,7 +65,7 @@ func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) 
 			e.names.Doubt(peer)
 		}
 	}()
-	conn, address, err := dialer.Dial(ctx, slices.Repeat(e.names.Candidates(peer), int(farTimeout/dial.HedgeDelay))...)
+	conn, address, err := dialer.Dial(ctx, hedged(e.names.Candidates(peer)...)...)
 	if err != nil {
 		e.names.Doubt(peer)
 		return nil, err
@@ -117,7 +131,7 @@ func (l *link) takeKey(conn *tls.Conn) error {
 	l.keys.setOutgoing(l.peer, newKey(state, identity))
 	if identity.Role == trust.Store {
 		go func() {
-			l.keyring.Follow(conn, ids.Address(l.peer), l.credentials)
+			l.keyring.Follow(conn, ticket.Path{At: ids.Address(l.peer)}, l.credentials)
 			conn.NetConn().Close()
 		}()
 	}

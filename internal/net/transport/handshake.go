@@ -37,7 +37,7 @@ const (
 )
 
 // protocols puts HTTP/1.1 before HTTP/2, which only gRPC speaks here. So curl and browsers, which offer both, never reach gRPC.
-var protocols = []string{peerProtocol, "http/1.1", "h2"}
+var protocols = []string{peerProtocol, relayProtocol, "http/1.1", "h2"}
 
 var (
 	errHandshakeBacklog = errors.New("too many handshakes are waiting")
