@@ -16,8 +16,11 @@ import (
 
 const (
 	// reservePeriods is how many routine raises a group should be able to miss at its present rate.
-	reservePeriods = 16
+	reservePeriods = 60
 	maxReserve     = catalog.Lead / 2
+	// Whatever its rate, a group sets aside one of so many parts of the time that a new ceiling covers. A routine raise can
+	// still be lost, and the next be half a second late, before any value lags.
+	asideParts = 6
 )
 
 // The reasons for which Take issues nothing.
@@ -35,6 +38,10 @@ type Allocator struct {
 	// group can therefore keep serving while the store cannot save a higher ceiling. It grows as soon as the rate does.
 	reserve stamp.Timestamp
 	issued  stamp.Timestamp // How many values were issued since the last call of EndPeriod.
+	// aside is a least reserve, for calls that begin only once the store has stopped saving. It comes out of the room that
+	// the group has anyway, so no ceiling is higher for it.
+	aside      stamp.Timestamp
+	asideUnder stamp.Timestamp // The ceiling for which aside was worked out.
 
 	shares shares
 }
@@ -60,6 +67,14 @@ func (a *Allocator) Lift(floor, ceiling stamp.Timestamp) {
 	assert.That(a.last <= a.ceiling, "a floor lies above its ceiling")
 }
 
+// SetAside must follow each rise of the ceiling. It keeps a part of the room from being skipped. A slow store's ceilings
+// bring less room, and the group then needs nearly all of it to follow real time.
+func (a *Allocator) SetAside(realTime stamp.Timestamp) {
+	if a.asideUnder < a.ceiling {
+		a.aside, a.asideUnder = min(a.ceiling.Past(realTime), catalog.Lead)/asideParts, a.ceiling
+	}
+}
+
 // Take is Issue for one tenant of the group, which gets no more than its share.
 func (a *Allocator) Take(now clock.Instant, realTime stamp.Timestamp, tenant ids.TenantID, count uint32) (stamp.Timestamp, error) {
 	room := a.ceiling - (a.next(realTime) - 1)
@@ -76,7 +91,7 @@ func (a *Allocator) Take(now clock.Instant, realTime stamp.Timestamp, tenant ids
 
 // next returns the next value to issue.
 func (a *Allocator) next(realTime stamp.Timestamp) stamp.Timestamp {
-	return max(a.last+1, min(realTime, a.ceiling.Past(a.reserve)))
+	return max(a.last+1, min(realTime, a.ceiling.Past(max(a.reserve, a.aside))))
 }
 
 // Issue returns the first of count consecutive values, as near to real time as floor and ceiling allow. If the values

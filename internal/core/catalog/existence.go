@@ -56,6 +56,33 @@ func (c *Catalog) AbsenceAfter(op Operation) Absence {
 	return c.AbsenceOf(op.Tenants)
 }
 
+// Creates returns, in order, the tenants that a command may make. Unlisted says that it may make others too, or change where an
+// absent tenant is said to be.
+func (cmd *Command) Creates() (tenants []ids.TenantID, unlisted bool) {
+	if cmd.Submit == nil {
+		return nil, false
+	}
+	ops := slices.Clone(cmd.Submit.Operations)
+	for _, more := range cmd.Submit.More {
+		ops = append(ops, more.Operation)
+	}
+	for _, op := range ops {
+		switch {
+		case op.is(Init, Restore, AddCell, RemoveCell, Offer, Exchange), op.Kind == Create && cmd.Submit.List != ListID{}:
+			return nil, true
+		case op.Kind == Create:
+			tenants = append(tenants, op.Tenants...)
+		}
+	}
+	return sortedSet(tenants), false
+}
+
+// IsCreating reports whether an applied command has yet to make a tenant. Any later entry may then do so.
+func (c *Catalog) IsCreating(tenant ids.TenantID) bool {
+	_, deferred := c.Creations[tenant]
+	return deferred || slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Kind == Create && slices.Contains(t.Tenants, tenant) })
+}
+
 // Unchanged returns, in order, the tenants that a Create finds made or a Delete finds gone, unless an earlier attempt at
 // the same command has seen to that. A tenant that only waits for its offset counts as made.
 func (c *Catalog) Unchanged(op Operation) (unchanged []ids.TenantID) {

@@ -126,6 +126,10 @@ var testedBugs = []bug{
 		caughtBy("internal/core/catalog", "TestSharedRaiseCoversItsLiveServersByTheLeastThatAnyHasPassed"),
 	plant("read-skips-sharers", "a read passes over a confirmation of seals that shares a raise's entry").
 		caughtBy("internal/core/store/reads", "TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern"),
+	plant("read-skips-creation", "a tenant is called unknown past an entry that creates it").
+		caughtBy("internal/core/store/reads", "TestReadOfAnAbsenceWaitsOnlyForEntriesThatMayCreateItsTenant"),
+	plant("read-skips-queued-creation", "a tenant is called unknown past an entry that may end its creation").
+		caughtBy("internal/core/store/reads", "TestReadOfAnAbsenceWaitsOnlyForEntriesThatMayCreateItsTenant"),
 	plant("sharers-ceilings-mixed", "a server is told the ceilings of another whose entry it shared").
 		caughtBy(simulator+"commands", "TestEachServerLearnsItsOwnCeilingsFromASharedEntry"),
 	plant("stray-brief", "a server takes a brief delta that was made for another").

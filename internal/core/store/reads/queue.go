@@ -52,6 +52,7 @@ type Done func(pending []ids.RevokedKey, current bool)
 
 type read struct {
 	about   Concern
+	tenant  ids.TenantID // If it is about Absence.
 	done    Done
 	arrived clock.Instant
 	token   uint64
@@ -97,9 +98,9 @@ func (q *Queue) Waiting() int { return len(q.waiting) }
 func (q *Queue) Full() bool { return len(q.waiting) >= maxReads }
 
 // Begin adds a read, with this member's own reply. That reply's token must be random, so that no answer to an earlier read can match.
-func (q *Queue) Begin(now clock.Instant, about Concern, self ids.Address, own msg.ReadReply, done Done) {
+func (q *Queue) Begin(now clock.Instant, tenant ids.TenantID, about Concern, self ids.Address, own msg.ReadReply, done Done) {
 	replies := append(make([]reply, 0, view.MaxMembers), reply{self, &own})
-	q.waiting = append(q.waiting, &read{about: about, done: done, arrived: now, token: own.Token, replies: replies})
+	q.waiting = append(q.waiting, &read{about: about, tenant: tenant, done: done, arrived: now, token: own.Token, replies: replies})
 }
 
 // Ask returns the token of the latest read, and those of some members that have yet to answer it. Their answers serve the
@@ -143,6 +144,7 @@ func (q *Queue) Finish(now clock.Instant, own Own, distance time.Duration) {
 
 // FinishOldest is Finish for after each message. It judges no read that is behind a waiting one of the same concern. The later
 // read has later replies, and so can be current first only if those overtook others, or the entries in doubt have changed.
+// Or it is about another tenant, and Finish then ends it.
 func (q *Queue) FinishOldest(now clock.Instant, own Own, distance time.Duration) {
 	var waits [OnlyEra + 1]bool
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *read) bool {
@@ -195,6 +197,9 @@ func (r *read) isCurrent(own Own, passed ids.Revision) bool {
 // as few doubtful entries as it can, and returns the keys that those revoke.
 func (q *Queue) passOver(own Own, r *read) (pending []ids.RevokedKey, current bool) {
 	s := q.scanFor(own, r.about)
+	if r.about == Absence {
+		return nil, r.isCurrent(own, s.passedFor(r.tenant, own.Catalog))
+	}
 	for _, d := range s.doubtful {
 		if r.isCurrent(own, d.revision-1) {
 			return pending, true

@@ -19,6 +19,9 @@ import (
 
 const began = clock.Instant(time.Hour)
 
+// asked is the tenant that every read is for.
+const asked ids.TenantID = 7
+
 func at(revision ids.Revision) ids.Position { return ids.Position{Term: 1, Revision: revision} }
 
 // reader is member "a" of four, with one read. It has applied revision 1.
@@ -42,7 +45,7 @@ func newReader(about Concern, unapplied ...catalog.Command) *reader {
 		image.Entries = append(image.Entries, &pb.Entry{Term: one, Index: new(uint64(2 + i)), Data: codec.Encode(command)})
 	}
 	r.own.Log.Load(image)
-	r.Begin(began, about, "a", r.Reply(r.own, 1), func(_ []ids.RevokedKey, current bool) { r.ended, r.current = true, current })
+	r.Begin(began, asked, about, "a", r.Reply(r.own, 1), func(_ []ids.RevokedKey, current bool) { r.ended, r.current = true, current })
 	return r
 }
 
@@ -84,6 +87,7 @@ func TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern(t *testing.T) {
 		current bool
 	}{
 		"tenants, behind a raise":    {WholeCatalog, routine, true},
+		"tenants, behind a rest":     {WholeCatalog, catalog.Command{SharedRaise: &catalog.SharedRaise{}}, true},
 		"ceilings, behind a raise":   {Ceilings, routine, false},
 		"tenants, behind a creation": {WholeCatalog, create, false},
 		"tenants, behind a sharer":   {WholeCatalog, sharedFence, false},
@@ -101,6 +105,39 @@ func TestReadPassesOverAStuckEntryOnlyIfThatIsOfNoConcern(t *testing.T) {
 	}
 }
 
+func TestReadOfAnAbsenceWaitsOnlyForEntriesThatMayCreateItsTenant(t *testing.T) {
+	submit := func(op catalog.Operation) catalog.Command {
+		return catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}}
+	}
+	ofOthers := catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{9, 8}}
+	ofIt := catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{9, 8, asked}}
+	shared, listed := submit(ofOthers), submit(catalog.Operation{Kind: catalog.Create})
+	shared.Submit.More, listed.Submit.List = []catalog.Submission{{Operation: ofIt}}, catalog.ListID{Length: 1}
+	saved := catalog.Command{Saved: &catalog.Saved{}}
+	for name, test := range map[string]struct {
+		queued  catalog.Operation
+		stuck   catalog.Command
+		current bool
+	}{
+		"a dismissal":                      {stuck: catalog.Command{Dismissing: &catalog.Dismissal{}}, current: true},
+		"a move":                           {stuck: submit(catalog.Operation{Kind: catalog.Move}), current: true},
+		"a creation of others":             {stuck: submit(ofOthers), current: true},
+		"the end of others' creation":      {queued: ofOthers, stuck: saved, current: true},
+		"its creation":                     {stuck: submit(ofIt)},
+		"its creation, in a shared entry":  {stuck: shared},
+		"a creation whose list went ahead": {stuck: listed},
+		"the end of its creation":          {queued: ofIt, stuck: saved},
+		"a call from another cell":         {stuck: submit(catalog.Operation{Kind: catalog.Exchange})},
+	} {
+		r := newReader(Absence, test.stuck)
+		r.own.Catalog.Transfers = []*catalog.Transfer{{Operation: test.queued}}
+		r.answer(2, "b", "c")
+		if !r.after(commitPatience).after(timeout).ended || r.current != test.current {
+			t.Errorf("behind %s, the read has ended: %t, as current: %t", name, r.ended, r.current)
+		}
+	}
+}
+
 func TestReadFailsOnceItsMemberStopsServing(t *testing.T) {
 	r := newReader(WholeCatalog)
 	r.answer(1, "b", "c", "d")
@@ -113,7 +150,7 @@ func TestReadFailsOnceItsMemberStopsServing(t *testing.T) {
 // begin adds a read, and returns where its end will show.
 func (r *reader) begin(about Concern, token uint64) (current *bool) {
 	current = new(bool)
-	r.Begin(began, about, "a", r.Reply(r.own, token), func(_ []ids.RevokedKey, is bool) { *current = is })
+	r.Begin(began, asked, about, "a", r.Reply(r.own, token), func(_ []ids.RevokedKey, is bool) { *current = is })
 	return current
 }
 

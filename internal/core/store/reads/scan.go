@@ -20,6 +20,7 @@ type Concern int
 const (
 	WholeCatalog Concern = iota // All but the ceilings, and the events that change nothing.
 	Ceilings                    // And so every entry.
+	Absence                     // Whether one tenant is absent, and where it has gone.
 	RevokedKeys
 	OnlyEra // Whether the store has restarted. Every read depends on that.
 )
@@ -32,6 +33,9 @@ func (c Concern) affectedBy(cmd *catalog.Command) bool {
 		return true
 	case c == RevokedKeys:
 		return cmd.RestoresRevokedKeys()
+	case c == Absence:
+		_, unlisted := cmd.Creates()
+		return unlisted
 	}
 	//plant:read-skips-command value = false
 	return c == WholeCatalog && !cmd.Routine()
@@ -42,6 +46,29 @@ type scan struct {
 	passed   ids.Position // No unapplied entry up to here is of concern.
 	found    ids.Position // The last entry that was.
 	doubtful []doubtful   // Of the unapplied entries up to passed, in order.
+	creating []creating   // Likewise, if the concern is Absence.
+}
+
+// creating is a saved entry that concerns only the reads about some tenants.
+type creating struct {
+	revision ids.Revision
+	tenants  []ids.TenantID // In order.
+}
+
+// passedFor returns how far a read about a tenant's absence may pass over the log.
+func (s *scan) passedFor(tenant ids.TenantID, c *catalog.Catalog) ids.Revision {
+	//plant:read-skips-queued-creation cond = false
+	if c.IsCreating(tenant) {
+		return c.Applied.Revision
+	}
+	for _, entry := range s.creating {
+		_, listed := slices.BinarySearch(entry.tenants, tenant)
+		//plant:read-skips-creation cond = false && $
+		if listed {
+			return entry.revision - 1
+		}
+	}
+	return s.passed.Revision
 }
 
 // doubtful is a saved entry that a read may pass over only by allowing for its having been committed.
@@ -57,9 +84,10 @@ func (q *Queue) scanFor(own Own, c Concern) scan {
 		return scan{passed: applied}
 	}
 	if s.passed.Revision < applied.Revision || !own.Log.Holds(s.passed) {
-		s.passed, s.doubtful = applied, nil
+		s.passed, s.doubtful, s.creating = applied, nil, nil
 	}
 	s.doubtful = slices.DeleteFunc(s.doubtful, func(d doubtful) bool { return d.revision <= applied.Revision })
+	s.creating = slices.DeleteFunc(s.creating, func(e creating) bool { return e.revision <= applied.Revision })
 	for last := own.Log.LastSaved(); s.passed.Revision < last.Revision; {
 		e := own.Log.Entry(s.passed.Revision + 1)
 		if storage.PositionOf(e) == s.found || len(e.Data) > maxScannedBytes && len(own.Catalog.Groups) == 0 {
@@ -73,13 +101,19 @@ func (q *Queue) scanFor(own Own, c Concern) scan {
 		if next := command.Membership; next != nil && own.Catalog.Membership.Since.Before(next.Since) {
 			break // It follows a change that is not applied here, so its members may be two changes from the catalog's.
 		}
-		s.pass(storage.PositionOf(e), command)
+		s.pass(storage.PositionOf(e), command, c)
 	}
 	return *s
 }
 
-func (s *scan) pass(entry ids.Position, command *catalog.Command) {
+func (s *scan) pass(entry ids.Position, command *catalog.Command, c Concern) {
 	s.passed = entry
+	if c == Absence {
+		tenants, _ := command.Creates()
+		if len(tenants) > 0 {
+			s.creating = append(s.creating, creating{entry.Revision, tenants})
+		}
+	}
 	if command.Membership != nil {
 		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision})
 	} else if keys := command.KeysToRevoke(); len(keys) > 0 {

@@ -14,7 +14,7 @@ func (r *Replica) ConfirmRevokedKeys(done reads.Done) {
 		done(nil, false)
 		return
 	}
-	r.beginRead(reads.RevokedKeys, done)
+	r.beginRead(0, reads.RevokedKeys, done)
 	r.Settle()
 }
 
@@ -28,12 +28,15 @@ func (r *Replica) own() reads.Own {
 }
 
 // Read calls done once the catalog is current, or once it has waited too long for that.
-func (r *Replica) Read(about reads.Concern, done func(current bool)) {
-	r.beginRead(about, func(_ []ids.RevokedKey, current bool) { done(current) })
+func (r *Replica) Read(about reads.Concern, done func(current bool)) { r.ReadFor(0, about, done) }
+
+// ReadFor is Read for a request about a tenant.
+func (r *Replica) ReadFor(tenant ids.TenantID, about reads.Concern, done func(current bool)) {
+	r.beginRead(tenant, about, func(_ []ids.RevokedKey, current bool) { done(current) })
 }
 
-func (r *Replica) beginRead(about reads.Concern, done reads.Done) {
-	r.reads.Begin(r.now, about, r.config.Self, r.readReply(r.config.Rand.Uint64()|1), done)
+func (r *Replica) beginRead(tenant ids.TenantID, about reads.Concern, done reads.Done) {
+	r.reads.Begin(r.now, tenant, about, r.config.Self, r.readReply(r.config.Rand.Uint64()|1), done)
 	r.askWhatIsSaved()
 }
 

@@ -30,9 +30,6 @@ func TestRebootOfAMemberCostsUnderASecondThoughAZoneIsDown(t *testing.T) {
 
 // The tenant takes a twentieth of its share.
 func TestTenantThatTakesBatchesIsServedThoughADiskFailsAfterAZoneIsLost(t *testing.T) {
-	if knownbug.Expect(t, `not served: `) {
-		return
-	}
 	s := scene.NewStory(t, scene.WithMembers(6))
 	var calls []*sim.Call
 	for at := time.Duration(0); at < 25*time.Second; at += 10 * sim.Milli {
@@ -49,9 +46,6 @@ func TestTenantThatTakesBatchesIsServedThoughADiskFailsAfterAZoneIsLost(t *testi
 
 // The balancer wants other standbys for the lost zone's, and its entry cannot be saved.
 func TestTenantIsCalledUnknownThoughADiskFailsAfterAZoneIsLost(t *testing.T) {
-	if knownbug.Expect(t, `the call for an unknown tenant had no answer`) {
-		return
-	}
 	s := scene.NewStory(t, scene.WithMembers(6), func(s *sim.Setup) { s.Servers = 6 })
 	s.Perform(catalog.Operation{Kind: catalog.Resume})
 	for at := time.Duration(0); at < time.Minute; at += time.Second {
@@ -63,6 +57,33 @@ func TestTenantIsCalledUnknownThoughADiskFailsAfterAZoneIsLost(t *testing.T) {
 	scene.Each(scene.Together(s.Lagging).And(s.Standby(2)), (*sim.Machine).PowerOff)
 	s.Run(5 * time.Second)
 	s.B.HangDisk()
+	s.Run(10 * time.Second)
+	s.Expect(s.Ask(s.Clients[0], 99).Outcome == history.Unknown, "the call for an unknown tenant had no answer")
+}
+
+// The group was idle when its last ceiling came, so its rate gave no sign of the need.
+func TestBatchesThatBeginOnlyOnceTheStoreCannotSaveAreServed(t *testing.T) {
+	s := scene.NewStory(t, scene.WithMembers(6))
+	scene.Each(s.Lagging, (*sim.Machine).PowerOff)
+	s.Run(5 * time.Second)
+	s.B.HangDisk()
+	s.Run(10 * time.Second)
+	for range 1000 {
+		call := s.Clients[0].Call(2, 60_000, sim.RecoveryLimit)
+		s.Until("the call has ended", func() bool { return call.Ended })
+		s.Expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+		s.Run(10 * sim.Milli)
+	}
+}
+
+func TestTenantIsCalledUnknownBehindAnyEntryThatCannotBeSaved(t *testing.T) {
+	s := scene.NewStory(t, scene.WithMembers(6), func(s *sim.Setup) { s.Servers = 6 })
+	s.Run(20 * time.Second) // Some primaries rest.
+	scene.Each(s.Lagging, (*sim.Machine).PowerOff)
+	s.Run(5 * time.Second)
+	s.B.HangDisk()
+	s.Begin(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{98}})
+	s.Standby(2).Kill()
 	s.Run(10 * time.Second)
 	s.Expect(s.Ask(s.Clients[0], 99).Outcome == history.Unknown, "the call for an unknown tenant had no answer")
 }
