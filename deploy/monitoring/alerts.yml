@@ -89,6 +89,14 @@ groups:
           summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
           runbook: docs/runbook.md#tsostorewithoutleader
 
+      - alert: TsoStoreCannotSave
+        expr: sum by (job) (tso_store_cannot_save) * 2 > count by (job) (tso_store_cannot_save)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Too few of the store's disks work: no failover can happen, and no ceiling can be saved."
+          runbook: docs/runbook.md#tsostorecannotsave
+
       - alert: TsoCeilingRunningOut
         expr: max by (job) (tso_ceiling_lead_min_seconds) < 0.5
         for: 30s

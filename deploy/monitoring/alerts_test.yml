@@ -125,6 +125,22 @@ tests:
               summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
               runbook: docs/runbook.md#tsostorewithoutleader
 
+  # One member that reaches only the bad disks is not the store.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_store_cannot_save{job="tso", instance="a"}', values: 1x41}
+      - {series: 'tso_store_cannot_save{job="tso", instance="b"}', values: 0x10 1x30}
+      - {series: 'tso_store_cannot_save{job="tso", instance="c"}', values: 0x41}
+    alert_rule_test:
+      - {alertname: TsoStoreCannotSave, eval_time: 50s}
+      - alertname: TsoStoreCannotSave
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "Too few of the store's disks work: no failover can happen, and no ceiling can be saved."
+              runbook: docs/runbook.md#tsostorecannotsave
+
   # One member that lags is not the cluster.
   - interval: 5s
     input_series:

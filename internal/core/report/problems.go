@@ -75,6 +75,9 @@ func (r Status) problems() []string {
 		return []string{fmt.Sprintf("%s cannot speak for the store, so ask its members. It says: %s.", r.Store.Reporter, r.Store.Waiting)}
 	}
 	var p []string
+	if r.Store.HeldUpByDisks() {
+		p = append(p, r.Store.savingProblem())
+	}
 	if r.Store.Leader == "" {
 		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))
 	}
@@ -114,9 +117,9 @@ func (r Status) problems() []string {
 	} else if r.BalancerPaused {
 		remedy = "`tso balancer resume` replaces those that are down."
 	}
-	note(&p, "No live primary: %s, with "+Count(r.Totals().Waiting, "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
+	note(&p, "No live primary: %s, with "+Count(r.Totals().Waiting, "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store that can save.", "group", r.AtRisk(NoPrimary))
 	note(&p, "Ceiling running out: %s. Either the primary cannot reach the store's leader, so check the network and DNS; or the store is not saving, so check its disks.", "group", r.AtRisk(LowCeiling))
-	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)
+	note(&p, "Stuck in a transfer: %s. It waits for a server that is down, or for the store to save.", "group", stuck)
 	note(&p, "Down: %s. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.", "server", servers("down"))
 	note(&p, "Running but unable to serve: %s. Check the network and DNS between it and the store, and the log there.", "server", servers("unready"))
 	p = append(p, r.troubleProblems(Sick, "Sick", "Look for a CPU limit, a busy neighbour or a slow link there. It gets groups again once that ends.")...)

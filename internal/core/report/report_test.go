@@ -36,8 +36,8 @@ func diagnosed(status report.Status) report.Status {
 func ExampleStatus_Text() {
 	fmt.Println(troubled().Text(false))
 	// Output:
-	// ! No live primary: group 2, with 2 tenants waiting. That mends itself within 10 s, given a live server and a majority of the store.
-	// ! Stuck in a transfer: group 1. It waits for a server that is down.
+	// ! No live primary: group 2, with 2 tenants waiting. That mends itself within 10 s, given a live server and a majority of the store that can save.
+	// ! Stuck in a transfer: group 1. It waits for a server that is down, or for the store to save.
 	// ! Down: server s:2. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.
 	// ! Unreachable: store member c:1. Restart with the same command line; if it runs, check the network and DNS.
 	// ! No live standby: group 1. Start more servers.

@@ -118,6 +118,7 @@ type Member struct {
 	Reachable     bool        `json:"reachable"`
 	State         string      `json:"state"`                   // One of MemberStates, "joining" or "leaving".
 	CannotSave    bool        `json:"cannot_save,omitempty"`   // Reachable, but a save has been stuck for seconds.
+	FromMemory    bool        `json:"from_memory,omitempty"`   // It cannot save, and the others let it vote all the same.
 	ShortOfRoom   bool        `json:"short_of_room,omitempty"` // Its volume has too little room for the catalog to grow.
 	Stalling      bool        `json:"stalling,omitempty"`      // It keeps stalling, far more than the other members.
 	LostLog       bool        `json:"lost_log,omitempty"`      // Its log has lately been deleted or changed.

@@ -47,6 +47,7 @@ func (n *Node) measureMember(to *node.Scrape) {
 	r := n.Summary("")
 	to.Gauge("tso_store_clock_offset_seconds", "How far this member's clock is ahead of the majority's.", r.Store.ClockOffset.Seconds())
 	to.Gauge("tso_store_save_seconds", "How long this member's last write to its disk took, or the present one has taken.", r.Store.SaveTime.Seconds())
+	to.Gauge("tso_store_cannot_save", "1 while this member reaches a majority, but too few of their disks work.", node.OneIf(r.Store.HeldUpByDisks()))
 	if r.Store.Leader != "" { // A member that has just started has yet to learn the count.
 		to.Counter("tso_failovers_total", "Failovers since the cluster formed.", r.FailoverCount)
 	}

@@ -1,6 +1,7 @@
 package restarts
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -86,4 +87,22 @@ func TestTenantIsCalledUnknownBehindAnyEntryThatCannotBeSaved(t *testing.T) {
 	s.Standby(2).Kill()
 	s.Run(10 * time.Second)
 	s.Expect(s.Ask(s.Clients[0], 99).Outcome == history.Unknown, "the call for an unknown tenant had no answer")
+}
+
+func TestStatusSaysWhetherAHungDiskKeepsTheStoreFromSaving(t *testing.T) {
+	for name, zoneFirst := range map[string]bool{"the zone fails first": true, "the disk fails first": false} {
+		t.Run(name, func(t *testing.T) {
+			s := scene.NewStory(t, scene.WithMembers(6))
+			faults := []func(){s.B.HangDisk, func() { scene.Each(s.Lagging, (*sim.Machine).PowerOff) }}
+			if zoneFirst {
+				slices.Reverse(faults)
+			}
+			for _, fault := range faults {
+				fault()
+				s.Run(7 * time.Second)
+			}
+			store := s.A.Member().Status(s.A.Perform).Store
+			s.Expect(store.HeldUpByDisks() == zoneFirst, "the status has %+v", store.Members)
+		})
+	}
 }
