@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"sync"
 
@@ -61,8 +62,11 @@ func (c *Client) noteRemoval(ctx context.Context, name string, force bool, remov
 		return err
 	}
 	other, found := status.LinkedCell(name)
-	if !found {
+	switch {
+	case !found && !status.Withholding:
 		return remove()
+	case !found: // It may be known only by name, and its bound raises the tenants all the same.
+		other = report.Cell{Name: name, ID: hex.EncodeToString([]byte(name))}
 	}
 	notes := restore.OwnNotes()
 	backUp := func() (*catalog.Backup, error) {

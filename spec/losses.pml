@@ -2,7 +2,8 @@
  * One ID in a cell that is lost in the end. Before that it is created there without asking, advanced, deleted and sent away, while a
  * second cell takes over the first's pasts, removes it, or adds it again. Other IDs are advanced too, and the cell may be too old to send
  * a summary. Afterwards the second or a third removes it. The ID is then created in the second, or in a cell that has heard only the
- * second. It must not go back. Nor may the second answer under the first's ID while that has a tenant.
+ * second. Or it comes back by a restore of the second, from a backup that is older than the first's link. It must not go back.
+ * Nor may the second answer under the first's ID while that has a tenant.
  *
  * A past is an offset, as in pasts.pml. The cell is lost only once the second or the third has heard its last header, and an operator's
  * word is true. A cell that is too old to promise is not answered for here, though the product does that: see retirement.go.
@@ -15,7 +16,8 @@ mtype = {
 	silent_is_lost,  /* A cell that cannot be asked is removed only as lost, though it was empty when it was last heard. */
 	believes_losses, /* Another cell's summary of a lost one counts, whatever this cell knew of that. */
 	asks_for_bound,  /* If a lost cell has sent no summary, the operator gives one. */
-	shares_summary,  /* A header carries the summaries of lost cells. */
+	shares_summary,  /* A header carries the summaries of other cells. */
+	heeds_losses,    /* A restored cell puts its tenants above the summary of a cell that has been lost since the backup. */
 	stays_retired,   /* A cell that has promised it takes no tenant. */
 	needs_promise,   /* Only that promise, or its loss, lets another answer under its ID. */
 	awaits_new_link, /* Only a later add ends the promise, and no late header does. */
@@ -46,6 +48,7 @@ end:
 	:: d_step { !off && cluster_has -> cluster_has = false; moved = true }
 	:: d_step { !off -> heard = true; summary = SUMMARY; told = tells }
 	:: d_step { !off -> heard = true; thirdSummary = SUMMARY; thirdTold = tells }
+	:: d_step { kept(shares_summary) -> summary = max(summary, thirdSummary) }
 	:: d_step { !off && !cluster_has -> inherited = offset; emptied = true }
 	:: d_step { !off -> /* The second removes it while it answers. */
 		if :: !cluster_has && moved && tells -> reopensAt = addedAt + 1 :: else fi;
@@ -66,6 +69,8 @@ end:
 		lost = lost || kept(believes_losses) || !emptied || thirdSummary > summary; summary = max(summary, thirdSummary);
 		assert(max(inherited, GUESS) >= highest);
 		assert(max(inherited, (kept(shares_summary) -> GUESS : 0)) >= highest) }
+	:: d_step { thirdLost && thirdSummary >= summary -> /* The second is restored, and hears of the first only from the third. */
+		assert((kept(heeds_losses) -> thirdSummary : 0) >= highest) }
 	:: d_step { (removed && retired && moved || laterAnswers) && !off -> assert(!cluster_has) }
 	od
 }

@@ -9,5 +9,7 @@ Date: 2027-01-10. Found by the tester of [the rules for lost and retired cells](
 - **A wrong guess.** For a silent cell the lead was first counted from the start of the probe, to hide the wait in it. The ID still went 180 ms back,
   probably since the catalog's time is that of its last entry. It is now counted from the probe's failure.
 - **Cost.** A create that is forced past a silent cell takes about 7 s, where it took under 4. Others wait only in the 3 s after a forced removal.
-  A survivor below version 6 does not wait, and so still has the bug.
-- **Tests.** `TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed` and `TestIDIsCreatedAgainAtOnceAfterACellThatHasJustRestartedIsLost`.
+- **Below version 6** the catalog can keep no record of a loss, so the bug stayed. There the leader now holds a removal, or a forced create, until 7 s after
+  the command began. That covers the tenants that an emptied cell has just deleted too. It costs every removal at that version 7 s.
+- **Tests.** `TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed`, `TestIDIsCreatedAgainAtOnceAfterACellThatHasJustRestartedIsLost` and
+  `TestSurvivorThatIsNotFinalizedCreatesAnIDAboveTheUsualLeadOfALostCell`.

@@ -4,11 +4,7 @@ Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reprod
 
 ## Wrong answers that are still open
 
-KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first. These have no test:
-
-- No `--above` is demanded for a lost cell that is known only by name, and its bound is not passed on to third cells.
-- A restored tenant is not raised by a third cell's summary of a lost cell that was linked after the backup. To raise one above a namesake leaves no note.
-- An ID that is created within seconds of its cell's loss goes back, if the survivor is below version 6.
+KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first.
 
 ## The peak and overloads
 

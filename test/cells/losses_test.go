@@ -37,6 +37,10 @@ func TestRestoredTenantGoesOnAboveANamesakeThatAnotherCellHasDeleted(t *testing.
 	p.b.Operate("tenant delete 1")
 	restore(old)
 	p.serves(p.a, 1, 2)
+
+	rig.KillAll(p.a.Processes()) // The namesake's past stands still, and the tenant has run on.
+	emptyDisks(p.a, false)
+	rig.Rejects(t, p.a.Cluster, fmt.Sprintf(rig.RestoreCommand, old, "none"), "would go back")
 }
 
 func TestBoundOfADeleteCoversALostCell(t *testing.T) {

@@ -37,7 +37,8 @@ type Request struct {
 	Force       bool
 	Gone        []string // Addresses and IDs of clusters, in lists with commas between.
 
-	notes Notes
+	notes      Notes
+	awaitCells func() error // It returns once the restored cluster has heard from the other cells. It may be nil.
 }
 
 // Outcome is what the operator must be told of a restore.
@@ -87,11 +88,8 @@ func (r Request) Run(ctx context.Context, client admin.Client, path string) (Out
 	if err != nil {
 		return Outcome{}, refusal(err)
 	}
-	outcome, err := r.run(ctx, lookout{&admin.Lookout{Client: client, Overrule: r.Overrule, Gone: gone.addresses}}, client.Credentials, path)
-	if err == nil && !r.DryRun && !r.Drill {
-		err = awaitCells(ctx, client)
-	}
-	return outcome, err
+	r.awaitCells = func() error { return awaitCells(ctx, client) }
+	return r.run(ctx, lookout{&admin.Lookout{Client: client, Overrule: r.Overrule, Gone: gone.addresses}}, client.Credentials, path)
 }
 
 // attempt is one run of the command.
@@ -143,8 +141,13 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	if r.DryRun {
 		return outcome, cmp.Or(a.checkRepeat(ctx), a.checkFilesRead(ctx))
 	}
+	planned := a.leads
 	outcome.Unrecorded, err = a.carryOut(ctx)
-	return outcome, err
+	if err != nil || r.Drill || r.awaitCells == nil {
+		return outcome, err
+	}
+	err = r.awaitCells()
+	return outcome, cmp.Or(a.recordRaises(ctx, planned, &outcome), err)
 }
 
 // watchFor begins to watch for the clusters that a restore of b replaces, and waits for a first look at each address.

@@ -160,7 +160,7 @@ func (c *Catalog) checkCellCommand(op Operation) *Error {
 	case op.Kind == RemoveCell && !op.Force && operands.Above != 0:
 		return refuse("add --force if it is gone for good", "nothing was removed: --above is for a cell that is lost")
 	case c.Cells.Awaits(operands.Name) && op.Kind == RemoveCell && (op.Force || !c.awaitsTrust()):
-		return c.checkAwaitedLoss(at, operands)
+		return c.checkAwaitedLoss(at, *operands)
 	case c.Cells.Awaits(operands.Name):
 		return refuse("run `tso cell add` there, with this cell's ca.crt as --authority", "cell %s does not trust this one yet", operands.Name)
 	case err != nil:
@@ -255,6 +255,7 @@ func (c *Catalog) startCellCommand(op Operation) {
 			c.Cells.Remove(c.host(), at)
 		} else {
 			c.noteFate(standInFor(operands.Name), operands)
+			c.Cells.Forgotten = max(c.Cells.Forgotten, operands.Above)
 		}
 		c.settleMoves()
 	case Offer:

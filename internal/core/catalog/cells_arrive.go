@@ -60,7 +60,11 @@ func (c *Catalog) settleMoves() {
 	if c.awaitsTrust() {
 		return
 	}
-	if tenants, released := c.Cells.Release(); released {
+	if tenants, untold, released := c.Cells.Release(); released {
+		//plant:pasts-restore-ignores-losses value = untold[:0]
+		for _, lost := range untold {
+			c.raiseAboveLoss(lost, tenants)
+		}
 		lists := tenants.Lists(MaxGroups)
 		c.populate(tenants, func(id ids.GroupID) owners.List { return lists[id] })
 		c.change.forceDelta = true

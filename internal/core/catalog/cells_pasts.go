@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/cells"
+	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/view"
 )
@@ -56,6 +58,15 @@ func guessPast(a cells.Advances, until stamp.Timestamp) guessedPast {
 	return g
 }
 
+// UsualLeadWait returns how long after a cell has stopped its tenants' timestamps may be ahead of this one's clocks, with no advance.
+// It is zero if the catalog sees to that. Below version 6 it keeps no record of a loss, so its leader waits.
+func (c *Catalog) UsualLeadWait() time.Duration {
+	if c.Version >= version.InheritedPasts {
+		return 0
+	}
+	return time.Duration((usualLimit+ClockSkew)/stamp.Millisecond) * time.Millisecond
+}
+
 // lostPasts returns a guess for each cell that was removed without a word.
 func (c *Catalog) lostPasts() (all []guessedPast) {
 	for i := range c.Cells.Cells {
@@ -98,19 +109,17 @@ func (c *Catalog) checkLoss(cell *cells.Cell, operands *CellOperands) *Error {
 	return nil
 }
 
-// checkAwaitedLoss is checkLoss for a cell that does not trust this one yet. If at is cells.Here, only its name is known.
-func (c *Catalog) checkAwaitedLoss(at cells.Index, operands *CellOperands) *Error {
-	switch {
-	case at != cells.Here:
-		return c.checkLoss(&c.Cells.Cells[at], operands)
-	case operands.Above != 0 && !c.Cells.Withholding:
-		return refuse("remove it without --above, and give that value to the create of any ID that it has had",
-			"nothing was removed: cell %s has never answered this one, which can keep no bound for it", operands.Name)
+// checkAwaitedLoss is checkLoss for a cell that does not trust this one yet. If at is cells.Here, only its name is known. Nobody has
+// tried to ask it then, but a restored cell that waits for it loses its answer all the same.
+func (c *Catalog) checkAwaitedLoss(at cells.Index, operands CellOperands) *Error {
+	if at != cells.Here {
+		return c.checkLoss(&c.Cells.Cells[at], &operands)
 	}
-	return c.checkLoss(standInFor(operands.Name), operands)
+	operands.Lost = c.Cells.Withholding
+	return c.checkLoss(standInFor(operands.Name), &operands)
 }
 
-// standInFor returns a record of a cell whose ID is unknown. It is not kept, so a bound lasts only as the least offset of a restored cell.
+// standInFor returns a record of a cell whose ID is unknown. It is not kept, so its bound goes into State.Forgotten.
 func standInFor(name string) *cells.Cell { return &cells.Cell{Contact: cells.Contact{Name: name}} }
 
 const noSummary = "cell %s has never said which tenants it has advanced, as none does below cluster version 6, so any ID may be ahead"
@@ -121,18 +130,42 @@ func (c *Catalog) noteFate(cell *cells.Cell, operands *CellOperands) {
 	cell.RunsOn, cell.Unbound = operands.RunsOn, c.Version >= version.InheritedPasts && (operands.RunsOn || !retired)
 	//plant:pasts-bound-skips-withheld cond = false
 	if operands.Above != 0 && c.Cells.Withholding && !cell.Asked { // Any withheld tenant may have gone there since the backup.
-		var least stamp.Timestamp
-		for _, g := range c.inOrder {
-			least = max(least, offsetFor(operands.Above, c.startOfWithheld(g)))
-		}
-		c.host().Inherit(cell.Contact, least, nil)
+		c.host().Inherit(cell.Contact, c.offsetOfWithheldAbove(operands.Above), nil)
 	}
 	if operands.Above > c.Time {
 		cell.Advances = cell.Advances.Join(cells.Advances{IDs: ids.EveryTenant, Offset: offsetFor(operands.Above, c.Time)})
 	}
 	if operands.Lost || operands.Above != 0 { // It may have served until now, whatever was known of it before [silent_is_lost].
-		cell.LostAt, cell.Summarized = max(cell.LostAt, c.Time), true
+		c.Cells.NoteLoss(cell, c.Time)
+		cell.Summarized = true
 	}
+}
+
+// raiseAboveLoss puts the tenants that a restore brings back above what a lost cell may have given their IDs, as a create would.
+func (c *Catalog) raiseAboveLoss(lost cells.Cell, restored owners.Table) {
+	guess := guessPast(lost.Advances, lost.LostAt)
+	least, offset := c.offsetOfWithheldAbove(guess.forgotten), c.offsetOfWithheldAbove(guess.past)
+	var raised []cells.Offset
+	for _, table := range []owners.Table{restored, c.Cells.Due.Table} {
+		for tenant := range table.From(guess.ids.First) {
+			if offset == 0 || tenant > guess.ids.Last || len(raised) > MaxOffsets {
+				break
+			}
+			raised = append(raised, cells.Offset{Tenant: tenant, Offset: offset})
+		}
+	}
+	if guess.ids == ids.EveryTenant || len(raised) > MaxOffsets {
+		least, raised = max(least, offset), nil
+	}
+	c.host().Inherit(lost.Contact, least, raised)
+}
+
+// offsetOfWithheldAbove returns the offset with which a tenant of any restored group begins above a past.
+func (c *Catalog) offsetOfWithheldAbove(past stamp.Timestamp) (offset stamp.Timestamp) {
+	for _, g := range c.inOrder {
+		offset = max(offset, offsetFor(past, c.startOfWithheld(g)))
+	}
+	return offset
 }
 
 // startOfWithheld returns a value that a restored group will begin above.
@@ -235,7 +268,7 @@ func (c *Catalog) inherit(p *cells.Pasts) {
 		}
 	}
 	fold(max(p.Forgotten, p.Bound+p.Least))
-	for _, l := range c.Cells.TakeLosses(h, p.Lost) {
+	for _, l := range c.Cells.TakeSummaries(h, p.Lost) {
 		fold(highestOf([]guessedPast{guessPast(l.Advances, l.LostAt)}, nil))
 	}
 	isHere := func(t ids.TenantID) bool {

@@ -94,10 +94,7 @@ func (s *State) header(h Host) Header {
 	for i, c := range s.Cells {
 		header[i] = Listing{
 			Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked, Own: c.Common.Own, Theirs: c.Common.Theirs,
-			AddedAt: c.AddedAt, Unbound: c.Unbound, Heir: c.ReopensAt != 0,
-		}
-		if c.LostAt != 0 {
-			header[i].Advances, header[i].LostAt = c.Advances, c.LostAt
+			AddedAt: c.AddedAt, Unbound: c.Unbound, Heir: c.ReopensAt != 0, Advances: c.Advances, LostAt: c.LostAt,
 		}
 	}
 	header[Here].Contact = s.self(h)
@@ -165,8 +162,6 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 	c.Common.Theirs = header.linkTo(s.Cells[Here].ID).Own
 	c.noteAddresses()
 	if _, kept := h.Advances(); kept {
-		//plant:pasts-advances-unheard drop
-		c.Advances = c.Advances.Join(sender.Advances)
 		c.Summarized = sender.Summarized // A restore can take a cell back to an earlier version.
 		self := header.listingOf(s.Cells[Here].ID)
 		c.reopen(self)
@@ -174,7 +169,8 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 			h.Unreserved(c.Reserved)
 			c.Reserved = nil
 		}
-		s.TakeLosses(h, header)
+		//plant:pasts-advances-unheard drop
+		s.TakeSummaries(h, header)
 	}
 	return t, nil
 }

@@ -20,7 +20,7 @@ type Listing struct {
 	// These are as in the sender's Common with the cell.
 	Own    ids.Span `cbor:"5,keyasint,omitzero"`
 	Theirs ids.Span `cbor:"6,keyasint,omitzero"`
-	// Advances are in the sender's own listing, and in that of a cell with a LostAt.
+	// These are as in the sender's Cell, or its own.
 	Advances Advances        `cbor:"7,keyasint,omitzero" since:"6"`
 	LostAt   stamp.Timestamp `cbor:"8,keyasint,omitempty" since:"6"`
 	// Summarized is in the sender's own listing, if its version has Advances.

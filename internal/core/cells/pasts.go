@@ -79,9 +79,9 @@ func (h Header) Losses() Header {
 	return slices.DeleteFunc(slices.Clone(h), func(l Listing) bool { return l.LostAt == 0 })
 }
 
-// TakeLosses keeps the summaries that another cell has of lost ones, so that they outlive it. It returns those that it has no room for.
-func (s *State) TakeLosses(h Host, from Header) (left Header) {
-	for _, l := range from.Losses() {
+// TakeSummaries keeps those that another cell has, so that they outlive it. It returns those that it has no room for.
+func (s *State) TakeSummaries(h Host, from Header) (left Header) {
+	for _, l := range from {
 		if l.ID == s.Cells[Here].ID {
 			continue
 		}
@@ -93,11 +93,18 @@ func (s *State) TakeLosses(h Host, from Header) (left Header) {
 		c := &s.Cells[at]
 		//plant:pasts-loss-doubted cond = false
 		if c.Standing != Linked { // Even if it was empty when this cell removed it [believes_losses].
-			c.LostAt = max(c.LostAt, l.LostAt)
+			s.NoteLoss(c, l.LostAt)
 		}
 		c.Advances = c.Advances.Join(l.Advances)
 	}
 	return left
+}
+
+// NoteLoss records that a cell may have served until some time, and no longer.
+func (s *State) NoteLoss(c *Cell, at stamp.Timestamp) {
+	if at > c.LostAt {
+		c.LostAt, c.Untold = at, s.Withholding
+	}
 }
 
 // Redirect takes in where some tenants went on to from a cell, while that is still the latest that this one knows of them.

@@ -44,17 +44,6 @@ func TestBoundOfALostCellCountsThoughItsTrustIsAwaited(t *testing.T) {
 	}
 }
 
-func TestBoundThatNothingWouldKeepIsRefused(t *testing.T) {
-	w := newWorld(t, 1, 0, 0)
-	a, b := w.cells[0], w.cells[1]
-	a.trust(b)
-	a.refuses(lossAbove("b", w.now+hour), "has never answered")
-	unforced := lossAbove("b", w.now+hour)
-	unforced.Force = false
-	a.refuses(unforced, "--above is for a cell that is lost")
-	a.must(remove("b", false))
-}
-
 func TestCellThatLeavesWithoutAMoveClosesNoOther(t *testing.T) {
 	w := newWorld(t, 1, 0, 0, 0).linkAll()
 	a, b, c := w.cells[0], w.cells[1], w.cells[2]

@@ -24,7 +24,7 @@ func (s *State) Saved() (saved State, undone []Departure) {
 		saved.Cells = append(saved.Cells, Cell{
 			Contact: c.Contact, Standing: c.Standing, Advertised: c.Advertised, SeenAt: c.SeenAt, Floor: c.Floor, Covered: s.covered(&c), Unsure: s.unsure(&c),
 			Gave: c.Gave, RunsOn: c.RunsOn, Unbound: c.Unbound, LostAt: c.LostAt, Advances: c.Advances, Summarized: c.Summarized,
-			AddedAt: c.AddedAt, ReopensAt: c.ReopensAt,
+			AddedAt: c.AddedAt, ReopensAt: c.ReopensAt, Untold: c.Untold,
 		})
 		//plant:cells-backup-holds-move value = c.Leaving[:0]
 		for _, d := range c.Leaving {
@@ -248,21 +248,25 @@ func (s *State) IsAloneWith(tenant ids.TenantID, other Index) bool {
 }
 
 // Release ends the withholding once every cell has answered or been removed, and returns the tenants to serve.
-func (s *State) Release() (tenants owners.Table, released bool) {
+// They must first be put above the summaries of the untold cells, which were lost before they could answer [heeds_losses].
+func (s *State) Release() (tenants owners.Table, untold []Cell, released bool) {
 	if !s.Withholding || s.Asking() {
-		return owners.Table{}, false
+		return owners.Table{}, nil, false
 	}
 	tenants = s.Withheld.Table
 	s.Withholding, s.Withheld, s.Rank = false, Column{}, max(s.Rank, s.rankOfAll())
 	for i := 1; i < len(s.Cells); i++ {
-		s.Cells[i].Unsure = nil
+		if c := s.Cells[i]; c.Untold && !c.Asked {
+			untold = append(untold, c)
+		}
+		s.Cells[i].Unsure, s.Cells[i].Untold = nil, false
 		s.Cells[i].Common.recheck(ids.EveryTenant) // Third cells may have told of arrivals since the last comparison.
 		//plant:cells-nothing-handed-on cond = false
 		if s.Cells[i].Asked {
 			s.Cells[i].HandFrom = 1
 		}
 	}
-	return tenants, true
+	return tenants, untold, true
 }
 
 // handOn adds to a call the next of the moves that lead to its cell [hands_on].

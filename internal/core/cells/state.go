@@ -78,7 +78,7 @@ type Cell struct {
 	// LostAt is when this cell or another removed it, if it could not be asked.
 	Unbound bool            `cbor:"50,keyasint,omitempty" since:"6"`
 	LostAt  stamp.Timestamp `cbor:"51,keyasint,omitempty" since:"6"`
-	// Advances covers all that its headers have said. It stands in for the cell's pasts while those are out of reach.
+	// Advances covers all that any header has said of it. It stands in for the cell's pasts while those are out of reach.
 	Advances Advances `cbor:"52,keyasint,omitzero" since:"6"`
 	// Summarized says that its last header had Advances at all, or that an operator has given them. Otherwise any ID may be ahead.
 	Summarized bool `cbor:"57,keyasint,omitempty" since:"6"`
@@ -104,6 +104,8 @@ type Cell struct {
 
 	// Unsure is in a backup, and while its tenants are withheld. It holds every ID that both cells may have had at its time.
 	Unsure *ids.Span `cbor:"34,keyasint,omitempty" since:"6"`
+	// Untold is set while they are withheld, if it has been lost since the backup. It may have had any of them.
+	Untold bool `cbor:"35,keyasint,omitempty" since:"6"`
 
 	// How many tenants have gone there, and come from there, since this cluster began.
 	Sent     uint64 `cbor:"40,keyasint,omitempty"`

@@ -82,6 +82,8 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestRetiredCellAwaitsAnHeirThatWasLinkedLater"),
 	plant("pasts-bound-skips-withheld", "a restored cell gives up another, and serves its own tenants below that one's bound").
 		caughtBy(cellsPackage, "TestBoundOfALostCellCoversTheTenantsThatItsRemovalReleases"),
+	plant("pasts-restore-ignores-losses", "a restored tenant is served below what a cell that has been lost since may have given it").
+		caughtBy(cellsPackage, "TestRestoredTenantGoesOnAboveWhatAThirdCellKnowsOfALostOne"),
 	plant("pasts-usual-lead-ignored", "an ID starts at the clock, though its cell has only just failed").
 		caughtBy(cellsPackage, "TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed"),
 	plant("pasts-restored-below-namesake", "a restore brings back a tenant below what its ID has since had in another cell").

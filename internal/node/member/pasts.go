@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -158,6 +160,7 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 	if _, err := n.Plan(*op); err != nil { // A command that is refused must not retire the cell.
 		return err
 	}
+	began := clock.Now()
 	var tenants uint64
 	if dryRun || !op.Force {
 		tenants, err = n.inherit(ctx, cell.ID, justLook)
@@ -172,11 +175,23 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case op.Force && (unreached || refused):
-		return nil
 	case unreached || err == nil && tenants > 0 && !op.Force:
 		return catalog.RefuseRemoval(cell.Contact, tenants, err)
+	case err != nil:
+		return err
 	}
-	return err
+	if dryRun {
+		return nil
+	}
+	return n.awaitUsualLead(ctx, began)
+}
+
+// awaitUsualLead returns once a new tenant starts above the timestamps that another cell had given by some time, with no advance.
+func (n *Node) awaitUsualLead(ctx context.Context, since clock.Instant) error {
+	var wait time.Duration
+	n.Do(func(now clock.Instant) { wait = n.member.Catalog().UsualLeadWait() - now.Sub(since) })
+	dial.Sleep(ctx, wait)
+	return ctx.Err()
 }
 
 // HandOver implements api.Cells.

@@ -77,8 +77,11 @@ var errMustProbe = errors.New("the linked cells must be asked first")
 func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	own := &intent{tenants: slices.Sorted(slices.Values(op.Tenants))}
 	defer n.Do(func(clock.Instant) { delete(n.probes.intents, own) })
-	for {
+	for began := clock.Now(); ; {
 		probed, err := n.probeAll(ctx, op, own)
+		if err == nil && probed.Unasked != 0 && probed.Refusal == nil && op.To == 0 {
+			err = n.awaitUsualLead(ctx, began)
+		}
 		if err == nil {
 			err = n.coverForgotten(ctx, &probed, op)
 		}
