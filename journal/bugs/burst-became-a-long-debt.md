@@ -1,14 +1,18 @@
 # A burst over a limit on values becomes a long debt
 
-Date: 2027-01-09. Found by an independent test of the clients (DB1). **Open.**
+Date: 2027-01-09. Found by an independent test of the clients (DB1).
+Seen again by a check of a record against every promise (RE7). Fixed on 2027-01-10.
 
 - **How it showed.** Under `--values 100`, one client made 200 to 400 calls a second for 15 s. Another client of that
   tenant was refused for 13 to 31 s in a row, much of it after the burst. The limit held on average.
-- **Cause.** A client asks for a tenant's whole backlog in one request, and a primary serves a request of any size once
+- **Cause.** A client asked for a tenant's whole backlog in one request, and a primary served a request of any size once
   the debt is under a second. Each wait makes a larger backlog, and so a longer wait.
 - **Not chosen.** The client could halve its request at each refusal. But a refusal does not say which limit was met, and
   under `--requests` smaller requests would starve a tenant that is served today.
-- **What is left to try.** Let the refusal say how many values the tenant may take, and let a request say that it can be
-  cut short. That changes the protocol. No fix has been tried.
-- **Cost.** None, since no fix is in this build.
-- **Test.** `TestBurstOverALimitDoesNotStopItsTenantForLong` is expected to fail.
+- **Fix.** A request says whether it is for one call or several. Several are never lent: the refusal offers a
+  [portion](../decisions/portions.md), and the client asks for that. A forwarder's combined requests had the same fault,
+  under `--requests` too.
+- **Cost.** Two bits of a request, and four bytes of a refusal. A throttled client sends two requests in each pause, of
+  which one is free. A client of 0.4.0 still waits for its own backlog, but stops no other.
+- **Tests.** `TestBurstOverALimitDoesNotStopItsTenantForLong`, `back_within_limit_test.go` beside it, and
+  `allowance_test.go` in `core/server`.

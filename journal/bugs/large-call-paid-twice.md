@@ -11,5 +11,8 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** A round trip for a limited tenant's large call after an idle spell.
 - **Tests.** `TestLargeCallOfALimitedTenantIsInTimeThoughUDPIsBlockedOnlyOnTheWayBack`,
   `TestLargeCallTestsAPathThatHasNotBeenHeardLately`, `TestClientWithOnlyLargeCallsReturnsToDatagrams`.
-- **What remains** (L49). Nothing foretells one lost reply. A later call may not have those values, since it began after
-  they were taken. A free repeat would rest on the client's word, and so let a liar double any limit.
+- **One lost reply** (2027-01-10). A free repeat would let a liar double any limit. But a repeat can be
+  [a deferred loan](../decisions/portions.md), which gains a liar one call, once. A client asks for one if a large call that
+  it has repeated is refused. Tests: `TestLargeCallWhoseValuesAreLostIsServedAgainInTime`,
+  `TestClientThatCallsEveryCallLostBorrowsOnlyOneMore`.
+- **What remains** (L49). A caller's own second attempt is the same input as a second large call, which must wait.

@@ -70,7 +70,7 @@ func (c *Core) tellStandbyIfImpatient(t *tenant) {
 // tellStandby sends a copy in a datagram of its own.
 func (c *Core) tellStandby(t *tenant, standby *destination) *datagram {
 	g := c.newDatagram(standby, standby.address)
-	c.addCalls(g, t, t.calls.Next(0))
+	c.addCalls(g, t, t.next(0))
 	c.launch(g)
 	return g
 }

@@ -31,7 +31,7 @@ func (c *Core) awaitMissingAnswer(t *tenant, g *datagram, e *entry) {
 // replaceMissingAnswer gives the values up.
 func (c *Core) replaceMissingAnswer(t *tenant) {
 	d, calls := t.missing.from, t.missing.calls
-	t.missing = missingAnswer{replaced: c.now}
+	t.missing = missingAnswer{calls: calls, replaced: c.now}
 	if c.forwardsOnlyRepeats(t, calls) { // The values may have gone another way, and only their client knows.
 		c.end(t, calls, wire.Repeated)
 		return

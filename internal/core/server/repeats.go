@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
+	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -81,11 +82,16 @@ func (s *Server) forgetOldPayments() {
 	maps.DeleteFunc(s.payments, func(_ payer, last payment) bool { return !last.at.Within(life, s.now) })
 }
 
-// hideNeedlessOrigins leaves out of the forwarder's requests what their primary has no use for.
-func (s *Server) hideNeedlessOrigins(requests []wire.Request) {
+// hideNeedlessFields leaves out of the forwarder's requests what their primary has no use for.
+func (s *Server) hideNeedlessFields(requests []wire.Request) {
 	for i := range requests {
-		if r := &requests[i]; s.view.Limits[r.Tenant].Values == 0 {
+		r := &requests[i]
+		rates := s.view.Limits[r.Tenant]
+		if rates.Values == 0 {
 			r.Origin = 0
+		}
+		if rates == (view.Rates{}) {
+			r.Calls = wire.Unstated
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/rate"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -15,8 +16,6 @@ import (
 // allocator). It refuses such a request at once, because parked ones would crowd out other tenants' requests.
 
 const (
-	// limitBurst is how far ahead of its limit a tenant may run. Limits are stated for a second.
-	limitBurst = time.Second
 	// limitCredit is for how long a tenant keeps the values that it has left unused. The calls of an outage are served
 	// together when it ends, and must not become a debt.
 	limitCredit = 10 * time.Minute
@@ -37,14 +36,11 @@ type revocation struct {
 	pardons  []time.Duration // Those that are still to come.
 }
 
-// usage enforces one tenant's limit. It keeps a bucket for requests and one for values.
-//
-// A request is served whenever neither bucket is full, even if it makes one overflow. Clients and forwarders combine
-// calls, so a request may be larger than the bucket, and could otherwise never be served.
+// usage enforces one tenant's limit. It keeps an allowance for requests and one for values.
 //
 // A server that has no record of a tenant gives it the whole credit, since the server may have started after an outage.
 type usage struct {
-	requests, values rate.Bucket
+	requests, values allowance
 	// allRequests also counts the requests that were held up, and keeps limitCredit. Only those may use the credit: their calls
 	// began at the tenant's usual pace, and a partition has made them arrive together.
 	allRequests rate.Bucket
@@ -73,26 +69,83 @@ func (s *Server) creditRequestsAfterOutage(lapsed bool) {
 	if lapsed && !i.confirmed.Within(limitBurst, s.now) {
 		i.ended = s.now
 		for tenant, a := range s.usage {
-			a.requests = rate.EmptyAt(s.now.Add(-limitCredit))
+			a.requests = allowanceFrom(s.now.Add(-limitCredit))
 			s.usage[tenant] = a
 		}
 	}
 	i.confirmed = s.now
 }
 
-// fill returns a bucket with an amount added to it. What the tenant left unused before the instant since is forfeit.
-func fill(b rate.Bucket, since clock.Instant, amount, perSecond uint32) rate.Bucket {
+// costOf returns what an amount takes of a limit, which is nothing if there is none.
+func costOf(amount, perSecond uint32) time.Duration {
 	if perSecond == 0 {
-		return rate.EmptyAt(since)
+		return 0
 	}
-	b.Spend(since, rate.Cost(amount, perSecond))
-	return b
+	return rate.Cost(amount, perSecond)
 }
 
-// overLimit reports whether a request's tenant has used up what its limit allows.
-func (s *Server) overLimit(p *pending) bool {
-	a := s.usage[p.Tenant]
-	return a.values.Debt(s.now) >= limitBurst || a.requests.Debt(s.now) >= limitBurst && !a.hasSavedFor(p, s.now)
+// valuesFor returns what a request's values are for, as far as this server can tell. Only senders with a tag combine calls.
+func (p *pending) valuesFor() wire.Calls {
+	if p.Count == 1 || p.Calls == wire.Unstated && p.payer().client == 0 {
+		return wire.OneCall
+	}
+	return p.Calls
+}
+
+// requestsFor is like valuesFor, for the requests that a forwarder has combined.
+func (p *pending) requestsFor() wire.Calls {
+	switch {
+	case p.ClientRequests() == 1:
+		return wire.OneCall
+	case p.Calls == wire.SeveralCalls:
+		return wire.SeveralCalls
+	}
+	return wire.Unstated
+}
+
+// usageOf returns a tenant's record as of now, without the savings that have lapsed.
+func (s *Server) usageOf(tenant ids.TenantID) usage {
+	a, known := s.usage[tenant]
+	requestsSince, valuesSince := s.now, s.now.Add(-limitCredit)
+	if s.interruptions.ended.Within(backlogLife, s.now) {
+		requestsSince = valuesSince
+	}
+	if !known {
+		a = usage{requests: allowanceFrom(requestsSince), values: allowanceFrom(valuesSince), allRequests: rate.EmptyAt(valuesSince)}
+	}
+	a.requests.update(s.now, requestsSince)
+	a.values.update(s.now, valuesSince)
+	a.allRequests.Spend(valuesSince, 0)
+	return a
+}
+
+// weigh returns what a tenant's record would be once it had paid for a request, and whether its limit allows that.
+func (s *Server) weigh(p *pending) (_ usage, allowed bool) {
+	a, rates := s.usageOf(p.Tenant), s.view.Limits[p.Tenant]
+	requests := costOf(p.ClientRequests(), rates.Requests)
+	allowed = a.hasSavedFor(p, s.now) || a.requests.take(s.now, requests, p.requestsFor())
+	allowed = allowed && a.values.take(s.now, costOf(p.Count, rates.Values), p.valuesFor())
+	a.allRequests.Spend(a.allRequests.Empty(), requests)
+	a.lastID, a.lastRound = p.ID, s.current.holder.Next()
+	return a, allowed
+}
+
+// portionFor returns how many values to offer in place of a request that its limit does not allow, or zero. It is a quarter of
+// what is left, so that clients with backlogs get even shares, and leave room for the tenant's other callers.
+func (s *Server) portionFor(p *pending) uint32 {
+	a, rates := s.usageOf(p.Tenant), s.view.Limits[p.Tenant]
+	requests, values := a.requests.left(s.now), a.values.left(s.now)
+	if a.hasSavedFor(p, s.now) {
+		requests = limitCredit
+	}
+	if requests <= 0 || values <= 0 {
+		return 0
+	}
+	share := min(1, float64(values)/float64(costOf(p.Count, rates.Values)))
+	if p.ClientRequests() > 1 {
+		share = min(share, float64(requests)/float64(costOf(p.ClientRequests(), rates.Requests)))
+	}
+	return max(uint32(share*float64(p.Count)/4), 1)
 }
 
 // repeatsUnconfirmed reports whether a request is a duplicate of the one that put its tenant in debt, whose values have yet to leave.
@@ -108,25 +161,6 @@ func (s *Server) mightWasteLimit(p *pending) bool {
 	return p.Unheard && s.view.Limits[p.Tenant] != view.Rates{}
 }
 
-// chargeLimit counts a request that has been served against its tenant's limit.
-func (s *Server) chargeLimit(p *pending, rates view.Rates) {
-	a, known := s.usage[p.Tenant]
-	requestsSince, valuesSince := s.now, s.now.Add(-limitCredit)
-	if s.interruptions.ended.Within(backlogLife, s.now) {
-		requestsSince = valuesSince
-	}
-	if !known {
-		a = usage{requests: rate.EmptyAt(requestsSince), values: rate.EmptyAt(valuesSince), allRequests: rate.EmptyAt(valuesSince)}
-	}
-	if !a.hasSavedFor(p, s.now) {
-		a.requests = fill(a.requests, requestsSince, p.ClientRequests(), rates.Requests)
-	}
-	a.allRequests = fill(a.allRequests, valuesSince, p.ClientRequests(), rates.Requests)
-	a.values = fill(a.values, valuesSince, p.Count, rates.Values)
-	a.lastID, a.lastRound = p.ID, s.current.holder.Next()
-	s.usage[p.Tenant] = a
-}
-
 // discardTaken throws away the values that were taken for a request, if any. Nobody has seen them, so the tenant does not pay.
 func (s *Server) discardTaken(p *pending) {
 	if p.taken.first == 0 {
@@ -134,7 +168,7 @@ func (s *Server) discardTaken(p *pending) {
 	}
 	a, known := s.usage[p.Tenant]
 	if perSecond := s.view.Limits[p.Tenant].Values; known && perSecond != 0 && a.forgiven < p.taken.at {
-		a.values.Refund(rate.Cost(p.Count, perSecond))
+		a.values.bucket.Refund(rate.Cost(p.Count, perSecond))
 		s.usage[p.Tenant] = a
 	}
 	p.taken = taken{}
@@ -152,7 +186,7 @@ func (s *Server) resetUsage(d *view.Delta) {
 		return
 	}
 	for tenant, rates := range d.Limits {
-		s.usage[tenant] = usage{requests: rate.EmptyAt(s.now), values: rate.EmptyAt(s.now), allRequests: rate.EmptyAt(s.now), forgiven: s.now}
+		s.usage[tenant] = usage{requests: allowanceFrom(s.now), values: allowanceFrom(s.now), allRequests: rate.EmptyAt(s.now), forgiven: s.now}
 		if rates == (view.Rates{}) {
 			delete(s.usage, tenant)
 		}
@@ -166,11 +200,10 @@ func (s *Server) pardonIfDue() {
 		return
 	}
 	r.pardons = r.pardons[1:]
-	full := s.now.Add(limitBurst)
 	for tenant, a := range s.usage {
-		a.requests.Forgive(full)
-		a.values.Forgive(full)
-		a.allRequests.Forgive(full)
+		a.requests.forgive(s.now)
+		a.values.forgive(s.now)
+		a.allRequests.Forgive(s.now.Add(limitBurst))
 		a.forgiven = s.now
 		s.usage[tenant] = a
 	}
@@ -182,5 +215,18 @@ func (s *Server) throttle(p *pending, reason wire.Reason) nextStep {
 	if p.reason == 0 { // If the request has waited, answer counts it.
 		s.countWait(p, wire.Refused)
 	}
-	return s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: reason})
+	var portion uint32
+	if reason == wire.OverLimit {
+		portion = s.portionFor(p)
+	}
+	return s.answer(p, p.refusal(reason, portion))
+}
+
+// refusal returns the reply to a request that is throttled. A client that does not state its calls could not read a portion.
+func (p *pending) refusal(reason wire.Reason, portion uint32) wire.Reply {
+	reply := wire.Reply{Verdict: wire.Refused, Reason: reason, Answered: reason == wire.Repeated}
+	if p.fromPeer || p.Calls != wire.Unstated {
+		reply.Max = stamp.Timestamp(portion)
+	}
+	return reply
 }

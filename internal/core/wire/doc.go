@@ -22,6 +22,12 @@
 // then ask once without "repeat". The tenant pays for that request as for any other. Ignore the refusals of earlier
 // requests.
 //
+// The field "calls" says whether the values are for one call or several. A request for several is served only if the
+// tenant's limit on values allows it all. Otherwise the refusal may have a "portion": ask at once for as many calls as
+// fit that many values, or for one call if none does, and then pause. One call is served whole, and the tenant waits
+// until it has paid for it. A "lost call" is one whose earlier values may have been paid for and lost. It is served
+// despite that debt, if the tenant has repaid the last such loan. So is a tagged request that does not state its calls.
+//
 // The flag "late" says that the first of these values has been awaited for over 100 ms beyond two round trips. It
 // changes no answer. The server only records it.
 //

@@ -106,7 +106,10 @@ func (l *List[Call]) Wanted(s Span) (values uint32) {
 }
 
 // Next returns as many whole calls, from a place on, as one request can ask for. The span is empty if there are none.
-func (l *List[Call]) Next(from Place) Span {
+func (l *List[Call]) Next(from Place) Span { return l.First(from, stamp.MaxCount) }
+
+// First returns as many whole calls, from a place on, as fit so many places, and at least one if there is any.
+func (l *List[Call]) First(from Place, places uint32) Span {
 	rest := l.slots[l.search(from):]
 	for len(rest) > 0 && rest[0].call == nil {
 		rest = rest[1:]
@@ -115,8 +118,24 @@ func (l *List[Call]) Next(from Place) Span {
 		return Span{}
 	}
 	from = rest[0].From
-	tooMany, _ := slices.BinarySearchFunc(rest, from+stamp.MaxCount+1, func(s slot[Call], limit Place) int { return cmp.Compare(s.To, limit) })
-	return Span{from, rest[tooMany-1].To}
+	tooMany, _ := slices.BinarySearchFunc(rest, from+Place(places)+1, func(s slot[Call], limit Place) int { return cmp.Compare(s.To, limit) })
+	return Span{from, rest[max(tooMany, 1)-1].To}
+}
+
+// Last returns as many of the newest calls as fit so many values, and at least one if there is any.
+func (l *List[Call]) Last(values uint32) (s Span) {
+	wanted := Place(0)
+	for _, slot := range slices.Backward(l.slots) {
+		if slot.call == nil {
+			continue
+		}
+		wanted += slot.To - slot.From
+		if wanted > Place(values) && s != (Span{}) {
+			break
+		}
+		s = Span{slot.From, max(s.To, slot.To)}
+	}
+	return s
 }
 
 // Remove takes out the waiting call that starts at a place.

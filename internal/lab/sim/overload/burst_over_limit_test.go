@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -21,11 +20,8 @@ func createLimited(s scene.Scenario, values uint32) {
 	s.Perform(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{limitedTenant}, Rates: view.Rates{Values: values}})
 }
 
-// The client asks for its whole backlog in one request. Each debt makes a larger backlog, and so a longer debt.
+// If the backlog were lent, each debt would make a larger backlog, and so a longer debt.
 func TestBurstOverALimitDoesNotStopItsTenantForLong(t *testing.T) {
-	if knownbug.Expect(t, `the tenant got nothing for 10 s`) {
-		return
-	}
 	s := scene.NewScenario(t)
 	createLimited(s, 100)
 	served := s.Now()

@@ -293,6 +293,62 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{2}
 }
 
+// What a request's values are for. It matters only if the tenant has a limit.
+type Calls int32
+
+const (
+	Calls_CALLS_UNSPECIFIED Calls = 0
+	// One call, which is served whole. The tenant then waits until it has paid for it.
+	Calls_CALLS_ONE Calls = 1
+	// Several calls, which are served only if the limit allows them all. A refusal's max says how many values to ask for.
+	Calls_CALLS_SEVERAL Calls = 2
+	// One call whose values may have been paid for already, and lost on the way.
+	Calls_CALLS_LOST Calls = 3
+)
+
+// Enum value maps for Calls.
+var (
+	Calls_name = map[int32]string{
+		0: "CALLS_UNSPECIFIED",
+		1: "CALLS_ONE",
+		2: "CALLS_SEVERAL",
+		3: "CALLS_LOST",
+	}
+	Calls_value = map[string]int32{
+		"CALLS_UNSPECIFIED": 0,
+		"CALLS_ONE":         1,
+		"CALLS_SEVERAL":     2,
+		"CALLS_LOST":        3,
+	}
+)
+
+func (x Calls) Enum() *Calls {
+	p := new(Calls)
+	*p = x
+	return p
+}
+
+func (x Calls) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Calls) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledgerline_tso_v1_oracle_proto_enumTypes[3].Descriptor()
+}
+
+func (Calls) Type() protoreflect.EnumType {
+	return &file_ledgerline_tso_v1_oracle_proto_enumTypes[3]
+}
+
+func (x Calls) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Calls.Descriptor instead.
+func (Calls) EnumDescriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{3}
+}
+
 type BoundsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReserveRequest.
@@ -566,6 +622,8 @@ type ReserveStreamRequest struct {
 	// Says that the first of these values has been awaited for over 100 ms beyond two round trips. It changes no
 	// answer. The server only records it, for `tso events`.
 	Late bool `protobuf:"varint,33,opt,name=late,proto3" json:"late,omitempty"`
+	// Says whether the client could ask for less, if the tenant's limit does not allow it all.
+	Calls Calls `protobuf:"varint,40,opt,name=calls,proto3,enum=ledgerline.tso.v1.Calls" json:"calls,omitempty"`
 	// Optional 16-bit tags, by which the primary of a very busy tenant picks a forwarder for this client.
 	// The first is random, and fixed for the client's life. The second is 1 plus the CRC-32C of the
 	// name of the client's zone, modulo 65,535; or zero for no zone.
@@ -707,6 +765,13 @@ func (x *ReserveStreamRequest) GetLate() bool {
 	return false
 }
 
+func (x *ReserveStreamRequest) GetCalls() Calls {
+	if x != nil {
+		return x.Calls
+	}
+	return Calls_CALLS_UNSPECIFIED
+}
+
 func (x *ReserveStreamRequest) GetClientTag() uint32 {
 	if x != nil {
 		return x.ClientTag
@@ -805,7 +870,7 @@ type ReserveStreamResponse struct {
 	Verdict Verdict                `protobuf:"varint,2,opt,name=verdict,proto3,enum=ledgerline.tso.v1.Verdict" json:"verdict,omitempty"`
 	// With VERDICT_ISSUED: the first of as many consecutive values as were asked for. With VERDICT_BOUNDED: the minimum.
 	First uint64 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
-	// With VERDICT_BOUNDED.
+	// With VERDICT_BOUNDED: the maximum. With REASON_OVER_LIMIT: how many values to ask for instead, or 0; see Calls.
 	Max uint64 `protobuf:"fixed64,27,opt,name=max,proto3" json:"max,omitempty"`
 	// With VERDICT_REFUSED and VERDICT_PARKED.
 	Reason Reason `protobuf:"varint,4,opt,name=reason,proto3,enum=ledgerline.tso.v1.Reason" json:"reason,omitempty"`
@@ -1459,7 +1524,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\x85\x05\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xb5\x05\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -1474,7 +1539,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\timpatient\x18\x13 \x01(\bR\timpatient\x12\x17\n" +
 	"\aheld_up\x18\x1f \x01(\bR\x06heldUp\x12\x16\n" +
 	"\x06repeat\x18  \x01(\bR\x06repeat\x12\x12\n" +
-	"\x04late\x18! \x01(\bR\x04late\x12\x1d\n" +
+	"\x04late\x18! \x01(\bR\x04late\x12.\n" +
+	"\x05calls\x18( \x01(\x0e2\x18.ledgerline.tso.v1.CallsR\x05calls\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
 	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12\x16\n" +
@@ -1576,7 +1642,13 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\fREASON_MOVED\x10\x13\x12\x13\n" +
 	"\x0fREASON_ARRIVING\x10\x14\x12\x15\n" +
 	"\x11REASON_OTHER_CELL\x10\x15\x12\x14\n" +
-	"\x10REASON_NAMESAKES\x10\x162\x91\x02\n" +
+	"\x10REASON_NAMESAKES\x10\x16*P\n" +
+	"\x05Calls\x12\x15\n" +
+	"\x11CALLS_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tCALLS_ONE\x10\x01\x12\x11\n" +
+	"\rCALLS_SEVERAL\x10\x02\x12\x0e\n" +
+	"\n" +
+	"CALLS_LOST\x10\x032\x91\x02\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01\x12M\n" +
@@ -1594,52 +1666,54 @@ func file_ledgerline_tso_v1_oracle_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_oracle_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(Mode)(0),                     // 0: ledgerline.tso.v1.Mode
 	(Verdict)(0),                  // 1: ledgerline.tso.v1.Verdict
 	(Reason)(0),                   // 2: ledgerline.tso.v1.Reason
-	(*BoundsRequest)(nil),         // 3: ledgerline.tso.v1.BoundsRequest
-	(*BoundsResponse)(nil),        // 4: ledgerline.tso.v1.BoundsResponse
-	(*ReserveRequest)(nil),        // 5: ledgerline.tso.v1.ReserveRequest
-	(*ReserveResponse)(nil),       // 6: ledgerline.tso.v1.ReserveResponse
-	(*ReserveStreamRequest)(nil),  // 7: ledgerline.tso.v1.ReserveStreamRequest
-	(*Revocations)(nil),           // 8: ledgerline.tso.v1.Revocations
-	(*ReserveStreamResponse)(nil), // 9: ledgerline.tso.v1.ReserveStreamResponse
-	(*Neighbors)(nil),             // 10: ledgerline.tso.v1.Neighbors
-	(*Neighbor)(nil),              // 11: ledgerline.tso.v1.Neighbor
-	(*MovedTo)(nil),               // 12: ledgerline.tso.v1.MovedTo
-	(*Descent)(nil),               // 13: ledgerline.tso.v1.Descent
-	(*Milestone)(nil),             // 14: ledgerline.tso.v1.Milestone
-	(*Route)(nil),                 // 15: ledgerline.tso.v1.Route
-	(*Position)(nil),              // 16: ledgerline.tso.v1.Position
+	(Calls)(0),                    // 3: ledgerline.tso.v1.Calls
+	(*BoundsRequest)(nil),         // 4: ledgerline.tso.v1.BoundsRequest
+	(*BoundsResponse)(nil),        // 5: ledgerline.tso.v1.BoundsResponse
+	(*ReserveRequest)(nil),        // 6: ledgerline.tso.v1.ReserveRequest
+	(*ReserveResponse)(nil),       // 7: ledgerline.tso.v1.ReserveResponse
+	(*ReserveStreamRequest)(nil),  // 8: ledgerline.tso.v1.ReserveStreamRequest
+	(*Revocations)(nil),           // 9: ledgerline.tso.v1.Revocations
+	(*ReserveStreamResponse)(nil), // 10: ledgerline.tso.v1.ReserveStreamResponse
+	(*Neighbors)(nil),             // 11: ledgerline.tso.v1.Neighbors
+	(*Neighbor)(nil),              // 12: ledgerline.tso.v1.Neighbor
+	(*MovedTo)(nil),               // 13: ledgerline.tso.v1.MovedTo
+	(*Descent)(nil),               // 14: ledgerline.tso.v1.Descent
+	(*Milestone)(nil),             // 15: ledgerline.tso.v1.Milestone
+	(*Route)(nil),                 // 16: ledgerline.tso.v1.Route
+	(*Position)(nil),              // 17: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_oracle_proto_depIdxs = []int32{
-	16, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
-	14, // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
+	17, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
+	15, // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
 	0,  // 2: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
-	1,  // 3: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
-	2,  // 4: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
-	15, // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
-	14, // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
-	8,  // 7: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	12, // 8: ledgerline.tso.v1.ReserveStreamResponse.moved_to:type_name -> ledgerline.tso.v1.MovedTo
-	13, // 9: ledgerline.tso.v1.ReserveStreamResponse.descent:type_name -> ledgerline.tso.v1.Descent
-	10, // 10: ledgerline.tso.v1.ReserveStreamResponse.neighbors:type_name -> ledgerline.tso.v1.Neighbors
-	11, // 11: ledgerline.tso.v1.Neighbors.cells:type_name -> ledgerline.tso.v1.Neighbor
-	16, // 12: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
-	5,  // 13: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
-	7,  // 14: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
-	3,  // 15: ledgerline.tso.v1.Oracle.Bounds:input_type -> ledgerline.tso.v1.BoundsRequest
-	6,  // 16: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
-	9,  // 17: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
-	4,  // 18: ledgerline.tso.v1.Oracle.Bounds:output_type -> ledgerline.tso.v1.BoundsResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 3: ledgerline.tso.v1.ReserveStreamRequest.calls:type_name -> ledgerline.tso.v1.Calls
+	1,  // 4: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
+	2,  // 5: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
+	16, // 6: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
+	15, // 7: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
+	9,  // 8: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	13, // 9: ledgerline.tso.v1.ReserveStreamResponse.moved_to:type_name -> ledgerline.tso.v1.MovedTo
+	14, // 10: ledgerline.tso.v1.ReserveStreamResponse.descent:type_name -> ledgerline.tso.v1.Descent
+	11, // 11: ledgerline.tso.v1.ReserveStreamResponse.neighbors:type_name -> ledgerline.tso.v1.Neighbors
+	12, // 12: ledgerline.tso.v1.Neighbors.cells:type_name -> ledgerline.tso.v1.Neighbor
+	17, // 13: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
+	6,  // 14: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
+	8,  // 15: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
+	4,  // 16: ledgerline.tso.v1.Oracle.Bounds:input_type -> ledgerline.tso.v1.BoundsRequest
+	7,  // 17: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
+	10, // 18: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
+	5,  // 19: ledgerline.tso.v1.Oracle.Bounds:output_type -> ledgerline.tso.v1.BoundsResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_oracle_proto_init() }
@@ -1652,7 +1726,7 @@ func file_ledgerline_tso_v1_oracle_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_oracle_proto_rawDesc), len(file_ledgerline_tso_v1_oracle_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
