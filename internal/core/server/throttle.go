@@ -1,6 +1,8 @@
 package server
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -37,13 +39,13 @@ type revocation struct {
 }
 
 // usage enforces one tenant's limit. It keeps an allowance for requests and one for values.
-//
-// A server that has no record of a tenant gives it the whole credit, since the server may have started after an outage.
 type usage struct {
 	requests, values allowance
 	// allRequests also counts the requests that were held up, and keeps limitCredit. Only those may use the credit: their calls
 	// began at the tenant's usual pace, and a partition has made them arrive together.
 	allRequests rate.Bucket
+	updated     clock.Instant // When the tenant was last charged here, or its primary told of it.
+	arrival     arrival       // See savings.go.
 	forgiven    clock.Instant // When a new limit or a pardon last ended the debts.
 
 	// The request that was charged last, and the round that its values await.
@@ -69,7 +71,11 @@ func (s *Server) creditRequestsAfterOutage(lapsed bool) {
 	if lapsed && !i.confirmed.Within(limitBurst, s.now) {
 		i.ended = s.now
 		for tenant, a := range s.usage {
-			a.requests = allowanceFrom(s.now.Add(-limitCredit))
+			since := s.now.Add(-limitCredit)
+			if a.allRequests.Debt(i.confirmed) > 0 { // It was at its limit before.
+				since = i.confirmed
+			}
+			a.requests = allowanceFrom(since)
 			s.usage[tenant] = a
 		}
 	}
@@ -103,8 +109,9 @@ func (p *pending) requestsFor() wire.Calls {
 	return wire.Unstated
 }
 
-// usageOf returns a tenant's record as of now, without the savings that have lapsed.
-func (s *Server) usageOf(tenant ids.TenantID) usage {
+// usageOf returns a tenant's record as of now, without the savings that have lapsed or are withheld. The primary is that of
+// its group, or nil.
+func (s *Server) usageOf(tenant ids.TenantID, primary *primary) usage {
 	a, known := s.usage[tenant]
 	requestsSince, valuesSince := s.now, s.now.Add(-limitCredit)
 	if s.interruptions.ended.Within(backlogLife, s.now) {
@@ -113,6 +120,12 @@ func (s *Server) usageOf(tenant ids.TenantID) usage {
 	if !known {
 		a = usage{requests: allowanceFrom(requestsSince), values: allowanceFrom(valuesSince), allRequests: rate.EmptyAt(valuesSince)}
 	}
+	if primary != nil && primary.began.Within(savingsWait, s.now) {
+		a.arrive(primary.began)
+	}
+	if !a.arrival.at.Within(savingsWait, s.now) {
+		a.release()
+	}
 	a.requests.update(s.now, requestsSince)
 	a.values.update(s.now, valuesSince)
 	a.allRequests.Spend(valuesSince, 0)
@@ -120,20 +133,20 @@ func (s *Server) usageOf(tenant ids.TenantID) usage {
 }
 
 // weigh returns what a tenant's record would be once it had paid for a request, and whether its limit allows that.
-func (s *Server) weigh(p *pending) (_ usage, allowed bool) {
-	a, rates := s.usageOf(p.Tenant), s.view.Limits[p.Tenant]
+func (s *Server) weigh(p *pending, primary *primary) (_ usage, allowed bool) {
+	a, rates := s.usageOf(p.Tenant, primary), s.view.Limits[p.Tenant]
 	requests := costOf(p.ClientRequests(), rates.Requests)
 	allowed = a.hasSavedFor(p, s.now) || a.requests.take(s.now, requests, p.requestsFor())
 	allowed = allowed && a.values.take(s.now, costOf(p.Count, rates.Values), p.valuesFor())
 	a.allRequests.Spend(a.allRequests.Empty(), requests)
-	a.lastID, a.lastRound = p.ID, s.current.holder.Next()
+	a.lastID, a.lastRound, a.updated = p.ID, s.current.holder.Next(), s.now
 	return a, allowed
 }
 
 // portionFor returns how many values to offer in place of a request that its limit does not allow, or zero. It is a quarter of
 // what is left, so that clients with backlogs get even shares, and leave room for the tenant's other callers.
 func (s *Server) portionFor(p *pending) uint32 {
-	a, rates := s.usageOf(p.Tenant), s.view.Limits[p.Tenant]
+	a, rates := s.usageOf(p.Tenant, s.standingOf(p.Tenant).primary), s.view.Limits[p.Tenant]
 	requests, values := a.requests.left(s.now), a.values.left(s.now)
 	if a.hasSavedFor(p, s.now) {
 		requests = limitCredit
@@ -175,31 +188,44 @@ func (s *Server) discardTaken(p *pending) {
 }
 
 // resetUsage leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
-// not say which those are, so the server begins afresh.
+// not say which those are, so it ends every debt.
 func (s *Server) resetUsage(d *view.Delta) {
 	if d.RevokedKeys != nil && d.RevokedKeys.Revision != s.revocation.revision {
 		s.revocation = revocation{revision: d.RevokedKeys.Revision, heard: s.now, pardons: pardons}
 		s.pardonIfDue()
 	}
 	if d.Whole {
-		clear(s.usage)
+		maps.DeleteFunc(s.usage, func(tenant ids.TenantID, _ usage) bool { return s.view.Limits[tenant] == view.Rates{} })
+		s.endDebts()
 		return
 	}
-	for tenant, rates := range d.Limits {
-		s.usage[tenant] = usage{requests: allowanceFrom(s.now), values: allowanceFrom(s.now), allRequests: rate.EmptyAt(s.now), forgiven: s.now}
-		if rates == (view.Rates{}) {
+	if len(d.Limits) == 0 {
+		return
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(d.Limits)) {
+		if d.Limits[tenant] == (view.Rates{}) {
 			delete(s.usage, tenant)
+			continue
+		}
+		s.usage[tenant] = usage{requests: allowanceFrom(s.now), values: allowanceFrom(s.now), allRequests: rate.EmptyAt(s.now), forgiven: s.now}
+		if s.leads(tenant) {
+			s.spenders.add(tenant)
 		}
 	}
 }
 
-// pardonIfDue ends every debt at each of the pardons. It leaves the buckets full, so it gives no tenant a new burst.
+// pardonIfDue ends every debt at each of the pardons.
 func (s *Server) pardonIfDue() {
 	r := &s.revocation
 	if len(r.pardons) == 0 || s.now.Sub(r.heard) < r.pardons[0] {
 		return
 	}
 	r.pardons = r.pardons[1:]
+	s.endDebts()
+}
+
+// endDebts leaves the buckets full, so it gives no tenant a new burst.
+func (s *Server) endDebts() {
 	for tenant, a := range s.usage {
 		a.requests.forgive(s.now)
 		a.values.forgive(s.now)

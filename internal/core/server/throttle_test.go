@@ -336,6 +336,7 @@ func TestLimitHoldsAtAServerThatHasNoRecordOfTheTenant(t *testing.T) {
 	}
 	s := begin(t)
 	s.limit(1, view.Rates{Values: 10})
+	s.run(savingsWait, nil)
 	clear(s.usage)
 	if served := s.servedOf(100, 1, 10); served > 2 {
 		t.Errorf("the tenant took %d seconds' worth at once", served)
