@@ -46,6 +46,16 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the calls through agents time out, or wait over 100 ms."
           runbook: docs/runbook.md#tsocallerswaiting
 
+      - alert: TsoAgentFailing
+        expr: >-
+          rate(tso_agent_wait_seconds_count{outcome="failed"}[1m]) > 0
+          unless ignoring (outcome) rate(tso_agent_wait_seconds_count{outcome="issued"}[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The agent {{ $labels.instance }} fails its calls, and serves none."
+          runbook: docs/runbook.md#tsoagentfailing
+
       - alert: TsoServerOverloaded
         expr: rate(tso_shed_total[1m]) > 0
         for: 2m

@@ -80,6 +80,24 @@ tests:
               summary: "25% of the calls through agents time out, or wait over 100 ms."
               runbook: docs/runbook.md#tsocallerswaiting
 
+  # One agent fails some of its calls, another all, and the third has none.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="a", outcome="failed"}', values: 0+500x70}
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="a", outcome="issued"}', values: 0+1x70}
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="b", outcome="failed"}', values: 0+1x70}
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="b", outcome="issued"}', values: 9x70}
+      - {series: 'tso_agent_wait_seconds_count{job="tso", instance="c", outcome="failed"}', values: 9x70}
+    alert_rule_test:
+      - {alertname: TsoAgentFailing, eval_time: 100s}
+      - alertname: TsoAgentFailing
+        eval_time: 240s
+        exp_alerts:
+          - exp_labels: {job: tso, instance: b, outcome: failed, severity: page}
+            exp_annotations:
+              summary: "The agent b fails its calls, and serves none."
+              runbook: docs/runbook.md#tsoagentfailing
+
   # One backward timestamp is enough, and the alert lasts until the agent is restarted.
   - interval: 1m
     input_series:

@@ -77,7 +77,7 @@ func (s *adminService) note(ctx context.Context, what string, err error) error {
 func (s *adminService) noteBackup(ctx context.Context, err error) error {
 	ctx, cancel := context.WithTimeout(ctx, noteLimit)
 	defer cancel()
-	noted := s.note(ctx, "backup", err)
+	noted := s.note(ctx, "backup sent to the caller", err) // Only the caller knows whether it is saved.
 	if errors.Is(noted, context.DeadlineExceeded) {
 		return err
 	}

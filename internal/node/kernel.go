@@ -16,7 +16,7 @@ func (s *Shell) watchKernel() {
 
 // countUnsent returns how many datagrams the kernel has refused to send, for any reason.
 func countUnsent() (sum uint64) {
-	for _, count := range udp.Unsent() {
+	for _, count := range kernel.Unsent() {
 		sum += count
 	}
 	return sum

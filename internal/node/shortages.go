@@ -23,8 +23,9 @@ const (
 // shortages lets `tso status` say which processes close connections or lose datagrams, and why. No core has a part in that:
 // each shell reports its own shortages to the store's members, whose shells add them to their status.
 type shortages struct {
-	checked clock.Instant
-	kinds   [ids.Shortcomings]struct {
+	checked     clock.Instant
+	fileCurrent clock.Instant // See NoteFile. Zero if the process keeps no file.
+	kinds       [ids.Shortcomings]struct {
 		dropped  uint64                        // This process's count at that time.
 		rises    int                           // How many checks in a row have found that higher.
 		reported map[ids.Address]clock.Instant // When each process last reported the shortage.
@@ -37,7 +38,7 @@ func (s *Shell) ReportShortages(now clock.Instant, members func() []ids.Address)
 		return
 	}
 	for kind := range ids.Shortcomings {
-		if !s.shortages.check(now, kind, s.countDropped(kind)) {
+		if !s.shortages.check(now, kind, s.countDropped(kind)) && (kind != ids.FileUnsaved || !s.fileLags(now)) {
 			continue
 		}
 		s.shortages.note(now, ids.Address(s.Endpoint.Address()), kind)
@@ -47,12 +48,21 @@ func (s *Shell) ReportShortages(now clock.Instant, members func() []ids.Address)
 	}
 }
 
+// NoteFile takes in that a server's file has been found up to date. A save that fails or hangs shows by the lack of such a call.
+func (s *Shell) NoteFile(now clock.Instant) { s.shortages.fileCurrent = now }
+
+func (s *Shell) fileLags(now clock.Instant) bool {
+	return s.shortages.fileCurrent != 0 && !s.shortages.fileCurrent.Within(WarnInterval, now)
+}
+
 func (s *Shell) countDropped(kind ids.Shortage) uint64 {
 	switch kind {
 	case ids.SocketsOverflow:
 		return s.Endpoint.Overflows()
 	case ids.SendsRefused:
 		return countUnsent()
+	case ids.FileUnsaved:
+		return 0
 	}
 	return s.Endpoint.Pools().Dropped(kind)
 }
@@ -92,4 +102,5 @@ func (s *shortages) addTo(status *report.Status) {
 		status.AddShortage(kind, at(kind))
 	}
 	status.AddKernelLosses(at(ids.SocketsOverflow), at(ids.SendsRefused))
+	status.AddUnsavedFiles(at(ids.FileUnsaved))
 }

@@ -132,12 +132,10 @@ func TestDryRunOfACellsRemovalRecordsNoBackup(t *testing.T) {
 }
 
 func TestBackupThatCannotBeSavedIsNotListedAsDone(t *testing.T) {
-	if knownbug.ExpectSlow(t, `the history lists a backup`) {
-		return
-	}
+	rig.LongTest(t)
 	r := rig.StartBare(t, cluster.Config{})
 	rig.Rejects(t, r.Cluster, "backup "+t.TempDir()+"/unmounted/tso.backup", "unmounted")
-	if events := r.Operate("events"); strings.Contains(events, "backup: done") {
+	if events := r.Operate("events"); strings.Contains(events, "backup") {
 		t.Errorf("the history lists a backup, and none was saved:\n%s", events)
 	}
 }

@@ -61,9 +61,7 @@ func pagesIfItLasts(t *testing.T, step func(), processes ...*cluster.Process) (p
 }
 
 func TestAgentThatFailsEveryCallPages(t *testing.T) {
-	if knownbug.ExpectSlow(t, `every call fails, and no alert pages`) {
-		return
-	}
+	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Config: rig.Secure, Idle: true})
 	agent := r.RunAgent()
 	fails := func() bool { return r.AskAgent(agent, 1).Status != http.StatusOK }

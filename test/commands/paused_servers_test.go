@@ -10,12 +10,11 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/cluster"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/test/rig"
 )
 
 func TestWaitAtAPausedServerIsInItsTenantsEvents(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It shows for only some of the tenants, by chance.
+	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Config: cluster.Config{Servers: 6}, Idle: true, Groups: 24, Tenants: 24})
 	stop := r.KeepCalling(func(ctx context.Context, tenant uint64) (uint64, error) {
 		got, err := r.Library.Next(ctx, tso.TenantID(tenant))

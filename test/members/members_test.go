@@ -121,7 +121,7 @@ func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
 
 	notStarted := r.StartMember()
 	added := r.Begin("member add %s", notStarted.Address)
-	rig.Eventually(t, "the status says why", func() bool { return strings.Contains(r.Operate("status"), "hears nothing from that address") })
+	rig.Eventually(t, "the status says why", func() bool { return strings.Contains(r.Operate("status"), "hears nothing from "+notStarted.Address) })
 	r.Must(notStarted.Start())
 	added()
 	r.Operate("member remove %s", notStarted.Address)

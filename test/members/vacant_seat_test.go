@@ -69,7 +69,7 @@ func TestReplacementIsSafeToRepeatAndRefusesAMistypedAddress(t *testing.T) {
 	rig.Rejects(t, r.Cluster, "member replace 127.0.0.1:1 "+spare.Address, "not among the store's members")
 	rig.Rejects(t, r.Cluster, "member replace "+kept.Address+" "+r.Members()[2].Address, "is a member already")
 	rig.Rejects(t, r.Cluster, "member replace "+kept.Address+" "+kept.Address, "named twice")
-	rig.Rejects(t, r.Cluster, "member replace "+kept.Address+" 127.0.0.1:1 --timeout 7s", "hears nothing from that address")
+	rig.Rejects(t, r.Cluster, "member replace "+kept.Address+" 127.0.0.1:1 --timeout 7s", "hears nothing from 127.0.0.1:1")
 	r.HasVoters(4)
 }
 

@@ -3,12 +3,12 @@ package packets
 import (
 	"io"
 	"net/http"
+	"os/exec"
 	"regexp"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 var (
@@ -17,12 +17,13 @@ var (
 )
 
 func TestDatagramsThatAFullDeviceQueueDropsAreCounted(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It needs tc, and the kernel's module sch_tbf.
 	r := start(t, shape{})
 	if r == nil {
 		return
 	}
-	r.run("tc", "qdisc", "add", "dev", "tun0", "root", "tbf", "rate", "200kbit", "burst", "2k", "limit", "2k")
+	if said, err := exec.Command("tc", "qdisc", "add", "dev", "tun0", "root", "tbf", "rate", "200kbit", "burst", "2k", "limit", "2k").CombinedOutput(); err != nil {
+		t.Skipf("this needs tc, and the kernel's module sch_tbf: %v: %s", err, said)
+	}
 	time.Sleep(2 * time.Second)
 	if queue := r.run("tc", "-s", "qdisc", "show", "dev", "tun0"); !droppedByKernel.MatchString(queue) {
 		t.Fatalf("the queue dropped nothing, so this test proves nothing: %s", queue)

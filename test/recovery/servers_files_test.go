@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -134,4 +136,57 @@ func TestFailedSavesDoNotEndAnAdvancesWait(t *testing.T) {
 	if took := time.Since(began); took < 500*time.Millisecond {
 		t.Errorf("the advance was confirmed after %v, though no server has saved it", took)
 	}
+}
+
+// The servers outlive the disks, and so keep the new store from forming. It has heard of them all the same.
+func TestStoreAwaitsTheFilesOfServersThatStoppedBeforeItFormed(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r, file := hearWitnesses(t)
+	rig.KillAll(r.Servers())
+	fresh := r.Servers()[0]
+	r.Must(os.RemoveAll(rig.StateDirOf(fresh)))
+	r.Must(fresh.Start())
+	rig.Eventually(t, "the server has registered", func() bool { return len(r.StatusNow().Servers) == 1 })
+	for _, command := range []string{fmt.Sprintf(rig.RestoreCommand, file, "none"), "init --groups 3 --tenants 9"} {
+		rig.Rejects(t, r.Cluster, command, "has not read the files of")
+	}
+}
+
+func TestDryRunOfARestoreFailsBesideWitnessesOrWithoutAServer(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r, file := hearWitnesses(t)
+	dryRun := fmt.Sprintf(rig.RestoreCommand+" --dry-run", file, "none")
+	rig.Rejects(t, r.Cluster, dryRun, "remember an earlier one")
+	rig.KillAll(r.Processes())
+	for _, member := range r.Members() {
+		r.Must(os.RemoveAll(member.DataDir))
+	}
+	formAgain(r)
+	rig.Rejects(t, r.Cluster, dryRun, "no server is registered")
+	r.Must(r.Servers()[0].Start())
+	rig.Eventually(t, "the server has registered", func() bool { return len(r.StatusNow().Servers) == 1 })
+	r.Operate("%s", dryRun)
+}
+
+// hearWitnesses empties the members' disks while the servers run on, and waits until each member has heard every server.
+func hearWitnesses(t *testing.T) (r *rig.Rig, file string) {
+	r = &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{}), T: t}
+	r.Operate("init --groups 3 --tenants 9")
+	file = r.TakeBackup()
+	r.AwaitMemories()
+	rig.KillAll(r.Members())
+	for _, member := range r.Members() {
+		r.Must(os.RemoveAll(member.DataDir))
+		r.Must(member.Start())
+	}
+	for _, member := range r.Members() {
+		rig.Eventually(t, "a member has heard the servers", func() bool {
+			said, _ := r.Run(rig.Deadline(t, rig.Patience), "status", "--json", "--store", member.Address)
+			var status report.Status
+			return json.Unmarshal([]byte(said), &status) == nil && len(status.Store.Witnesses) == len(r.Servers())
+		})
+	}
+	return r, file
 }

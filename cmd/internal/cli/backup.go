@@ -34,6 +34,9 @@ is the way out when most of the store's disks are lost.`,
 	// key could then give a false one. Turn it on only with the latest revoked.crt. See journal/decisions/safer-defaults.md.
 	cmd.Flags().BoolVar(&oneMember, "one-member", false, "under TLS, need no second member to confirm that the first is not revoked")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (_ result, err error) {
+		if _, err := onDisk(ctx, args[0], func() (any, error) { return nil, backup.CheckPlace(args[0]) }); err != nil {
+			return result{}, err
+		}
 		var file []byte
 		switch {
 		case dir != "":

@@ -10,12 +10,26 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ledgerline/tso/internal/base/durable"
 	"github.com/ledgerline/tso/internal/core/trail"
 )
 
 // maxLinks is how many symbolic links Save follows, as many as Linux does.
 const maxLinks = 40
+
+// CheckPlace returns an error if no file can be made at path, so that no backup is asked for in vain.
+func CheckPlace(path string) error {
+	path, err := followLinks(path)
+	if err != nil {
+		return err
+	}
+	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
+		return &fs.PathError{Op: "write to", Path: filepath.Dir(path), Err: err}
+	}
+	return nil
+}
 
 // Save writes a file to path atomically and durably. After a failure, any earlier backup at path is intact. Save refuses to replace
 // a backup that holds something which the new one lacks, or any other file. If it cannot tell, it first keeps a copy of the earlier

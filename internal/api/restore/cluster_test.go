@@ -128,7 +128,7 @@ func (c *testCluster) Summary(context.Context, ids.Address) (report.Status, erro
 	if c.unformed {
 		store.ClusterVersion = 0
 	}
-	return report.Status{Store: store, Unconfirmed: c.leaderless, Groups: make([]report.Group, len(c.Groups))}, nil
+	return report.Status{Store: store, Unconfirmed: c.leaderless, Servers: []report.Server{{Address: "s", Alive: true}}, Groups: make([]report.Group, len(c.Groups))}, nil
 }
 
 func (c *testCluster) watch(context.Context, *catalog.Backup) watch { return c.sight }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,21 +42,38 @@ func (a *attempt) recollected(store report.Store) []evidence {
 // filesPatience is how long a dry run gives servers that have just started.
 const filesPatience = 5 * time.Second
 
-// checkFilesRead does for a dry run what the store does for a restore: it waits until every server's files have been read, or refuses.
-func (a *attempt) checkFilesRead(ctx context.Context) error {
-	store := a.before.Store
-	for began := time.Now(); len(store.UnreadFiles) > 0 && !a.Drill; {
+// checkServers does for a dry run what the store does for a restore: it waits until there is a server, and every server's files have
+// been read, or refuses.
+func (a *attempt) checkServers(ctx context.Context) (err error) {
+	status := a.before
+	if a.isRepeat() || a.Overrule && len(status.Store.Witnesses) > 0 { // Servers join only once those are overruled.
+		return nil
+	}
+	for began := time.Now(); a.lackOfServers(status) != nil; {
 		if time.Since(began) > filesPatience || !dial.Sleep(ctx, admin.LookInterval) {
-			servers := convert.Strings[string](slices.Sorted(maps.Keys(store.UnreadFiles)))
-			reasons := report.List(servers, func(s string) string { return fmt.Sprintf("%s (%s)", s, store.UnreadFiles[ids.Address(s)]) })
-			return refusal(fmt.Errorf("the store has not read the files of %s\nmend that, or do without them: run `tso member overrule --files %s`",
-				report.Abridge(reasons), strings.Join(servers, " ")))
+			return refusal(a.lackOfServers(status))
 		}
-		now, err := a.into.Summary(ctx, "")
+		status, err = a.into.Summary(ctx, "")
 		if err != nil {
 			return err
 		}
-		store = now.Store
 	}
-	return refusal(a.checkNewStore(store))
+	return refusal(a.checkNewStore(status.Store))
+}
+
+func (a *attempt) lackOfServers(status report.Status) error {
+	unread := status.Store.UnreadFiles
+	switch {
+	case len(status.Store.Witnesses) > 0:
+		return fmt.Errorf("this store is new, but running processes remember an earlier one: %s\nrestart or stop them, or give --overrule",
+			report.Abridge(slices.Sorted(maps.Keys(status.Store.Witnesses))))
+	case len(unread) > 0 && !a.Drill:
+		servers := convert.Strings[string](slices.Sorted(maps.Keys(unread)))
+		reasons := report.List(servers, func(s string) string { return fmt.Sprintf("%s (%s)", s, unread[ids.Address(s)]) })
+		return fmt.Errorf("the store has not read the files of %s\nmend that, or do without them: run `tso member overrule --files %s`",
+			report.Abridge(reasons), strings.Join(servers, " "))
+	case !slices.ContainsFunc(status.Servers, func(s report.Server) bool { return s.Alive && !s.Draining }):
+		return errors.New("no server is registered\nstart some with `tso serve`, then retry")
+	}
+	return nil
 }

@@ -139,7 +139,7 @@ func (r Request) run(ctx context.Context, into cluster, credentials *trust.Crede
 	}
 	outcome := a.outcome(contents)
 	if r.DryRun {
-		return outcome, cmp.Or(a.checkRepeat(ctx), a.checkFilesRead(ctx))
+		return outcome, cmp.Or(a.checkRepeat(ctx), a.checkServers(ctx))
 	}
 	planned := a.leads
 	outcome.Unrecorded, err = a.carryOut(ctx)

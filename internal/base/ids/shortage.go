@@ -11,10 +11,12 @@ const (
 	Shortages
 )
 
-// A kernel's losses of datagrams are reported as shortages are, and older releases ignore them. Shortcomings is the number of both.
+// A kernel's losses of datagrams, and a server's trouble with its file, are reported as shortages are. Older releases ignore them.
+// Shortcomings is the number of all.
 const (
 	SocketsOverflow = Shortages + iota
 	SendsRefused
+	FileUnsaved
 	Shortcomings
 )
 

@@ -133,6 +133,9 @@ const (
 	// InheritedPasts lets a cell take over the pasts of another's IDs, which it must do before it removes that cell.
 	InheritedPasts = Sixth
 
+	// ChurnHasItsOwnPlaces keeps creations and deletions from pushing any other event out of the history.
+	ChurnHasItsOwnPlaces = Sixth
+
 	// OffersSkipDeleted lets the other tenants of a transfer go, though one has been deleted.
 	OffersSkipDeleted = Sixth
 

@@ -5,13 +5,9 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func TestAFloodOfCreationsPushesOutNoOtherCommand(t *testing.T) {
-	if knownbug.Expect(t, `the operator's command was pushed out`) {
-		return
-	}
 	s := small(t)
 	s.do(by("alice", 1, Operation{Kind: Pause}))
 	for range 300 {

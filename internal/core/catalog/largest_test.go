@@ -154,9 +154,10 @@ func Largest(t testing.TB) *Catalog {
 	}
 	text := string(longName(0)) + string(longName(0))
 	for kind := range eventKinds {
-		for range MaxEvents {
+		for i := range MaxEvents + maxChurn {
 			s.record(Event{
-				Kind: kind, What: text, Reason: text, By: text, From: text, Result: Refused, ID: math.MaxUint64,
+				Churn: i >= MaxEvents && (kind == CommandEvent || kind == MoveEvent),
+				Kind:  kind, What: text, Reason: text, By: text, From: text, Result: Refused, ID: math.MaxUint64,
 				Tenants: span(firstTenant, maxEventIDs), Groups: span(firstGroup, maxEventIDs), Servers: slices.Repeat([]ids.Address{longName(0)}, 2*ids.GroupSize),
 			})
 		}

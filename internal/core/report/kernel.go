@@ -14,6 +14,6 @@ func (r *Status) AddKernelLosses(overflowing, refusing []ids.Address) {
 	}
 	if len(refusing) > 0 {
 		r.Problems = append(r.Problems, fmt.Sprintf("The kernel keeps refusing to send datagrams: %s. "+
-			"The process's log has the error. Check the machine's firewall, conntrack table and routes.", Abridge(refusing)))
+			"The process's log has the error. Check the machine's firewall, conntrack table, routes and device queues.", Abridge(refusing)))
 	}
 }

@@ -11,6 +11,7 @@ import (
 // slowdowns is what has held this server's callers up since its last report. See package slowdown.
 type slowdowns struct {
 	byCause [len(slowdown.Causes)]slowdown.Record
+	stalled time.Duration // The longest stall since the last tick. Requests may have waited unread for as long.
 
 	// Clients repeat their requests, and ask standbys, whatever holds them up. For a reportInterval after trouble of the server's own,
 	// or with the store, that is put down to the same cause, and not to the network or to a primary.
@@ -85,8 +86,10 @@ func (s *Server) slowWait() time.Duration { return wire.SlowWait + 2*s.traffic.q
 // asks, and requests that wait before they are read.
 func (s *Server) noteOwnTrouble() {
 	t := &s.traffic
-	if t.queue.sojourn >= wire.SlowWait && len(s.current.primaries) > 0 {
-		r := s.noteOwn(slowdown.SlowServer, t.queue.sojourn)
+	unread := max(t.queue.sojourn, t.slowdowns.stalled)
+	t.slowdowns.stalled = 0
+	if unread >= wire.SlowWait && len(s.current.primaries) > 0 {
+		r := s.noteOwn(slowdown.SlowServer, unread)
 		for _, p := range s.current.primariesInOrder() {
 			r.AddGroup(p.group)
 		}

@@ -31,6 +31,7 @@ const (
 func (s *Server) advance(now clock.Instant) {
 	if gap := now.Sub(s.now); gap >= stall.Least && s.ticked != 0 && s.rerouted != s.now && now.Sub(s.tickDue()) >= pulse {
 		s.traffic.stalls.Add(now, max(gap-s.restTaken(), stall.Least))
+		s.traffic.slowdowns.stalled = max(s.traffic.slowdowns.stalled, gap-s.restTaken())
 	}
 	s.now = now
 }

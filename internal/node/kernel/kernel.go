@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/tso/internal/base/dial"
-	"github.com/ledgerline/tso/internal/net/udp"
 )
 
 // logInterval is the least time between two log lines about one kind of loss.
@@ -56,7 +55,7 @@ type losses struct {
 	unsent    map[syscall.Errno]uint64
 }
 
-func (m Meter) read() losses { return losses{m(), udp.Unsent()} }
+func (m Meter) read() losses { return losses{m(), Unsent()} }
 
 func (l losses) logSince(earlier losses, log *slog.Logger) {
 	if l.overflows > earlier.overflows {

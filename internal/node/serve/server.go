@@ -39,6 +39,7 @@ type Node struct {
 	server *server.Server
 	waits  *waitHistogram
 
+	keepsFile         bool
 	edition           server.Edition // Of the Memory, as of the last event.
 	saveNow, saveSoon dial.Signal
 }
@@ -59,7 +60,7 @@ func Run(ctx context.Context, network node.Network, config server.Config, dirs [
 	if err != nil {
 		return err
 	}
-	n := &Node{server: core, waits: waits, saveNow: dial.NewSignal(), saveSoon: dial.NewSignal()}
+	n := &Node{server: core, waits: waits, keepsFile: len(dirs) > 0, saveNow: dial.NewSignal(), saveSoon: dial.NewSignal()}
 	n.Shell = node.Shell{Core: core, Outbox: &core.Outbox, OnTick: n.tickServer, AfterEvent: n.takeEffects, Measure: n.measureServer, Log: config.Log}
 	if err := n.Listen(network, config.Self, trust.Server, n.Receive); err != nil {
 		return err
@@ -90,9 +91,14 @@ func (n *Node) ownCluster() (cluster ids.ClusterID) {
 }
 
 func (n *Node) nextMemory(tried server.Memory, inFile bool) server.Memory {
-	if tried.Mark != (trail.Mark{}) {
-		n.Do(func(clock.Instant) { n.server.NoteSave(tried, inFile) })
-	}
+	n.Do(func(now clock.Instant) {
+		if tried.Mark != (trail.Mark{}) {
+			n.server.NoteSave(tried, inFile)
+		}
+		if n.keepsFile && (inFile || tried.Mark == trail.Mark{}) {
+			n.NoteFile(now)
+		}
+	})
 	earliest := time.Now().Add(server.SaveInterval)
 	select {
 	case <-n.saveNow:

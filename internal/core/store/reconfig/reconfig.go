@@ -126,7 +126,7 @@ func (l *Leader) stepToAdd(next view.Membership, newcomer ids.Address) (_ view.M
 			return next, fmt.Sprintf("%s is being added. Finish that first, or call it off with `tso member remove`", next.Joining)
 		}
 		if !l.Hears(newcomer) {
-			return next, "the leader hears nothing from that address. Start `tso store` there, on an empty directory, with --peers naming the members and itself"
+			return next, fmt.Sprintf("the leader hears nothing from %s. Start `tso store` there, on an empty directory, with --peers naming the members and itself", newcomer)
 		}
 		next.Joining = newcomer
 		return next, ""
