@@ -121,6 +121,7 @@ func (r Status) problems() []string {
 	note(&p, "Ceiling running out: %s. Either the primary cannot reach the store's leader, so check the network and DNS; or the store is not saving, so check its disks.", "group", r.AtRisk(LowCeiling))
 	note(&p, "Stuck in a transfer: %s. It waits for a server that is down, or for the store to save.", "group", stuck)
 	note(&p, "Down: %s. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.", "server", servers("down"))
+	note(&p, "Not heard by "+string(r.Store.Reporter)+", though other members hear it: %s. It serves on. Check the network between the two.", "server", r.unheardServers())
 	note(&p, "Running but unable to serve: %s. Check the network and DNS between it and the store, and the log there.", "server", servers("unready"))
 	p = append(p, r.troubleProblems(Sick, "Sick", "Look for a CPU limit, a busy neighbour or a slow link there. It gets groups again once that ends.")...)
 	p = append(p, r.troubleProblems(Relieved, "Relieved of load", "If this lasts over two minutes, the machine is weaker than the others, or one tenant fills it.")...)
@@ -216,4 +217,13 @@ func (s Store) replacedProblem() string {
 	}
 	return problem + " Only if no database has used that cluster, or it never existed, keep this one: stop that one's members, " +
 		"restart its servers, and run `" + overrule + "`."
+}
+
+func (r Status) unheardServers() (addresses []ids.Address) {
+	for _, s := range r.Servers {
+		if s.Unheard {
+			addresses = append(addresses, s.Address)
+		}
+	}
+	return addresses
 }

@@ -138,6 +138,8 @@ type Server struct {
 	Ready     bool        `json:"ready"`      // Alive, says that it can serve, and keeps up with the catalog.
 	SilenceMS int64       `json:"silence_ms"` // The time since the server's last lease renewal.
 	LeaseMS   int64       `json:"lease_ms"`   // The length that the server last asked for, or that --lease has fixed.
+	// Unheard says that the server is alive only by the word of a majority of the other members.
+	Unheard bool `json:"unheard,omitempty"`
 	// Resting says that the server is idle, and renews so seldom that its silence may be longer than its lease.
 	Resting bool `json:"resting,omitempty"`
 	// Trouble, one of Troubles, says that the store keeps load from a server for its stalls or queues. Evidence says why, in words.

@@ -413,7 +413,10 @@ func (m *Member) largeEntryMustWait() bool {
 }
 
 func (m *Member) failsOver() bool {
-	return m.replica.FailoverWaits() || m.duties.dismissing || m.duties.dismissed
+	own := &m.peers.Self.Heartbeat
+	seconded := func(server ids.Incarnation) bool { return !m.peers.SuspectsAlone(server) }
+	inVain := len(own.Suspects) > 0 && len(own.Released) == 0 && !slices.ContainsFunc(own.Suspects, seconded)
+	return m.replica.FailoverWaits() && !inVain || m.duties.dismissing || m.duties.dismissed
 }
 
 // refuseForClocks turns a restore away while it cannot be given a time. In the queue it would hold up every other command.

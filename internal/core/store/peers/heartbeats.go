@@ -95,3 +95,12 @@ func (t *Table) Suspects(match func(*Peer) bool) (suspects []ids.Incarnation) {
 	slices.Sort(suspects)
 	return slices.Compact(suspects)
 }
+
+// SuspectsAlone reports whether this member suspects a server that a majority of the others do not. That server keeps its lease,
+// and the fault is on the path to this member.
+func (t *Table) SuspectsAlone(server ids.Incarnation) bool {
+	trusts := func(p *Peer) bool {
+		return t.HeardLately(p) && p.Heartbeat.Proven && !slices.Contains(p.Heartbeat.Suspects, server)
+	}
+	return slices.Contains(t.Self.Heartbeat.Suspects, server) && t.Count(trusts) >= t.Majority()
+}
