@@ -2,6 +2,7 @@ package commands
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,13 +14,12 @@ func TestStatusNamesAServerThatCannotSaveItsFile(t *testing.T) {
 	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Idle: true})
 	server := r.Servers()[0]
-	dir := rig.StateDirOf(server)
+	dir := filepath.Join(t.TempDir(), "data")
+	r.Must(os.WriteFile(dir, nil, 0o600)) // No directory can be made there.
+	server.Kill()
+	server.Args = append(server.Args, "--data", dir)
+	r.Must(server.Start())
 	named := func() bool { return strings.Contains(r.Operate("status"), "wrong restores: "+server.Address+".") }
-	r.AwaitMemories()
-	server.Pause()
-	r.Must(os.RemoveAll(dir))
-	r.Must(os.WriteFile(dir, nil, 0o600))
-	server.Resume()
 	await := func(want bool) {
 		for began := time.Now(); named() != want; time.Sleep(time.Second) {
 			if time.Since(began) > 2*time.Minute {
