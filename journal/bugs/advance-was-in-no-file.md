@@ -11,7 +11,7 @@ Date: 2027-01-09. Found by a review of the known issues (R5, R84).
 - **Cost.** An advance takes two round trips, a server's sync and a few ticks longer. If most servers' disks hang, or
   the leader changes, it takes 0.5 s longer. No format changes. On one busy machine, 40 commands in a row took 104 to
   153 ms each, and 33 to 49 ms before.
-- **Attacked.** Overlapping advances of one tenant now hold each other up (YR5, open). A later one raises the
+- **Attacked.** Overlapping advances of one tenant then held each other up (YR5, [since fixed](advances-took-turns.md)). A later one raises the
   announcement, and a transfer waits while its tenant has any. To hold the later one at the leader until the wait ended
   did not help: 6 of 30 simulated advances ended within 3 s, against 5. A transfer should wait only for the offset that
   it needs, which is a new rule of the log. The wait stays, since the wrong answer was worse.

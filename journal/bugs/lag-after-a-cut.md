@@ -129,7 +129,7 @@ Date: 2027-01-08. Found by the outside check, in `pause-zone` with four members 
 - **Cost.** If no member that grants hears a majority of the others, tenants pause once for 1 s.
 - **A second cause, found by reading.** An answer to a raise can wait in the socket too. It then passed for a fresh one that
   had left the group behind, which ends the wait for ceilings.
-- **Open (R260).** Members whose clocks froze with the server's give the old time, and the others none. To demand a time from
+- **R260.** Members whose clocks froze with the server's give the old time, and the others none. To demand a time from
   a whole majority would cover that. But one member that hears no other would then hold up the rounds that it is among the
   first to grant, so it was built only [later](old-time-from-grants.md).
 - **Tests.** `TestTimestampsAreNearRealTimeWhenAPrimaryResumesWithHalfOfTheStore`,

@@ -8,9 +8,8 @@ Date: 2027-01-10. Found by seed 491, once other changes had moved the seeds.
   could lift the ceiling to the server's time. A server stops waiting in that case, if the raise is fresh. But the member that
   answers works out the raise's age from its own wall clock and the leader's stamp, and so called each a minute old.
 - **Fix.** No raise is older than its server's registration, which the server times itself. The seed's longest wait is now 7.0 s.
-- **What stays.** A server that registered over a second ago still waits its 3 s while members disagree so. That wait does not
-  come on top of a restart.
-- **Test.** `TestNewServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings`.
-
-**Open in part.** What is left is KN24 in the known issues, and
-`TestOlderServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings` shows it.
+- **The rest (KN24).** A server that had registered over a second ago still waited its 3 s. From cluster version 6, a raise says
+  when its server sent it, and the answer gives that back. The age is then by one clock. It costs 10 bytes in each raise.
+  To have the leader answer too would need no new field, but the leader may not reach the server.
+- **Tests.** `TestNewServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings`,
+  `TestOlderServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings`.

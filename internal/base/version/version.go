@@ -169,6 +169,15 @@ const (
 
 	// ListsGoAhead lets a command's long list of tenants go ahead of it through the log, in small entries: see catalog/lists.go.
 	ListsGoAhead = Sixth
+
+	// DatedRaises has a raise say when its server asked for it, so that the server can tell the answer's age by its own clock.
+	DatedRaises = Sixth
+
+	// UnaskedRaises lets the leader raise the ceilings of a server that renews its lease, but whose own raises do not arrive.
+	UnaskedRaises = Sixth
+
+	// OverlappingAdvances accepts an advance of a tenant while an earlier one is under way, and lets all that wait share an announcement.
+	OverlappingAdvances = Sixth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

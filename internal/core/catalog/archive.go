@@ -88,9 +88,14 @@ func (c *Catalog) OffsetsAbove(other *Catalog) iter.Seq2[ids.TenantID, stamp.Tim
 	}
 }
 
-// OffsetsRaisedBy yields, in no order, the offsets that the latest entry has put in use, given its delta.
-func (c *Catalog) OffsetsRaisedBy(d *view.Delta) iter.Seq2[ids.TenantID, stamp.Timestamp] {
+// OffsetsRaisedBy yields, in no order, the offsets that the latest entry has put in use, given its delta and its Reannounced.
+func (c *Catalog) OffsetsRaisedBy(d *view.Delta, reannounced ...ids.TenantID) iter.Seq2[ids.TenantID, stamp.Timestamp] {
 	return func(yield func(ids.TenantID, stamp.Timestamp) bool) {
+		for _, tenant := range reannounced {
+			if !yield(tenant, d.Offsets[tenant].InUse) {
+				return
+			}
+		}
 		for tenant, record := range d.Offsets {
 			recalled := record.InUse == c.archive.offsetOf(tenant) && !contains(d.Archived, tenant)
 			if record.Announced == 0 && !record.Withdrawn && !recalled && !yield(tenant, record.InUse) {

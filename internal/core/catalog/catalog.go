@@ -169,6 +169,9 @@ type Result struct {
 	Sealed   []ids.Address // The primaries of the groups that it seals.
 	Unsealed []ids.Address // The old and the new primaries of the tenants whose seals it ends.
 
+	// Reannounced are the tenants whose offsets have come into use, though their records in the Delta announce higher ones.
+	Reannounced []ids.TenantID `cbor:",omitempty"`
+
 	DecidesMove bool // A tenant has left for another cell. To lose the entry would be as bad as to lose a command.
 }
 

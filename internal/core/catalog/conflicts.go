@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // A command is planned against the catalog as it stands, but a transfer takes effect later, and continues even if its
@@ -21,6 +22,9 @@ func (c *Catalog) checkConflicts(op Operation) *Error {
 		}
 	}
 	for _, t := range c.Transfers {
+		if c.commute(op.Kind, t.Kind) {
+			continue
+		}
 		sameTenant := overlap(op.Tenants, t.Tenants)
 		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
 		sameServer := op.is(Drain, Undrain) && t.Server == op.Server
@@ -32,6 +36,11 @@ func (c *Catalog) checkConflicts(op Operation) *Error {
 		}
 	}
 	return nil
+}
+
+// commute reports whether two kinds of command have the same result in either order, whatever they name.
+func (c *Catalog) commute(a, b Kind) bool {
+	return a == Advance && b == Advance && c.Version >= version.OverlappingAdvances
 }
 
 // checkQueue returns a Busy error if the queue of transfers has no room for more.

@@ -39,3 +39,13 @@ func (c *Catalog) raiseShared(r *SharedRaise) {
 		c.change.result.Shared = append(c.change.result.Shared, s.Incarnation)
 	}
 }
+
+// HasCeilingBelow reports whether a server leads a group whose ceiling is below some value.
+func (c *Catalog) HasCeilingBelow(server ids.Address, value stamp.Timestamp) bool {
+	for _, g := range c.led[server] {
+		if g.Primary == server && g.Ceiling < value {
+			return true
+		}
+	}
+	return false
+}

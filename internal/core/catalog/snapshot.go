@@ -203,7 +203,7 @@ func (c *Catalog) verifyRecords() error {
 	}
 	seals := map[ids.GroupID]ids.Revision{}
 	for _, t := range c.Transfers {
-		shares := t != nil && t.Kind == Delete && seals[t.Source] == t.Sealed
+		shares := t != nil && t.is(Delete, Advance) && seals[t.Source] == t.Sealed
 		if t == nil || t.Sealed != 0 && (c.Groups[t.Source] == nil || seals[t.Source] != 0 && !shares) {
 			return errors.New("a transfer has no source of its own")
 		}

@@ -117,7 +117,8 @@ type Grant struct {
 	// Lanes is on how many cores the member answers renewals, if the Renew asked. See lease.LaneRate.
 	Lanes uint64 `since:"3"`
 
-	// Blanket and BlanketAt are as in Raised, of the server's latest catalog.SharedRaise. They answer only a renewal that announces a rest.
+	// Blanket and BlanketAt are as in Raised, of the server's latest catalog.SharedRaise. They answer a renewal that announces a rest,
+	// or one from a server whose own raises are overdue.
 	Blanket   stamp.Timestamp `since:"5"`
 	BlanketAt ids.Position    `since:"5"`
 }

@@ -25,7 +25,19 @@ func (s *Server) beginCatchUp() {
 
 // catchingUp reports whether the requests of a lagging group must wait.
 func (s *Server) catchingUp() bool {
-	return !s.store.outrun && s.current.catchUpSince.Within(catchUpLimit, s.now)
+	return !s.store.outrun && (s.current.catchUpSince.Within(catchUpLimit, s.now) || s.current.resumed.Within(resumedLimit, s.now))
+}
+
+// resumedLimit is how long requests wait once more, when a store that could not save shows that it can. A raise then takes two
+// saves. The wait comes once in each catchUpLimit at most, so a store that keeps relapsing holds no caller up for longer.
+const resumedLimit = raiseInterval
+
+// noteStoreResumed is called at each sign that the store may have begun to save again.
+func (s *Server) noteStoreResumed() {
+	c := &s.current
+	if c.catchUpSince != 0 && !s.catchingUp() && !s.store.outrun && c.resumed.TryReset(catchUpLimit, s.now) {
+		s.raiseNow()
+	}
 }
 
 // continueCatchUp repeats the raise, which may have been lost. Each repeat waits twice as long, to spare a slow store.
@@ -34,7 +46,7 @@ func (s *Server) continueCatchUp() {
 	case since == 0:
 	case !s.anyGroupLags():
 		s.current.catchUpSince = 0
-	case s.catchingUp() && !last.Within(max(proposalInterval, last.Sub(since)), s.now):
+	case s.catchingUp() && !last.Within(max(proposalInterval, last.Sub(max(since, s.current.resumed))), s.now):
 		s.raiseNow()
 	}
 }
@@ -43,10 +55,15 @@ func (s *Server) continueCatchUp() {
 // slow, then this server goes by a later time than the store's, and no wait would help.
 func (s *Server) noteRaised(raised *msg.Raised, lags bool) {
 	paused := !s.current.lastRaise.Within(2*raiseInterval, s.now) // The answer may have waited in this server's socket.
-	// The age compares two members' wall clocks, which may disagree. But no raise is older than its server's registration.
-	age := min(raised.Age, s.now.Sub(s.current.registered))
+	age := s.now.Sub(raised.Asked)
+	if raised.Asked == 0 { // Age compares two members' wall clocks, which may disagree. But no raise is older than its server's registration.
+		age = min(raised.Age, s.now.Sub(s.current.registered))
+	}
 	fresh := age <= raiseInterval && raised.Round >= s.current.lastRaiseRound && !paused
 	s.store.outrun = lags && (fresh || s.store.outrun)
+	if lags {
+		s.noteStoreResumed()
+	}
 }
 
 func (s *Server) anyGroupLags() bool {

@@ -7,14 +7,10 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The member that answers goes by a later time than the leader, and so overstates the age of each raise.
 func TestOlderServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings(t *testing.T) {
-	if knownbug.Expect(t, `answers are \[\]; want verdict 1`) {
-		return
-	}
 	s := beginAtRest(t)
 	for range 20 {
 		s.pass(100 * time.Millisecond)
@@ -24,7 +20,7 @@ func TestOlderServerThatIsAheadOfTheLeaderDoesNotWaitForHigherCeilings(t *testin
 	s.expect(0)
 	age := time.Minute
 	s.Step(s.at, "a", &msg.Message{Raised: &msg.Raised{
-		Incarnation: s.current.incarnation, Position: s.catalog.Applied, Round: s.renewal.Round, Age: age,
+		Incarnation: s.current.incarnation, Position: s.catalog.Applied, Round: s.renewal.Round, Age: age, Asked: s.current.lastRaise,
 		Ceilings: []catalog.Raise{{Group: 1, Epoch: s.current.primaries[1].epoch, Ceiling: later + catalog.Lead}},
 	}})
 	for range 2 {

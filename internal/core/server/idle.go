@@ -184,10 +184,22 @@ func (s *Server) nextRest() time.Duration {
 }
 
 // takeSharedRaise takes the ceiling that a grant brings a resting server. While those keep coming, its own routine raise is never due.
+//
+// Any other server gets one only because its own raises are overdue. It goes on asking, and counts those as unanswered.
 func (s *Server) takeSharedRaise(grant *msg.Grant) {
-	if c := &s.current; grant.Blanket != 0 && c.holder != nil && c.saved.Before(grant.BlanketAt) {
+	c := &s.current
+	if grant.Blanket == 0 || c.holder == nil || !c.saved.Before(grant.BlanketAt) {
+		return
+	}
+	raised := &msg.Raised{Incarnation: grant.Incarnation, Position: grant.BlanketAt, Blanket: grant.Blanket}
+	switch {
+	case c.rest.announced != 0:
 		c.lastRaise = s.now
-		s.handleRaised(&msg.Raised{Incarnation: grant.Incarnation, Position: grant.BlanketAt, Blanket: grant.Blanket})
+		s.handleRaised(raised)
+	case c.unasked.Before(raised.Position) && ids.EraOf(raised.Position.Term) == ids.EraOf(s.view.Changed.Term):
+		c.unasked = raised.Position
+		s.liftCeilings(raised)
+		s.retryBlocked()
 	}
 }
 

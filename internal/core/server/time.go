@@ -48,7 +48,7 @@ func (s *Server) takeTime(round lease.Round) {
 	if latest != 0 {
 		// Grants that waited in a queue are old by up to their round trip, and must not set the time back by that.
 		age := s.now.Sub(s.store.time.at)
-		atLeast := s.store.time.time + stamp.Span(age-age/20) // This machine's clock may run fast.
+		atLeast := s.store.time.time + stamp.Span(age-age/1000) // A sound clock gains less than that.
 		s.store.time = reading{max(latest, min(atLeast, latest+stamp.Span(min(s.current.holder.RoundTrip(), maxLag)))), s.now}
 	}
 	if s.store.quorum().ReachedBy(known) { // Any fewer may all have been frozen with this server.

@@ -6,14 +6,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-// One late round sets no time back. But the server allows for a fast clock of its own, so a run of them does, little by little.
+// The server allows for a fast clock of its own, and over a run of late rounds that must not add up.
 func TestGrantsThatKeepWaitingInTheSocketSetNoTimestampBehind(t *testing.T) {
-	if knownbug.Expect(t, `the timestamp is [\d.]+ms behind`) {
-		return
-	}
 	const stall, promised = 80 * time.Millisecond, 50 * time.Millisecond
 	s := beginLater(t)
 	s.pass(s.interval())
@@ -28,6 +24,20 @@ func TestGrantsThatKeepWaitingInTheSocketSetNoTimestampBehind(t *testing.T) {
 	asked := s.at.Sub(began)
 	s.askAt(asked)
 	if lag := (later + stamp.Span(asked)).Time().Sub(s.expect(wire.Issued).First.Time()); lag > promised {
+		t.Errorf("the timestamp is %v behind", lag)
+	}
+}
+
+// The grants of the round before the pause are the first that the server reads, and the request is the next.
+func TestServerThatWakesFromAPauseSetsNoTimestampBehind(t *testing.T) {
+	const pause, promised = 700 * time.Millisecond, 50 * time.Millisecond
+	s := beginLater(t)
+	s.pass(s.interval())
+	s.at = s.at.Add(pause)
+	s.grantAt(0, members...)
+	s.askAt(pause)
+	s.confirm()
+	if lag := (later + stamp.Span(pause)).Time().Sub(s.expect(wire.Issued).First.Time()); lag > promised {
 		t.Errorf("the timestamp is %v behind", lag)
 	}
 }

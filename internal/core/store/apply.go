@@ -30,6 +30,7 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 	}
 	if result.Delta != nil {
 		m.publish(result.Delta)
+		m.logOffsets(&result)
 		m.tellAwaited(&result)
 	}
 	if len(result.Outcomes) > 0 && m.Leading() {
@@ -39,15 +40,15 @@ func (s stateMachine) Applied(entry *pb.Entry, command *catalog.Command, result 
 		m.tickAt = m.now // A failover's next step is this member's release of the server, or a new leader's proposal.
 	}
 	if result.Shared != nil {
-		m.Grants.SetBlanket(result.Shared, m.catalog.Applied, result.Blanket)
+		m.Grants.SetBlanket(result.Shared, m.catalog.Applied, result.Blanket, command.SharedRaise.Passed == 0)
 	}
 	if p := command.Proposal; p != nil && p.Raises() {
-		m.sendRaised(p.Incarnation, result.Ceilings, command.Time)
+		m.sendRaised(p, result.Ceilings, command.Time)
 	}
 	for i, saved := range result.Sharers {
 		if p := &command.Sharers[i]; p.Raises() {
 			//plant:sharers-ceilings-mixed arg2 = [...]catalog.Ceilings{result.Ceilings, saved}[0]
-			m.sendRaised(p.Incarnation, saved, command.Time)
+			m.sendRaised(p, saved, command.Time)
 		}
 	}
 	if command.Proposal != nil && command.Proposal.MayShare() {

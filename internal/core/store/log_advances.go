@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
-	"github.com/ledgerline/tso/internal/core/view"
 )
 
 // maxLoggedTargets is how many tenants one line can list. A line for more lists none, since a part could pass for the whole.
@@ -21,8 +20,8 @@ const maxLoggedTargets = 100
 
 // logOffsets logs how far an entry has advanced tenants, which an operator needs to know for a restore.
 // Every member logs this, since the leader's machine may be the one that is lost.
-func (m *Member) logOffsets(d *view.Delta) {
-	m.logAdvance("an advance took effect", m.catalog.OffsetsRaisedBy(d), m.catalog.Horizon.Time)
+func (m *Member) logOffsets(result *catalog.Result) {
+	m.logAdvance("an advance took effect", m.catalog.OffsetsRaisedBy(result.Delta, result.Reannounced...), m.catalog.Horizon.Time)
 }
 
 // logMissedOffsets is like logOffsets, for a catalog that takes the place of this member's without the entries between them.

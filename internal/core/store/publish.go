@@ -29,7 +29,6 @@ func (m *Member) publish(d *view.Delta) {
 	}
 	m.replica.Published(d.Servers, m.feed.DeliveredBy())
 	m.recordServerChanges(d)
-	m.logOffsets(d)
 	m.surveys.Note(d)
 	if d.Local() && !m.contacts.told.TryReset(localSpacing, m.now) {
 		m.tellPrimaries(d)
@@ -98,11 +97,22 @@ func (m *Member) sendDeltas(c *contact, messages []*msg.Message) {
 	}
 }
 
+// announceRecovery tells the servers that a disk which has held up the store works again. Their callers had better wait for new
+// ceilings from now on than take late values, though the first commit may be an election away.
+func (m *Member) announceRecovery() {
+	for _, server := range m.detector.All() {
+		if server.Heard.Within(lease.Max, m.now) {
+			era := ids.Position{Term: m.catalog.Applied.Term}
+			m.replica.Send(server.Address, &msg.Message{Raised: &msg.Raised{Incarnation: server.Incarnation, Position: era}})
+		}
+	}
+}
+
 // sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
 // to every server would cost the square of the fleet's size. A member that has lately passed on a raise answers too: a server
 // keeps changing its upstream while the store is slow, and each might apply the entry while another is the upstream.
-func (m *Member) sendRaised(incarnation ids.Incarnation, saved catalog.Ceilings, proposed stamp.Timestamp) {
-	c := m.contacts.byIncarnation[incarnation]
+func (m *Member) sendRaised(raise *catalog.Proposal, saved catalog.Ceilings, proposed stamp.Timestamp) {
+	c := m.contacts.byIncarnation[raise.Incarnation]
 	if c == nil {
 		return
 	}
@@ -110,7 +120,8 @@ func (m *Member) sendRaised(incarnation ids.Incarnation, saved catalog.Ceilings,
 	if c.follower.Follows || c.raiseAsked.Within(raiseLife, m.now) {
 		age := max(m.time().Time().Sub(proposed.Time()), 0)
 		m.replica.Send(c.Address, &msg.Message{Raised: &msg.Raised{
-			Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: saved.Raised, Blanket: saved.Blanket, Age: age, Round: c.Round,
+			Incarnation: raise.Incarnation, Position: m.catalog.Applied, Ceilings: saved.Raised, Blanket: saved.Blanket,
+			Age: age, Asked: raise.Asked, Round: c.Round,
 		}})
 	}
 }

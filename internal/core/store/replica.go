@@ -88,7 +88,11 @@ func (m *Member) TakeWrites() []raftlog.Write { return m.replica.TakeWrites() }
 // Saved says that the last batch from TakeWrites is on the disk.
 func (m *Member) Saved(now clock.Instant) {
 	m.begin(now)
+	wasStuck := m.replica.Log().SavingFor(peers.StallLimit, now) && !m.replica.CanCommit()
 	m.replica.Saved()
+	if wasStuck {
+		m.announceRecovery()
+	}
 	m.replica.Settle()
 }
 

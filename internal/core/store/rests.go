@@ -33,6 +33,7 @@ func (m *Member) raiseResting() {
 	if !m.duties.shared.TryReset(sharedRaiseInterval, m.now) {
 		return
 	}
+	m.raiseOverdue()
 	var raise catalog.SharedRaise
 	for _, server := range m.detector.All() {
 		if c := m.contacts.byIncarnation[server.Incarnation]; c.Resting(m.now) && c.passed != 0 && m.servers().Record(server) != nil && m.catalog.Leads(c.Address) > 0 {

@@ -67,6 +67,7 @@ func (p *Member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 	}
 	var response grant.Response
 	p.answering = true
+	p.Grants.NoteWall(now, p.machine.Wall())
 	if message.Gathered() {
 		p.Grants.Gather(now, from, message, p.sendGathered)
 	} else {

@@ -60,7 +60,7 @@ func (r *SeededRun) judgeLag(call history.Call) {
 
 // mayLag returns how far behind true time a server's answer to a call may be.
 func (r *SeededRun) mayLag(server *Machine, call history.Call) time.Duration {
-	since := call.Sent - saveGap // A lag outlasts its cause until the server's next raise is saved: known issue J58.
+	since := call.Sent - saveGap // A server may take so long to learn that the store can save again.
 	savers := r.couldSave(server, since)
 	if server.TimeBias < 0 || len(savers) == 0 {
 		return never

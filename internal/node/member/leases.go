@@ -2,10 +2,12 @@ package member
 
 import (
 	"context"
+	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
@@ -18,6 +20,7 @@ import (
 func (n *Node) receiveAtMember(arrivals []transport.Arrival) {
 	//plant:grant-dated-by-tick value1 = n.ticked
 	now, batch, others := clock.Now(), n.Endpoint.NewBatch(), arrivals[:0]
+	n.member.Grants.NoteWall(now, stamp.At(time.Now()))
 	gathering := n.beginGathering(now)
 	for i := range arrivals {
 		answered := n.answerRenewal(now, batch, &arrivals[i]) || gathering.take(&arrivals[i])

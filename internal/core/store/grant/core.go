@@ -138,12 +138,12 @@ func (g *Path) SetTransit(incarnation ids.Incarnation, transit time.Duration) {
 }
 
 // SetBlanket records a ceiling that an applied entry has given all the groups of some servers, which their grants then tell them.
-func (g *Path) SetBlanket(incarnations []ids.Incarnation, at ids.Position, blanket stamp.Timestamp) {
+func (g *Path) SetBlanket(incarnations []ids.Incarnation, at ids.Position, blanket stamp.Timestamp, unasked bool) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	for _, incarnation := range incarnations {
 		if h := g.holders[incarnation]; h != nil {
-			h.blanket, h.blanketAt = blanket, at
+			h.blanket, h.blanketAt, h.unasked = blanket, at, unasked
 		}
 	}
 }

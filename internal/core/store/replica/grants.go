@@ -15,6 +15,7 @@ func (r *Replica) standing() grant.Standing {
 		Serving: (r.Serving() || r.IsProvisional()) && !r.hearsRival(), MembersSince: c.Membership.Since,
 		CanCommit: r.CanCommit(), Time: walltime.Reading{Wall: r.time(), At: r.now}, Changed: c.Changed, KeysAt: c.RevokedKeys.Revision,
 		DeliveredBy: r.deliveredBy, Applied: c.Applied, Later: r.later(), Self: r.peers.Self.Address, Members: c.Membership.Members,
+		OwnWall: r.config.Clocks.Own(),
 	}
 }
 

@@ -66,7 +66,7 @@ func ahead(a, b stamp.Timestamp) bool { return a > b+catalog.ClockSkew }
 // heard, or their clocks have just jumped.
 func (c *Clocks) Time(now clock.Instant) stamp.Timestamp {
 	median := c.median(now)
-	if c.awaitsServers(now, median) {
+	if c.awaitsServers(now, median) || c.mayHaveThawed(now) {
 		return 0
 	}
 	old, opposed := c.judgeJump(now, median)

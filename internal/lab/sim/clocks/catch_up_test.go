@@ -116,11 +116,9 @@ func TestTimestampsStayNearRealTimeThoughNoDiskSaves(t *testing.T) {
 	s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
 }
 
-// The server's wait has run out by the time that the disks are mended, and it does not wait again for the save that follows.
+// The server's wait has run out by the time that the disks are mended. The first saves are of ceilings that real time has passed.
+// Until one sync has ended, a mended disk looks just like a hung one.
 func TestTimestampsAreNearRealTimeAsSoonAsTheStoreCanSaveAgain(t *testing.T) {
-	if knownbug.Expect(t, `behind real time`) {
-		return
-	}
 	s := scene.NewStory(t)
 	s.Run(sim.MaxLead)
 	scene.Each(s.Members, (*sim.Machine).HangDisk)
@@ -130,8 +128,12 @@ func TestTimestampsAreNearRealTimeAsSoonAsTheStoreCanSaveAgain(t *testing.T) {
 		m.RepairDisk()
 		m.SlowDisk(sim.TolerableSync)
 	}
-	lag := s.Now() - s.Get(s.Clients[0], 2).Time().Sub(sim.Origin)
-	s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+	s.Run(sim.TolerableSync)
+	for range 200 {
+		lag := s.Now() - s.Get(s.Clients[0], 2).Time().Sub(sim.Origin)
+		s.Expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+		s.Run(10 * sim.Milli)
+	}
 }
 
 // Real time has passed each ceiling by the time that it is saved.

@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -38,9 +37,6 @@ func TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow(t *testing.T) {
 
 // The server keeps its lease, but nothing that it proposes arrives.
 func TestTimestampsStayNearRealTimeThoughAServersRaisesAreLost(t *testing.T) {
-	if knownbug.Expect(t, `behind real time`) {
-		return
-	}
 	staysNearRealTime(scene.NewScenario(t), func(s scene.Scenario) {
 		proposals := func(m *msg.Message) bool { return m != nil && m.Proposal != nil }
 		heal := s.Disturb(s.Servers, s.Members, sim.Noise{Loss: 1, Only: proposals})

@@ -210,9 +210,6 @@ func TestWrongTimeSourceThatAllShareLeavesNoTenantAhead(t *testing.T) {
 }
 
 func TestTimestampsAreNearRealTimeWhenEveryMachineThaws(t *testing.T) {
-	if knownbug.Expect(t, `from real time`) {
-		return
-	}
 	s := scene.NewStory(t)
 	s.Run(sim.MaxLead)
 	distanceAfter(s, sim.Milli)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -32,9 +31,6 @@ func TestAdvanceIsConfirmedThoughEveryServersDiskHangs(t *testing.T) {
 }
 
 func TestOverlappingAdvancesOfOneTenantDoNotStarveEachOther(t *testing.T) {
-	if knownbug.Expect(t, `of 30 advances were confirmed`) {
-		return
-	}
 	s := scene.NewStory(t, withFiles)
 	scene.Each(s.Servers, (*sim.Machine).HangFile) // So that each overlaps the next.
 	confirmed := 0
