@@ -178,6 +178,9 @@ const (
 
 	// OverlappingAdvances accepts an advance of a tenant while an earlier one is under way, and lets all that wait share an announcement.
 	OverlappingAdvances = Sixth
+
+	// ErasVoidDiskless ends the record of a diskless member at the first entry of a later era.
+	ErasVoidDiskless = Sixth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -183,6 +183,9 @@ type Ceilings struct {
 
 // Apply applies the log entry at a position. The zero Command advances the position and changes nothing else.
 func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
+	if c.VoidsDiskless(at) && c.Diskless.Member != "" {
+		c.Diskless = c.Diskless.Withdrawal().To
+	}
 	c.Applied = at
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}

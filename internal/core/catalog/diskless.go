@@ -31,6 +31,12 @@ func (c *Catalog) AcceptsDiskless(change *DisklessChange) bool {
 		(change.To.Member == "" || c.Membership.Has(change.To.Member))
 }
 
+// VoidsDiskless reports whether an entry that has yet to be applied ends every earlier era's record. The leader that wrote it was
+// elected in spite of those records, so its log holds all that their members acknowledged. spec/voids.pml models this.
+func (c *Catalog) VoidsDiskless(at ids.Position) bool {
+	return c.Version >= version.ErasVoidDiskless && ids.EraOf(at.Term) > ids.EraOf(c.Applied.Term)
+}
+
 // fitDisklessToMembers follows a change of members. The savers were chosen to complete a majority of the old ones.
 func (c *Catalog) fitDisklessToMembers() {
 	c.Diskless.Savers = nil

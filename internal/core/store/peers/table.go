@@ -33,9 +33,11 @@ type Peer struct {
 	roundTrip  roundTrip     // See distance.go.
 
 	// The rest is set by the table's owner. A fresh heartbeat clears Foreign and OtherPeers.
-	Told         clock.Instant // When the peer last sent its membership, which is all that a removed member hears from it.
-	Foreign      bool          // The peer belongs to another cluster.
-	OtherPeers   bool          // The peer knows of no cluster, and its --peers differ from this member's.
+	Told       clock.Instant // When the peer last sent its membership, which is all that a removed member hears from it.
+	Foreign    bool          // The peer belongs to another cluster.
+	OtherPeers bool          // The peer knows of no cluster, and its --peers differ from this member's.
+
+	RefilledTo   ids.Position // Where the log ended that it last copied onto an empty disk, or zero.
 	Shunned      Shunned
 	Joining      ids.Nonce     // The nonce of the peer's Join, while it waits for this member to answer.
 	LogSentAt    clock.Instant // When the peer was last sent a log, by this member or probably by another.

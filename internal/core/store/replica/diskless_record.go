@@ -21,6 +21,7 @@ import (
 //   - If the member is out of reach, and a majority can save without it, the leader withdraws the record.
 //   - If every commit needs the member, the leader records the rest of that majority as its savers. Each entry is then on all their
 //     disks, or on a majority of disks. A restart that has two savers writes nothing off, since one of the two is not old.
+//   - The record ends with its era: see catalog.VoidsDiskless. The member skips no save of a later one.
 
 // fromMemory is the Context of an acknowledgement that its sender may not have saved. Raft leaves that field of it unused.
 const fromMemory = "m"
@@ -45,6 +46,13 @@ func smallCommands(entries []*pb.Entry) iter.Seq[*catalog.Command] {
 // disklessRecords returns the records that may be in force, by a catalog and the entries after it, which may have been committed.
 func disklessRecords(c *catalog.Catalog, entries []*pb.Entry) []catalog.Diskless {
 	records := []catalog.Diskless{c.Diskless}
+	if len(entries) > 0 {
+		last := storage.PositionOf(entries[len(entries)-1])
+		if c.VoidsDiskless(last) { // Committed or not.
+			ofLastEra := func(e *pb.Entry) bool { return ids.EraOf(e.GetTerm()) == ids.EraOf(last.Term) }
+			records, entries = nil, entries[slices.IndexFunc(entries, ofLastEra):]
+		}
+	}
 	for command := range smallCommands(entries) {
 		switch {
 		case command.Diskless != nil:
@@ -123,11 +131,20 @@ func (r *Replica) limitToSavers(from *peers.Peer, ack *pb.Message) {
 
 // isWrittenOff reports whether p's disk may lack an entry that it acknowledged, and that the members which are present may lack too.
 func (r *Replica) isWrittenOff(p *peers.Peer, records []catalog.Diskless, present func(*peers.Peer) bool) bool {
-	caughtUp := p.Heartbeat.Proven || p.Heartbeat.WasProven || p.Heartbeat.Refilled
+	caughtUp := p.Heartbeat.Proven || p.Heartbeat.WasProven || p.Heartbeat.Refilled ||
+		p.RefilledTo == p.Heartbeat.Last && p.RefilledTo == r.log.Last()
 	return !caughtUp && slices.ContainsFunc(records, func(record catalog.Diskless) bool {
 		saver := func(q *peers.Peer) bool { return slices.Contains(record.Savers, q.Address) && present(q) }
 		return record.Member == p.Address && r.peers.Count(saver) < 2
 	})
+}
+
+// noteRefill remembers what p would forget if it started again. Only a new record can make that disk lack an entry, and no log that
+// ends with the copy has one.
+func noteRefill(p *peers.Peer) {
+	if heartbeat := &p.Heartbeat; heartbeat.Refilled && !heartbeat.InRaft {
+		p.RefilledTo = heartbeat.Last
+	}
 }
 
 // writtenOffVoter returns a member on whose written-off disk this member's election in a restart would rest, or nil. Only a candidate

@@ -78,8 +78,9 @@
 // that without its help. If the member then stops, a restart of the store finds the record, and writes off that disk:
 // it needs a majority of the others. A diskless member takes no part in a restart.
 //
-// The leader withdraws the record once the member has saved its whole log, or is out of reach. While every commit needs
-// the member, the leader records the rest of that majority as savers, and counts the member only for what they have all
-// saved. A restart that has two savers then writes nothing off (diskless_record.go). A new record names savers too,
-// until it is committed. A new disk counts once the member has copied the latest log onto it.
+// The leader withdraws the record once the member has saved its whole log, or is out of reach. From cluster version 6,
+// the first entry of a later era voids it too. While every commit needs the member, the leader records the rest of that
+// majority as savers, and counts the member only for what they have all saved. A restart that has two savers then
+// writes nothing off (diskless_record.go). A new record names savers too, until it is committed. A new disk counts once
+// the member has copied the latest log onto it.
 package replica

@@ -89,6 +89,7 @@ func (r *Replica) handleHeartbeat(p *peers.Peer, heartbeat *msg.Heartbeat) (verd
 	r.config.Clocks.NotePeer(r.now, p.Address, walltime.Reading{Wall: heartbeat.Wall, At: heartbeat.Origin.Sent}, echoed, max(r.now.Sub(echoed)-peers.ReachTimeout, 0))
 	r.config.Clocks.NoteOldTime(r.now, heartbeat.OldTime)
 	r.countLogAgainstCopies(heartbeat)
+	noteRefill(p)
 	if heartbeat.IsOfCopy() { // An operator may have named it before it was heard.
 		r.hearsay.Reinstate(p.Address)
 	}

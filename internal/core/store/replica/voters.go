@@ -25,15 +25,19 @@ func (r *Replica) applyMembership(old view.Membership) {
 		r.reconfigureRaft(old, current)
 	}
 	if current.Since != old.Since {
-		// A restart goes by what a disk knows to be committed, so for once a new commit index is worth a sync.
-		node, w := r.node, raftlog.Write{HardState: r.log.Hard()}
-		r.log.Enqueue(&w, func() {
-			if r.node == node {
-				r.log.Store(w)
-				r.savedMembership = current.Since
-			}
-		})
+		r.saveCommit(func() { r.savedMembership = current.Since })
 	}
+}
+
+// saveCommit saves the commit index, which is seldom worth a sync. But a restart goes by what a disk knows to be committed.
+func (r *Replica) saveCommit(then func()) {
+	node, w := r.node, raftlog.Write{HardState: r.log.Hard()}
+	r.log.Enqueue(&w, func() {
+		if r.node == node {
+			r.log.Store(w)
+			then()
+		}
+	})
 }
 
 // reconfigureRaft tells Raft how the membership has changed. The entries are ordinary ones, so Raft does not check that
