@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -14,6 +15,7 @@ import (
 //   - A heartbeat is sent when it is overdue by any member's clock. Each member then hears the others as often as it expects.
 //   - A leader is given up when it is overdue by the clocks of the rest of a majority. One racing clock deposes nobody.
 //   - A turn to campaign is taken in the same way, since no other member can win if this one has the longest log.
+//   - A member whose clock crawls is far too slow to suspect a server. So it seconds the suspicions of those that outpace it.
 //
 // Safety rests on none of them. See spec/pace.pml, and journal/bugs/clock-rate-left-no-leader.md.
 
@@ -40,7 +42,30 @@ func (w *peerStopwatch) overdue(event clock.Instant, length time.Duration) bool 
 }
 
 // peerPace holds this member's timers, as they run by one other member's clock.
-type peerPace struct{ sinceHeartbeat, sinceLeader, sinceTurn peerStopwatch }
+type peerPace struct {
+	sinceHeartbeat, sinceLeader, sinceTurn peerStopwatch
+
+	lap      peerStopwatch // Of about steadyTime.
+	outpaces bool          // In the last lap, the other clock ran over overdueFactor times as fast as this member's.
+}
+
+// compare takes in a fresh heartbeat.
+func (p *peerPace) compare(now clock.Instant, origin msg.Origin) {
+	p.lap.note(p.lap.event, origin)
+	if took := p.lap.last.Sent.Sub(p.lap.first.Sent); took >= steadyTime {
+		p.outpaces = p.lap.event.Within(took/overdueFactor, now)
+		p.lap.note(now, origin)
+	}
+}
+
+// SuspectsOfFasterClocks returns the suspects of the members that outpace this one, if those are the rest of a majority.
+func (t *Table) SuspectsOfFasterClocks() []ids.Incarnation {
+	outpaces := func(p *Peer) bool { return t.Reachable(p) && p.pace.outpaces }
+	if t.Count(outpaces) < t.Majority()-1 {
+		return nil
+	}
+	return t.Suspects(outpaces)
+}
 
 // LeaderIsSilent reports whether the timeout has passed since the leader was last heard, by this member's clock or by the others'.
 func (t *Table) LeaderIsSilent(since clock.Instant, timeout time.Duration) bool {
@@ -56,6 +81,9 @@ func (t *Table) KeepPaceWith(p *Peer, origin msg.Origin, quietSince clock.Instan
 	}
 	p.pace.sinceHeartbeat.note(t.heartbeatSent, origin)
 	p.pace.sinceLeader.note(quietSince, origin)
+	if t.Reachable(p) {
+		p.pace.compare(t.now, p.Heartbeat.Origin)
+	}
 	if leaderless && t.Reachable(p) { // Only fresh ones count here: a turn that a backlog set off could split the vote.
 		p.pace.sinceTurn.note(quietSince, p.Heartbeat.Origin)
 	}

@@ -51,7 +51,7 @@ func (r *Replica) tickHeartbeat(judge Judge) {
 	if r.Serving() {
 		heartbeat.Suspects, heartbeat.Released = judge()
 		heartbeat.Taken = r.config.Grants.Taken(heartbeat.Released)
-		heartbeat.Suspects = append(heartbeat.Suspects, r.unknownSuspects()...)
+		heartbeat.Suspects = append(append(heartbeat.Suspects, r.unknownSuspects()...), r.peers.SuspectsOfFasterClocks()...)
 	} else if heartbeat.Provisional {
 		heartbeat.Suspects = r.secondedSuspects(func(p *peers.Peer) bool { return !p.Heartbeat.Provisional })
 	}
