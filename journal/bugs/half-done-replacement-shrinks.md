@@ -1,11 +1,11 @@
-# A replacement that has timed out shrinks the store later
+# A replacement that had timed out shrank the store later
 
-Date: 2027-01-09. Found by an independent test of real processes. It is **open**, as known issue DD5.
+Date: 2027-01-09. Found by an independent test of real processes (DD5). Fixed on 2027-01-10.
 
 - **How it showed.** One member of four was dead, so the replacement of another added its newcomer and timed out. The
   operator removed the dead one, and saw four healthy members. Within 5 s there were three.
-- **Cause.** The leader finishes a half-done replacement whatever the store's size has become. By reading, it does not
-  check the least size of three either. Three tries to get below that failed.
-- **The fix to try.** Call the replacement off when another removal makes the store even, and tell its operator so.
-- **Cost.** None, since no fix is in this build.
-- **Test.** `TestHalfDoneReplacementVacatesNoSeatOnceAnotherRemovalHasMadeTheStoreEven` is expected to fail.
+- **Cause.** The leader finished a half-done replacement whatever the store's size had become.
+- **Fix.** The entry that removes a third member calls the replacement off, if it leaves an even store with both of the
+  replacement's addresses. A repeat of the replacement is then told that its newcomer is a member already.
+- **Cost.** None. An operator who does want the old member gone removes it, and is warned of the vacant seat.
+- **Test.** `TestHalfDoneReplacementVacatesNoSeatOnceAnotherRemovalHasMadeTheStoreEven`.

@@ -38,6 +38,16 @@ import (
 type Spread struct {
 	since   ids.Position  // The membership that applied is about.
 	applied clock.Instant // When this leader first saw that a majority had applied that membership, or zero.
+
+	keys     ids.Revision  // Of the revoked keys.
+	keysSeen clock.Instant // When this leader first saw that revision.
+}
+
+// NoteRevokedKeys takes in the revision of the catalog's list.
+func (s *Spread) NoteRevokedKeys(now clock.Instant, revision ids.Revision) {
+	if s.keys != revision {
+		s.keys, s.keysSeen = revision, now
+	}
 }
 
 // Follow takes in the members' heartbeats. It returns the membership to propose if more of them have saved the change, or nil.
@@ -68,6 +78,7 @@ type Leader struct {
 	Hears        func(ids.Address) bool // Whether a process sends heartbeats, though it may be no peer yet.
 	ServersHeard int                    // How many live servers renew with the leader.
 	LongestLease time.Duration
+	Revoking     bool // A revocation is on its way through the log.
 }
 
 // Step is what a leader should do next about an operation.
@@ -92,6 +103,8 @@ func (l *Leader) Toward(op catalog.Operation) Step {
 		return Step{Propose: &current}
 	case step.Propose != nil && op.Replacement != "":
 		step.Propose.Replacing = recordOf(op, &current)
+	case step.Propose != nil && takesItsPlace(&current, step.Propose):
+		step.Propose.Replacing.CalledOff = true
 	}
 	return step
 }
@@ -218,6 +231,10 @@ func (l *Leader) unfit(p *peers.Peer) string {
 
 // lacksMajority says why the store would stop under a membership, or returns "".
 func (l *Leader) lacksMajority(next view.Membership) string {
+	// A member whose key is revoked counts as healthy until its last heartbeat is old, and others may pass on a few more.
+	if l.Revoking || l.Spread.keys != l.Catalog.RevokedKeys.Revision || l.Spread.keysSeen.Within(peers.LateLimit, l.Now) {
+		return "a key has only just been revoked, and a member may depend on it"
+	}
 	failing := slices.DeleteFunc(slices.Clone(next.Members), l.Peers.HealthyVoter)
 	if quorum.Among(next.Members, l.Peers.HealthyVoter) {
 		return ""

@@ -39,6 +39,13 @@ func callsOff(op catalog.Operation, current *view.Membership) bool {
 	return r.Old != "" && (undoes || halves)
 }
 
+// takesItsPlace reports whether a change removes a third member, and leaves an even store with both addresses of the latest
+// replacement. To finish that would vacate a seat, of which neither command has warned.
+func takesItsPlace(current, next *view.Membership) bool {
+	r := current.Replacing
+	return next.Has(r.Old) && next.Has(r.New) && len(next.Members) < len(current.Members) && !quorum.Of(len(next.Members)).HasVacantSeat()
+}
+
 // RestOf returns the change that finishes the latest replacement, if that is half done.
 func RestOf(current *view.Membership) (rest catalog.Operation, halfDone bool) {
 	r := current.Replacing
