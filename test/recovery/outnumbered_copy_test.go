@@ -4,12 +4,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/test/rig"
 )
 
 func TestStatusNamesThreeOldCopiesBesideAFreshOne(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It depends on which member answers.
+	rig.LongTest(t)
 	r := stoppedCluster(t)
 	members := r.Members()
 	putBackOld := copyDirectories(r, members[:3])
@@ -26,4 +27,5 @@ func TestStatusNamesThreeOldCopiesBesideAFreshOne(t *testing.T) {
 	if status := r.Operate("status"); !strings.Contains(status, "copy") {
 		t.Errorf("the status names no copy:\n%s", status)
 	}
+	r.EveryMemberReports("the old copies", func(s report.Status) bool { return s.Store.Witnesses[ids.Address(members[0].Address)] == report.CopiedDisk })
 }

@@ -20,8 +20,8 @@ func (r *Replica) Ready() error {
 		return r.outsiderError()
 	case r.hearsRival():
 		return fmt.Errorf("this member grants no leases, because it hears a second store of its cluster: %s", report.Abridge(r.Witnesses()))
-	case len(r.copiesInDoubt()) > 0:
-		return fmt.Errorf("the store waits, because the data directories of %s are copies. %s", report.Abridge(r.copiesInDoubt()), report.VouchForCopies)
+	case len(r.AwaitedCopies()) > 0:
+		return fmt.Errorf("the store waits, because the data directories of %s are copies. %s", report.Abridge(r.AwaitedCopies()), report.VouchForCopies)
 	case len(r.peers.Committing()) == 0 && r.emptyBesideHalf() && !r.disksHoldEveryEntry():
 		return fmt.Errorf("this member's disk is empty, and only half of the disks are in reach, one of which may be old. Start another member that has its disk. "+
 			"If none is left, and no disk in reach is an old copy, run `tso member overrule %s`", r.peers.Self.Address)
