@@ -181,6 +181,9 @@ const (
 
 	// ErasVoidDiskless ends the record of a diskless member at the first entry of a later era.
 	ErasVoidDiskless = Sixth
+
+	// UnsavedVotes spares an election the wait for slow disks, since no member saves a vote before it sends it.
+	UnsavedVotes = Sixth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

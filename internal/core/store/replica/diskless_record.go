@@ -76,8 +76,9 @@ func (r *Replica) NextDisklessChange() *catalog.DisklessChange {
 		if change.To.Member == "" {
 			return &change
 		}
+		ownDisk := min(len(change.To.Savers), 1) // A member names savers if its disk is only slow.
 		change.To.Savers = r.ableToSaveWithout(p.Address)
-		if len(change.To.Savers) >= r.peers.Majority() {
+		if len(change.To.Savers)+ownDisk >= r.peers.Majority() {
 			return &change
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 )
 
@@ -37,7 +38,7 @@ func (r *Replica) raftDistance() time.Duration {
 func (r *Replica) leaderTimeout() time.Duration {
 	elections, patience := r.elections(), r.patience()+r.raftDistance()/2
 	switch {
-	case elections > 0: // An election is under way, and a vote takes two syncs and a round trip.
+	case elections > 0: // An election is under way, and a vote takes a round trip, or two syncs more in release 0.4.0.
 		// Turns that are shorter than a message takes can split the vote in every term, so a split makes them longer.
 		// Three times as long, a turn outlasts the one-way delay of any link that can keep an adaptive lease.
 		return max(electionTimeout+3*patience, electionTimeout*time.Duration(min(elections, 3)))
@@ -89,10 +90,13 @@ func (r *Replica) FailoverWaits() bool {
 	return len(r.peers.Self.Heartbeat.Suspects)+len(r.peers.Self.Heartbeat.Released) > 0 || r.Serving() && r.config.Detector.ExpectsFailover()
 }
 
-// awaitsSlowVote reports whether an election is under way that a slow disk may yet decide. If every majority has such a
-// disk, members with quick ones would begin the next term before its vote was saved, in every term. A vote may wait for the
-// save that is under way, and then takes its own. The wait is bounded, since the disk may be quick again by now.
+// awaitsSlowVote reports whether an election is under way that a slow disk may yet decide, since release 0.4.0 saves its votes. If
+// every majority has such a disk, members with quick ones would begin the next term before its vote was saved, in every term. A vote
+// may wait for the save that is under way, and then takes its own. The wait is bounded, since the disk may be quick again by now.
 func (r *Replica) awaitsSlowVote() bool {
+	if r.catalog.Version >= version.UnsavedVotes {
+		return false
+	}
 	syncTime := r.peers.VotersSyncTime()
 	return r.elections() > 0 && syncTime >= peers.SlowSync && r.role.quietSince.Within(electionTimeout+2*min(syncTime, peers.StallLimit), r.now)
 }

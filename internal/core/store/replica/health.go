@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/store/peers"
 )
 
-// patience is added to a silence that would cause an election. An election takes several syncs in a row, so on slow disks
+// patience is added to a silence that would cause an election. A leader's first commit takes two syncs in a row, so on slow disks
 // haste could depose each leader before it has committed anything. The same goes for members that are short of CPU.
 func (r *Replica) patience() time.Duration {
 	return min(r.log.LastSaveTime(), time.Second) + r.peers.Starved()

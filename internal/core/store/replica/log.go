@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -29,15 +30,14 @@ func (o offered) load(accepted *pb.Snapshot) (*catalog.Catalog, error) {
 	return catalog.Load(accepted.Data)
 }
 
-// persist queues one of Raft's own writes. A new commit index alone is not worth a sync.
+// persist queues one of Raft's own writes. A new commit index alone is not worth a sync, and nor is a vote: see votes.go.
 func (r *Replica) persist(request *pb.Message) {
 	hard := r.log.Hard()
 	if request.Term != nil {
 		hard = &pb.HardState{Term: request.Term, Vote: request.Vote, Commit: request.Commit}
 	}
 	var w *raftlog.Write
-	if request.Snapshot != nil || len(request.Entries) > 0 ||
-		hard.GetTerm() != r.log.Term() || hard.GetVote() != r.log.Hard().GetVote() {
+	if request.Snapshot != nil || len(request.Entries) > 0 || ids.EraOf(hard.GetTerm()) != ids.EraOf(r.log.Term()) {
 		w = &raftlog.Write{Snapshot: request.Snapshot, Entries: request.Entries, HardState: hard}
 	}
 	var next *catalog.Catalog
@@ -52,6 +52,7 @@ func (r *Replica) persist(request *pb.Message) {
 	}
 	r.log.SetHard(hard)
 	//plant:unsynced-ack after for _, m := range request.Responses { if m.GetTo() != r.peers.Self.ID { r.deliver([]*pb.Message{m}) } }
+	r.sendVotesAhead(request)
 	node := r.node
 	r.log.EnqueueWith(w, next, func() {
 		if r.life.Installing() {

@@ -106,7 +106,7 @@ func (r *Replica) noteApplied(e *pb.Entry, command *catalog.Command, result cata
 	if r.catalog.Membership.Updated != membership.Updated {
 		r.applyMembership(membership)
 	}
-	if command.Diskless != nil { // Until then a restart heeds the earlier record too.
+	if command.Diskless != nil && !r.restarting() { // Until then a restart heeds the earlier record too.
 		r.saveCommit(func() {})
 	}
 	r.role.progress = r.now

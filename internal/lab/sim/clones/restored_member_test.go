@@ -200,17 +200,7 @@ func TestRestoredCandidateWinsNoTermWithAnotherLog(t *testing.T) {
 			s.Until("the candidate's log is longer", func() bool { return candidate.Drive.Last != last })
 			old.PowerOff()
 
-			var votes []func()
-			for _, m := range voters {
-				s.Disturb([]*sim.Machine{m}, []*sim.Machine{candidate}, sim.Noise{Only: func(message *msg.Message) bool {
-					if repeats && scene.RaftMessages(pb.MsgVoteResp)(message) {
-						votes = append(votes, func() {
-							candidate.Perform(func(now clock.Instant) { candidate.Member().Step(now, m.Address, message) })
-						})
-					}
-					return false
-				}})
-			}
+			votes := keepVotes(s, voters, candidate)
 			s.Until("the original leads", func() bool { return candidate.Member().Leading() })
 			term := candidate.Memory.Candidacy.Term
 
@@ -218,8 +208,8 @@ func TestRestoredCandidateWinsNoTermWithAnotherLog(t *testing.T) {
 			s.Run(10 * sim.Milli)
 			snapshot.Restore(false)
 			s.Until("the copy campaigns", func() bool { return candidate.Memory.Candidacy.Term == term })
-			for _, repeat := range slices.Clone(votes) {
-				repeat()
+			if repeats {
+				votes.repeat()
 			}
 			s.Run(time.Second)
 			s.HealNetwork()

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -37,12 +36,8 @@ func TestLeaderIsElectedThoughOneVoteIsSlowToSave(t *testing.T) {
 	}
 }
 
-// An election and a failover take about ten syncs in a row.
 func TestFailoverIsInTimeThoughItNeedsAnElectionAndOneSlowDisk(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
-	for wait := time.Duration(0); wait < 2*time.Second; wait += 250 * sim.Milli { // It is in time at a few moments of a save.
+	for wait := time.Duration(0); wait < 2*time.Second; wait += 250 * sim.Milli { // Each is another moment of a save.
 		t.Run(wait.String(), func(t *testing.T) {
 			s, _ := withSlowFollower(t, 1900*sim.Milli)
 			s.Run(wait)
@@ -54,9 +49,6 @@ func TestFailoverIsInTimeThoughItNeedsAnElectionAndOneSlowDisk(t *testing.T) {
 }
 
 func TestTimestampsStayNearRealTimeThoughAnElectionNeedsOneSlowDisk(t *testing.T) {
-	if knownbug.Expect(t, `behind real time`) {
-		return
-	}
 	s, _ := withSlowFollower(t, 1900*sim.Milli)
 	s.Run(sim.MaxLead)
 	s.Leader().Kill()

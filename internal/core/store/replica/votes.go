@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/store/peers"
+)
+
+// Raft saves a vote before it sends it, so that a member which starts again does not vote twice in a term, or help an earlier
+// leader. Here no such member goes by the vote on its disk. It joins, and a candidate that it voted for has then either won or cannot
+// win (join.go), or it enters a later era. So a vote need not wait for the disk, and is saved only with the next entries.
+// spec/votes.pml models this.
+
+// sendVotesAhead sends the votes and pre-votes that Raft has put behind a write, and takes them off its list.
+func (r *Replica) sendVotesAhead(write *pb.Message) {
+	isPreVote := func(m *pb.Message) bool { return m.GetType() == pb.MsgPreVoteResp && m.GetTo() != r.peers.Self.ID }
+	isVote := func(m *pb.Message) bool {
+		return isPreVote(m) || m.GetType() == pb.MsgVoteResp && m.GetTo() != r.peers.Self.ID
+	}
+	switch {
+	case !slices.ContainsFunc(write.Responses, isVote):
+	case r.mayVoteAhead():
+		r.deliver(slices.DeleteFunc(slices.Clone(write.Responses), func(m *pb.Message) bool { return !isVote(m) }))
+		write.Responses = slices.DeleteFunc(write.Responses, isVote)
+	case r.log.SyncTime(r.now) >= electionTimeout: // Several candidates would get their pre-votes at once, and split the vote.
+		write.Responses = slices.DeleteFunc(write.Responses, isPreVote)
+	}
+}
+
+// mayVoteAhead reports whether this member has saved its era (see eras.go), and its disk works. A leader that needs a disk which
+// saves nothing could commit nothing.
+func (r *Replica) mayVoteAhead() bool {
+	overdue := r.log.SavingFor(min(r.log.LastSaveTime(), FullAfter)+peers.StallLimit, r.now)
+	return ids.EraOf(r.log.SavedHard().GetTerm()) == ids.EraOf(r.log.Term()) && !overdue
+}
