@@ -27,5 +27,7 @@ func TestStatusNamesThreeOldCopiesBesideAFreshOne(t *testing.T) {
 	if status := r.Operate("status"); !strings.Contains(status, "copy") {
 		t.Errorf("the status names no copy:\n%s", status)
 	}
-	r.EveryMemberReports("the old copies", func(s report.Status) bool { return s.Store.Witnesses[ids.Address(members[0].Address)] == report.CopiedDisk })
+	r.EveryMemberReports("the old copies", func(s report.Status) bool {
+		return s.Store.Witnesses[ids.Address(members[0].Address)] == report.CopiedDisk
+	})
 }

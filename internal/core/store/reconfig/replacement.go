@@ -39,11 +39,12 @@ func callsOff(op catalog.Operation, current *view.Membership) bool {
 	return r.Old != "" && (undoes || halves)
 }
 
-// takesItsPlace reports whether a change removes a third member, and leaves an even store with both addresses of the latest
-// replacement. To finish that would vacate a seat, of which neither command has warned.
+// takesItsPlace reports whether a change gives up the disks that the latest replacement has been stuck on, and removes a third member,
+// so that an even store is left with both of its addresses. To finish it would vacate a seat, of which neither command has warned.
 func takesItsPlace(current, next *view.Membership) bool {
 	r := current.Replacing
-	return next.Has(r.Old) && next.Has(r.New) && len(next.Members) < len(current.Members) && !quorum.Of(len(next.Members)).HasVacantSeat()
+	freesIt := len(current.Unsaved) > 0 && len(next.Members) < len(current.Members)
+	return freesIt && next.Has(r.Old) && next.Has(r.New) && !quorum.Of(len(next.Members)).HasVacantSeat()
 }
 
 // RestOf returns the change that finishes the latest replacement, if that is half done.
