@@ -37,6 +37,8 @@ type Creation struct {
 	// Take a backup, as after any advance.
 	Advanced   []tso.TenantID
 	AdvancedTo tso.Timestamp
+	// AdvancedAbove holds the same tenants, by the value that each starts above.
+	AdvancedAbove map[tso.Timestamp][]tso.TenantID
 }
 
 // CreateTenants makes tenants. One that was deleted continues above every timestamp that it had.
@@ -61,7 +63,13 @@ func (c *Client) CreateTenants(ctx context.Context, options CreateOptions, tenan
 	}
 	if len(done.GetAdvanced()) > 0 {
 		made.Advanced, made.AdvancedTo = except(done.Advanced, nil), tso.Timestamp(done.AdvancedTo)
-		_, _, _ = c.noteAdvance(ctx, made.Advanced, made.AdvancedTo) // The tenants exist, and a note is only one more witness.
+		made.AdvancedAbove = map[tso.Timestamp][]tso.TenantID{}
+	}
+	for i, to := range done.GetAdvancedEach()[:min(len(done.GetAdvancedEach()), len(made.Advanced))] {
+		made.AdvancedAbove[tso.Timestamp(to)] = append(made.AdvancedAbove[tso.Timestamp(to)], tso.TenantID(done.Advanced[i]))
+	}
+	for to, tenants := range made.AdvancedAbove {
+		_, _, _ = c.noteAdvance(ctx, tenants, to) // The tenants exist, and a note is only one more witness.
 	}
 	return made, err
 }

@@ -6,8 +6,10 @@
  * Nor may the second answer under the first's ID while that has a tenant.
  *
  * A past is an offset, as in pasts.pml. The cell is lost only once the second or the third has heard its last header, and an operator's
- * word is true. A cell that is too old to promise is not answered for here, though the product does that: see retirement.go.
- * Without that header no rule can help: see journal/bugs/emptied-for-good.md.
+ * word is true. Without that header no rule can help: see journal/bugs/emptied-for-good.md.
+ *
+ * The promise has two exceptions. A cell declines it to one whose promise it has. And a cell that is too old, or is asked by one that
+ * has had no part in a move, agrees without promising. The product then lacks the rule excused_is_unbound, which is the known issue VA8.
  */
 
 #include "judge.pml"
@@ -21,6 +23,10 @@ mtype = {
 	stays_retired,   /* A cell that has promised it takes no tenant. */
 	needs_promise,   /* Only that promise, or its loss, lets another answer under its ID. */
 	awaits_new_link, /* Only a later add ends the promise, and no late header does. */
+	declined_is_unbound,   /* A cell that has declined is not answered for. */
+	excused_is_unbound,    /* Nor is one that has agreed without promising. */
+	lost_heir_has_witness, /* The first takes its heir for lost only if a third cell has removed that too. */
+	same_promise,          /* A restored heir asks the first, unless that has kept the very promise of the backup. */
 	binds_later_heirs /* The promise extends to each cell that the first hears of meanwhile. */
 };
 
@@ -33,6 +39,8 @@ byte inherited, summary, addedAt;
 bool thirdLost, thirdTold;                 /* And the third. */
 byte thirdSummary;
 bool laterAnswers, awaitsLater; /* A cell that is linked later answers under the first's ID, and has its promise. */
+bool heirGone;
+byte savedPromise, savedInherited; /* In a backup of the second. */
 
 #define SUMMARY (tells -> max(offset, others) : 0)
 #define GUESS (lost -> summary : 0)
@@ -50,9 +58,18 @@ end:
 	:: d_step { !off -> heard = true; thirdSummary = SUMMARY; thirdTold = tells }
 	:: d_step { kept(shares_summary) -> summary = max(summary, thirdSummary) }
 	:: d_step { !off && !cluster_has -> inherited = offset; emptied = true }
-	:: d_step { !off -> /* The second removes it while it answers. */
-		if :: !cluster_has && moved && tells -> reopensAt = addedAt + 1 :: else fi;
-		inherited = offset; removed = true; emptied = !cluster_has; runsOn = cluster_has; retired = !cluster_has && (reopensAt > 0 || !kept(needs_promise)) }
+	:: atomic { !off && !heirGone -> /* The second removes it while it answers. */
+		if
+		:: !cluster_has && moved && tells -> reopensAt = addedAt + 1; retired = true
+		:: !cluster_has -> retired = reopensAt > 0 && retired || !kept(declined_is_unbound)
+		:: !cluster_has -> retired = reopensAt > 0 && retired || !kept(excused_is_unbound)
+		:: cluster_has -> retired = !kept(needs_promise)
+		fi;
+		inherited = offset; removed = true; emptied = !cluster_has; runsOn = cluster_has }
+	:: d_step { removed && retired && savedPromise == 0 -> savedPromise = addedAt + 1; savedInherited = inherited }
+	:: d_step { !off && savedPromise > 0 && reopensAt > 0 && (reopensAt == savedPromise || !kept(same_promise)) -> assert(savedInherited >= highest) }
+	:: d_step { !laterAnswers -> heirGone = true; savedPromise = 0; retired = false }
+	:: d_step { !off && (heirGone || !kept(lost_heir_has_witness)) -> reopensAt = 0 }
 	:: d_step { !off && addedAt < MOST -> addedAt++; removed = false; runsOn = false; retired = false }
 	:: d_step { !off && (!removed && addedAt >= reopensAt || !kept(awaits_new_link)) -> /* It hears a header of the second. */
 		awaitsLater = awaitsLater || reopensAt > 0 && laterAnswers && kept(binds_later_heirs); reopensAt = 0 }

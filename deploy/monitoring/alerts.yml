@@ -149,6 +149,14 @@ groups:
 
       # What can wait for the morning.
 
+      - alert: TsoCellUnreachable
+        expr: max by (job, cell) (tso_cell_up) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link to cell {{ $labels.cell }} is broken."
+          runbook: docs/runbook.md#tsocellunreachable
+
       - alert: TsoTransferStuck
         expr: max by (job) (max_over_time(tso_oldest_transfer_seconds[5m])) > 10
         labels: {severity: ticket}

@@ -227,6 +227,21 @@ tests:
               summary: "512 tenants wait for another cell to answer."
               runbook: docs/runbook.md#tsotenantswaitforanothercell
 
+  # The other cell's election is over in a moment.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_cell_up{job="tso", instance="a", cell="east"}', values: 1x10 0 0 1x5 0x20}
+      - {series: 'tso_cell_up{job="tso", instance="a", cell="west"}', values: 1x40}
+    alert_rule_test:
+      - {alertname: TsoCellUnreachable, eval_time: 120s}
+      - alertname: TsoCellUnreachable
+        eval_time: 180s
+        exp_alerts:
+          - exp_labels: {job: tso, cell: east, severity: ticket}
+            exp_annotations:
+              summary: "The link to cell east is broken."
+              runbook: docs/runbook.md#tsocellunreachable
+
   # The catalog drops it after 30 s, and the alert outlasts it.
   - interval: 5s
     input_series:

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/address"
 	"github.com/ledgerline/tso/internal/base/codec"
@@ -22,6 +23,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/core/owners"
+	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -30,6 +32,8 @@ import (
 type Cells interface {
 	// Answer answers another cell's call, if admit accepts the authorities that are trusted now.
 	Answer(ctx context.Context, call *cells.Call, admit func([]cells.Authority) error) (*cells.Answer, error)
+	// Relay makes another cell's call at this store's leader.
+	Relay(ctx context.Context, leader ids.Address, request *tsov1.ExchangeRequest) (*tsov1.ExchangeResponse, error)
 	// Greet asks which cell is at some addresses, trusting some authorities, or with nil this cluster's own.
 	Greet(ctx context.Context, members []ids.Address, authorities []byte) (*cells.Answer, error)
 	// Trouble says why the latest call to a cell has failed, if it has.
@@ -60,13 +64,45 @@ func (s *adminService) Exchange(ctx context.Context, p *tsov1.ExchangeRequest) (
 	if err := errors.Join(decodeCall(p.Call, call), call.Check()); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	answer, err := s.cells.Answer(ctx, call, func(trusted []cells.Authority) error { return admitCell(identityOf(ctx), call, trusted) })
-	if errors.Is(err, errCellNotTrusted) {
+	who := identityOf(ctx)
+	if len(p.Issuers) > 0 && who.Role == trust.Store {
+		who = trust.Identity{Role: trust.Cell, Issuers: convert.IDs[ids.KeyID](p.Issuers)}
+	}
+	answer, err := s.cells.Answer(ctx, call, func(trusted []cells.Authority) error { return admitCell(who, call, trusted) })
+	var response *tsov1.ExchangeResponse
+	switch follower, follows := errors.AsType[*store.NotLeaderError](err); {
+	case err == nil:
+		response = &tsov1.ExchangeResponse{Answer: codec.Encode(answer)}
+	case errors.Is(err, errCellNotTrusted):
 		return nil, status.Error(codes.PermissionDenied, err.Error())
-	} else if err != nil {
+	case follows && p.Relay && follower.Leader != "" && !follower.Outsider:
+		response, err = s.relay(ctx, p.Call, who, follower)
+		if err != nil {
+			return nil, err
+		}
+	default:
 		return nil, adminError(err)
 	}
-	return &tsov1.ExchangeResponse{Answer: codec.Encode(answer)}, nil
+	if who.Role == trust.Cell {
+		response.Authority = s.credentials.Authorities()
+	}
+	return response, nil
+}
+
+// relay passes a call on to the leader, which judges the caller's authority as if it had been called itself.
+func (s *adminService) relay(ctx context.Context, call []byte, who trust.Identity, follower *store.NotLeaderError) (*tsov1.ExchangeResponse, error) {
+	request := &tsov1.ExchangeRequest{Call: call}
+	if who.Role == trust.Cell {
+		request.Issuers = append(convert.IDs[uint64](who.Issuers), uint64(who.Key))
+	}
+	response, err := s.cells.Relay(ctx, follower.Leader, request)
+	switch {
+	case errors.Is(err, admin.ErrRefused):
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	case err != nil:
+		return nil, adminError(follower)
+	}
+	return response, nil
 }
 
 var errCellNotTrusted = errors.New("no operator there has trusted this cell's authority; run `tso cell add` there, with --authority")
@@ -123,21 +159,21 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 		return status.Error(codes.InvalidArgument, fmt.Sprint(errOr(err, "give the addresses of the cell's members")))
 	}
 	op.Members = convert.Strings[ids.Address](members)
-	authority := add.Authority
+	authority, vouched := add.Authority, true // By an operator.
 	var named cells.Cell
 	err = s.store.Read(func(c *catalog.Catalog) *catalog.Error {
 		if at, found := c.Cells.Named(add.Name); found {
 			named = c.Cells.Cells[at]
 		}
 		if len(authority) == 0 {
-			authority = c.Cells.AuthorityOf(0, add.Name)
+			authority, vouched = c.Cells.AuthorityOf(0, add.Name), !c.Cells.IsRenewed(add.Name)
 		}
 		return c.CheckCellsWork()
 	})
 	if err != nil {
 		return adminError(err)
 	}
-	if len(authority) > 0 {
+	if len(authority) > 0 && vouched {
 		op.Cell.Authority = authority
 	}
 	answer, err := s.cells.Greet(ctx, op.Members, authority)
@@ -145,13 +181,14 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 	switch {
 	case err == nil && answer.Problem == "":
 		op.Cell.Answer = &cells.Answer{Header: answer.Header}
+		return s.reinstate(ctx, op.Cell.Answer, authority)
 	case err == nil:
 		return status.Errorf(codes.FailedPrecondition, "the cluster at %s cannot be a cell yet: %s", strings.Join(members, ","), answer.Problem)
 	case ctx.Err() != nil:
 		return adminError(ctx.Err())
 	case refusedThere && named.Standing == cells.Linked && !slices.ContainsFunc(op.Members, named.WasAt): // Its trust would be replaced.
 		return status.Errorf(codes.FailedPrecondition, "nothing was added: the name %s belongs to cell %s, at %s; choose another", named.Name, named.ID.Hex(), named.Members)
-	case refusedThere && len(authority) > 0:
+	case refusedThere && op.Cell.Authority != nil:
 	case errors.Is(err, ErrUnknownAuthority) || refusedThere && s.credentials != nil:
 		return status.Errorf(codes.FailedPrecondition, "nothing was added: the two cells do not trust each other. "+
 			"If they have different authorities, an operator of each must give --authority, with the other's %s: %v", trust.AuthorityFile, err)
@@ -159,6 +196,31 @@ func (s *adminService) addCell(ctx context.Context, p *tsov1.ChangeRequest, op *
 		return status.Errorf(codes.FailedPrecondition, "nothing was added: the leader of this store cannot call that cell: %v", err)
 	}
 	return nil
+}
+
+// reinstate takes an AddCell as the operator's word that either cell has returned to a cluster that was replaced, unless the later
+// cluster is still there. See cells/returns.go.
+func (s *adminService) reinstate(ctx context.Context, answer *cells.Answer, authority []byte) error {
+	var header cells.Header
+	var later cells.Contact
+	err := s.store.Read(func(c *catalog.Catalog) *catalog.Error {
+		header, later = c.Reinstated(answer.Header)
+		return nil
+	})
+	if err != nil || header == nil {
+		return adminError(err)
+	}
+	if later.ID != header[0].ID {
+		authority = nil
+	}
+	there, err := s.cells.Greet(ctx, later.Members, authority)
+	untrusted := errors.Is(err, trust.ErrRejected) || errors.Is(err, ErrUnknownAuthority) || errors.Is(err, admin.ErrRefused)
+	if untrusted || err == nil && len(there.Header) > 0 && there.Header[0].Cluster == later.Cluster {
+		return status.Errorf(codes.FailedPrecondition, "nothing was added: a restore has replaced the cluster of cell %s with cluster %s, and a store still runs at %s. "+
+			"Stop one of the two clusters for good", later.Label(), later.Cluster.Hex(), strings.Join(convert.Strings[string](later.Members), ","))
+	}
+	answer.Header = header
+	return adminError(ctx.Err())
 }
 
 // awaitLink gives a trusted cell a moment to answer, since its operator may only just have trusted this one.

@@ -18,7 +18,10 @@ func (s *adminService) describeTenants(ctx context.Context, response *tsov1.Chan
 	}
 	if outcome != nil {
 		response.Unchanged, response.Compared = numbers(outcome.Unchanged), outcome.Compared
-		response.Advanced, response.AdvancedTo = numbers(outcome.Advanced), uint64(outcome.AdvancedTo)
+		response.Advanced, response.AdvancedEach = numbers(outcome.Advanced), convert.IDs[uint64](outcome.AdvancedTo)
+		for _, to := range response.AdvancedEach {
+			response.AdvancedTo = max(response.AdvancedTo, to)
+		}
 	}
 	if op.Kind != catalog.Delete && (op.Kind != catalog.Create || outcome != nil) {
 		return nil

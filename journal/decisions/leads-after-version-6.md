@@ -39,7 +39,7 @@ KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first.
 - Read only: a late header that lists a cell as removed could end its reservations after a new link. A restored cell does not take over
   offsets at or below its `LeastOffset`, and `Unrecorded` may not cover them.
 - A removal does not say that its bound has put every tenant ahead, and neither the status nor `cell list` shows that a cell is retired. One that fails after the
-  promise leaves the cell closed. `CheckLeadsCovered` may refuse a true `--above`. spec/losses.pml lacks the promise's two exceptions.
+  promise leaves the cell closed. `CheckLeadsCovered` may refuse a true `--above`.
 - Each test of these fixes found more, and the code grew by over a quarter. The guesses about a lost cell's past want one simpler rule.
 - The agent's rules have no model in spec/.
 

@@ -42,7 +42,7 @@ Date: 2027-01-10. It supersedes what [the decision on pasts](pasts.md) says of e
   order costs nothing.
 - To remove a cell of 0.4.0 takes `--force` and `--above` in each other cell. An `admin` program of 0.4.0 cannot give the second.
 - A removal takes one more call, and one more entry in the removed cell. A forced dry run now asks the cell.
-- A retired cell whose heir is lost cannot be reopened. It is empty, so it is built anew.
+- A retired cell whose heir is lost is [reopened](../bugs/cell-that-left-keeps-one-closed.md) only once another cell has removed that too.
 - The code for cells is longer: the deleted guesses were short, and the promise and the flag are new.
 
 ## What is left

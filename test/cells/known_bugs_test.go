@@ -1,14 +1,10 @@
 package cells
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
@@ -36,64 +32,6 @@ func TestDeadCellHoldsUpNoTenantBetweenTwoIDsInCommon(t *testing.T) {
 	p.b.Operate("tenant create 2 6")
 	p.linkAndHear("2 IDs in common")
 	p.servesFirstCallAlone(4)
-}
-
-const createsNothing = "the cell creates no tenant"
-
-// creates demands that a cell creates a tenant, for which it must ask the other.
-func (p *pair) creates(in *rig.Rig, tenant string) {
-	p.t.Helper()
-	var err error
-	for began := time.Now(); time.Since(began) < rig.Promise; time.Sleep(100 * time.Millisecond) {
-		_, err = in.Run(rig.Deadline(p.t, rig.Patience), "tenant", "create", tenant)
-		if err == nil {
-			return
-		}
-	}
-	p.t.Errorf(createsNothing+": %v", err)
-}
-
-// It follows "Returning to a replaced cluster" in docs/recovery.md.
-func TestCellThatReturnsToItsReplacedClusterIsLinkedAgain(t *testing.T) {
-	if knownbug.ExpectSlow(t, createsNothing) {
-		return
-	}
-	p := startPair(t, cluster.Config{}, 4).link()
-	later := p.startEmpty()
-	backup := p.a.TakeBackup()
-	rig.KillAll(p.a.Processes())
-	later.Operate(rig.RestoreCommand, backup, "none")
-	p.b.Prints("cell list", later.Store()[0])
-	rig.KillAll(later.Processes())
-
-	p.a.Restart(p.a.Processes()...)
-	p.serves(p.a, 1)
-	_, _ = p.b.Run(rig.Deadline(t, rig.Patience), "cell", "add", "a", p.a.StoreFlag()) // The link may need no such step.
-	p.creates(p.b, "900")
-}
-
-// It follows "Renewing" in docs/security.md, in a cell with an authority of its own.
-func TestReplacingACellsAuthorityKeepsItsLinks(t *testing.T) {
-	if knownbug.ExpectSlow(t, createsNothing) {
-		return
-	}
-	p := startPair(t, rig.Secure, 4)
-	p.a.Must(cluster.Link(rig.Deadline(t, rig.Patience), []*cluster.Cluster{p.a.Cluster, p.b.Cluster}, nameOf))
-	rig.KillAll(p.b.Processes())
-	next := assert.Must(trust.OpenAuthority(t.TempDir()))
-	holders := []string{p.b.Credentials().Dir()}
-	for _, process := range p.b.Processes() {
-		holders = append(holders, rig.CertificatesOf(process))
-	}
-	for _, dir := range holders {
-		renewed := assert.Must(next.Issue(assert.Must(rig.LoadCredentials(dir, nil).Self())))
-		for _, name := range []string{trust.AuthorityFile, trust.CertificateFile, trust.KeyFile} {
-			p.b.Must(os.WriteFile(filepath.Join(dir, name), assert.Must(os.ReadFile(filepath.Join(renewed, name))), 0o600))
-		}
-	}
-	time.Sleep(rig.FilesReloaded)
-	p.b.Restart(p.b.Processes()...)
-	p.creates(p.a, "900")
 }
 
 func TestRunningClientFollowsAThirdRestoreOfTheFirstBackup(t *testing.T) {
@@ -138,12 +76,4 @@ func TestBackupThatCannotBeSavedIsNotListedAsDone(t *testing.T) {
 	if events := r.Operate("events"); strings.Contains(events, "backup") {
 		t.Errorf("the history lists a backup, and none was saved:\n%s", events)
 	}
-}
-
-// To a cell's proxies, the other cell's members are clients. An election on a busy machine ends the fault, and so hides the bug.
-func TestCellsWorkTogetherThoughOneLeaderDoesNotReachTheOther(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
-	p := startPair(t, cluster.Config{Network: true}, 4).link()
-	p.b.Network().Cut([]string{cluster.Clients}, []string{p.b.Leader().Address})
-	p.creates(p.a, "900")
 }

@@ -37,7 +37,8 @@ func cellAdd() *cobra.Command {
 then be transferred either way. From then on each asks the other before it creates a
 tenant. An ID that both have already can be neither transferred between them, nor
 served to a caller of both, until one of the two is deleted. Repeat the command to
-rename a cell, or to give it new addresses.
+rename a cell, to give it new addresses, or once either has returned to a cluster
+that a restore had replaced.
 
 Take a new backup of both cells afterwards: a restore asks the cells that it knows of
 which tenants have moved.
@@ -87,7 +88,7 @@ func awaitComparison(req *draft, name string) (_ report.Status, caveat string, _
 		status, err := req.before()
 		cell, _ := status.LinkedCell(name)
 		switch {
-		case cell.Comparing && !cell.Unasked && !status.Withholding && dial.Sleep(ctx, 20*time.Millisecond):
+		case cell.Comparing && (cell.Unasked || !status.Withholding) && dial.Sleep(ctx, 20*time.Millisecond):
 			continue
 		case cell.Common > 0:
 			caveat = fmt.Sprintf("\nthe two cells have %s: each serves its own tenant of such an ID, and a client or agent of both serves neither"+

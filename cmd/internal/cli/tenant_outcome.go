@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -38,10 +39,12 @@ func created(tenants []uint64, above stamp.Timestamp, done public.Creation) resu
 		lines = append(lines, existed+" existed already"+beyond)
 	}
 	fields := map[string]any{"done": true, "created": tenantsJSON(made), "existed": tenantsJSON(done.Existed)}
+	for _, to := range slices.Sorted(maps.Keys(done.AdvancedAbove)) {
+		lines = append(lines, fmt.Sprintf("advanced %s to %s, since a cell that is restored, silent or lost may have got that far",
+			report.Some("tenant", done.AdvancedAbove[to]), withTime(stamp.Timestamp(to))))
+	}
 	if len(done.Advanced) > 0 {
-		lines = append(lines, fmt.Sprintf("advanced %s to %s, since a cell that is restored, silent or lost may have got that far\n"+
-			"take a backup; a restore of an earlier one needs that value in --advanced-to",
-			report.Some("tenant", done.Advanced), withTime(stamp.Timestamp(done.AdvancedTo))))
+		lines = append(lines, "take a backup; a restore of an earlier one needs that in --advanced-to")
 		fields["advanced"], fields["advanced_to"] = tenantsJSON(done.Advanced), strconv.FormatUint(uint64(done.AdvancedTo), 10)
 	}
 	return result{strings.Join(lines, "\n"), fields}

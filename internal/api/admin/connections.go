@@ -78,7 +78,7 @@ func (c Client) open(member string) (*grpc.ClientConn, error) {
 	if name, target, isOneIP := strings.Cut(member, atIP); isOneIP {
 		return stream.ConnectAt(target, name, c.Credentials, trust.Store)
 	}
-	return stream.Connect(member, c.Credentials, trust.Store)
+	return stream.ConnectFrom(c.Source, member, c.Credentials, trust.Store)
 }
 
 // findMembersBehind sends the address of each member that a name stands for, if the name has several IPs and the call is slow.

@@ -202,7 +202,7 @@ func pauseAfter(err error, waited time.Duration) time.Duration {
 // needsSecondMember reports whether a response is too harmful, if false, to be taken on one member's word.
 func needsSecondMember(response any) bool {
 	switch response.(type) {
-	case *tsov1.ChangeResponse, *tsov1.RestoreResponse, *tsov1.BackupResponse, *tsov1.ExchangeResponse:
+	case *tsov1.ChangeResponse, *tsov1.RestoreResponse, *tsov1.BackupResponse, *tsov1.ExchangeResponse, reply:
 		return true
 	}
 	return false

@@ -34,6 +34,28 @@ func ParseAuthorities(file []byte) (authorities []*x509.Certificate, _ error) {
 	return authorities, nil
 }
 
+// Authorities returns what the AuthorityFile holds now, as ParseAuthorities reads it.
+func (c *Credentials) Authorities() (file []byte) {
+	for _, authority := range c.reload().authorities {
+		if authority.IsCA {
+			file = append(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw})...)
+		}
+	}
+	return file
+}
+
+// IsNextStep reports whether one AuthorityFile may follow another while an authority is replaced: they differ, and have one in common.
+// A cell that is trusted only under an intermediate authority does not list that, and so cannot widen the trust to its root.
+func IsNextStep(file, next []byte) bool {
+	old, _ := ParseAuthorities(file)
+	all, _ := ParseAuthorities(next)
+	isIn := func(list []*x509.Certificate) func(*x509.Certificate) bool {
+		return func(c *x509.Certificate) bool { return slices.ContainsFunc(list, c.Equal) }
+	}
+	added, dropped := slices.DeleteFunc(slices.Clone(all), isIn(old)), slices.DeleteFunc(slices.Clone(old), isIn(all))
+	return len(added) < len(all) && len(added)+len(dropped) > 0
+}
+
 // AcceptCells replaces the authorities whose store members may connect as a Cell.
 func (c *Credentials) AcceptCells(authorities []*x509.Certificate) {
 	if len(authorities) > 0 || c.cells.Load() != nil {

@@ -65,7 +65,8 @@ type contents struct {
 	config           *tls.Config
 	expires          func() time.Time // It verifies the chain, which a new client need not wait for.
 	authorityExpires time.Time
-	self             Identity // As the certificate claims. Zero if the program supplies it.
+	authorities      []*x509.Certificate // Nil unless they come from a file.
+	self             Identity            // As the certificate claims. Zero if the program supplies it.
 	digest           [sha256.Size]byte
 	tenantsChanged   bool // An earlier certificate was for other tenants.
 }

@@ -79,7 +79,7 @@ func read(dir string, last *contents) (*contents, error) {
 	return &contents{
 		config:  &tls.Config{RootCAs: pool, Certificates: []tls.Certificate{own}, GetClientCertificate: show, Rand: entropy.Reader},
 		expires: sync.OnceValue(func() time.Time { return ownExpiry(certificatesIn(certificate), pool) }), authorityExpires: firstExpiry(roots),
-		self: self, digest: digest,
+		authorities: roots, self: self, digest: digest,
 	}, nil
 }
 

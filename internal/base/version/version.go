@@ -148,6 +148,9 @@ const (
 	// WaiversAskCells has a cell that gives up some commands as lost ask the others which tenants have moved, as a restore does.
 	WaiversAskCells = Sixth
 
+	// RenewedCells lets a linked cell replace its authority, on the word of a member under the old one.
+	RenewedCells = Sixth
+
 	// ArrivalsOutrunSteps keeps an arrival from waiting for clocks that have been set back.
 	ArrivalsOutrunSteps = Sixth
 

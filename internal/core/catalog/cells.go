@@ -42,6 +42,8 @@ type CellOperands struct {
 	Unasked uint64 `cbor:"8,keyasint,omitempty"`
 	// Compared is for an Exchange that has no Call or Answer.
 	Compared *cells.Comparison `cbor:"9,keyasint,omitempty"`
+	// So is Renewal.
+	Renewal *cells.Renewal `cbor:"19,keyasint,omitempty" since:"6"`
 	// Recollected are the cells that servers' files name. The leader adds them to a Restore.
 	Recollected []cells.Contact `cbor:"5,keyasint,omitempty"`
 
@@ -103,6 +105,19 @@ func (c *Catalog) Glance(call *cells.Call) *cells.Answer {
 // IsNews reports whether the answer to a greeting takes an Exchange.
 func (c *Catalog) IsNews(a *cells.Answer) bool {
 	return a.Check() == nil && c.Cells.IsNews(c.host(), a.Header)
+}
+
+// Reinstated is cells.State.Reinstated.
+func (c *Catalog) Reinstated(header cells.Header) (_ cells.Header, later cells.Contact) {
+	if len(c.Groups) == 0 || len(header) == 0 {
+		return nil, later
+	}
+	return c.Cells.Reinstated(c.host(), header)
+}
+
+// TakesRenewal reports whether an Exchange with a renewal would have any effect.
+func (c *Catalog) TakesRenewal(r *cells.Renewal) bool {
+	return c.Version >= version.RenewedCells && c.Cells.TakesRenewal(r) && !slices.ContainsFunc(r.Vouchers, c.isRevoked)
 }
 
 // CheckCellsWork returns an error if this cluster cannot be a cell.
@@ -287,7 +302,8 @@ func (c *Catalog) checkWhereabouts(op Operation) *Error {
 	}
 	//plant:retired-cell-creates cond = false
 	if heirs := c.Cells.Heirs(); op.Kind == Create && len(heirs) > 0 {
-		return refuse("create it in another cell. To use this one again, run `tso cell add` for it there, or build a new cluster on empty disks",
+		return refuse("create it in another cell. To use this one again, run `tso cell add` for it there; "+
+			"or if that cell is gone for good, remove it from the others, and from this one with --force",
 			"nothing was created: this cell has been retired by cell %s, which may answer under its ID", strings.Join(heirs, " and "))
 	}
 	for _, tenant := range op.Tenants {
@@ -352,6 +368,10 @@ func (c *Catalog) exchange(request RequestID, operands *CellOperands, outcome *O
 			c.host().Inherit(c.Cells.Cells[operands.To].Contact, 0, operands.Raised)
 		}
 		c.dropReplaced(operands.Replaced)
+	case operands.Renewal != nil:
+		c.Cells.Renew(operands.Renewal)
+		c.Cells.UndoRenewals(c.isRevoked)
+		c.record(Event{Kind: MoveEvent, What: "followed a change of the authorities of cell " + operands.Renewal.Cell.Hex(), By: "cell"})
 	case operands.Compared != nil:
 		c.Cells.TakeComparison(operands.Compared)
 	case operands.Answer != nil:

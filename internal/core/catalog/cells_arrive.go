@@ -31,6 +31,8 @@ func (h host) Prepare(offer cells.Record, far bool) cells.Refusal {
 
 func (h host) Settle() { h.settleMoves() }
 
+func (h host) StartOver() { h.withholdAgain() }
+
 // needsPlace reports whether a tenant would add a record to Offsets, if it had at least some offset.
 func (c *Catalog) needsPlace(tenant ids.TenantID, offset stamp.Timestamp) bool {
 	_, recorded := c.Offsets[tenant]
@@ -144,8 +146,8 @@ func (c *Catalog) arrive(coming []ids.TenantID) {
 	c.record(Event{Kind: MoveEvent, What: fmt.Sprintf("receive %s from another cell", someTenants(ready)), By: "cell", Tenants: ready, Churn: true})
 }
 
-// withholdAgain is for a cell that has given up some commands as lost. Those may be its half of a move, so it serves no tenant until it
-// has asked the other cells, as after a restore.
+// withholdAgain is for a cell that has given up some commands as lost, or a whole later cluster. Those may be its half of a move, so it
+// serves no tenant until it has asked the other cells, as after a restore.
 func (c *Catalog) withholdAgain() {
 	if len(c.Groups) == 0 || len(c.Cells.Cells) < 2 {
 		return
@@ -178,5 +180,6 @@ func (c *Catalog) foundCell(op Operation, saved cells.State, tenants owners.Tabl
 		recollected = op.Cell.Recollected
 	}
 	c.Cells.Found(c.host(), saved, recollected, tenants)
+	c.Cells.UndoRenewals(c.isRevoked)
 	return c.Cells.Withholding
 }

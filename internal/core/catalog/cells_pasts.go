@@ -371,14 +371,14 @@ func (c *Catalog) CoverForgotten(p *Probed, op Operation) (exchanges []CellOpera
 	var offsets []cells.Offset
 	var lift, highest stamp.Timestamp
 	inherits, waits := c.Version >= version.InheritedPasts, false
-	p.Advanced, p.AdvancedTo, p.Early = nil, 0, false
+	p.Advanced, p.AdvancedTo, p.Early = nil, nil, false
 	for i, tenant := range p.Tenants {
 		past, clock := p.Forgotten, stamp.Timestamp(0)
 		if !op.Force || op.To == 0 {
 			past, clock = max(past, highestOf(p.Guessed, p.Tenants[i:i+1])), p.guessedClock()
 		}
 		if offset, _ := c.OffsetOf(tenant); offset > c.LeastOffset && past > max(op.To, c.Horizon.Time) { // Perhaps by an earlier attempt.
-			p.Advanced, p.AdvancedTo = append(p.Advanced, tenant), max(p.AdvancedTo, past)
+			p.Advanced, p.AdvancedTo = append(p.Advanced, tenant), append(p.AdvancedTo, past)
 		}
 		switch floor := c.floorFor(tenant, clock); {
 		//plant:pasts-usual-lead-ignored cond = true

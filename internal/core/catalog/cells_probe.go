@@ -147,10 +147,10 @@ type Probed struct {
 	// Early says that such a cell's usual lead has yet to pass. CoverForgotten must be called again, with no new probe.
 	Early bool
 
-	// Advanced are the new tenants that start ahead though the operator has not asked for that, and AdvancedTo is how far at most.
+	// Advanced are the new tenants that start ahead though the operator has not asked for that, and AdvancedTo is how far, for each.
 	// A restore from an earlier backup must be told of them.
 	Advanced   []ids.TenantID
-	AdvancedTo stamp.Timestamp
+	AdvancedTo []stamp.Timestamp
 }
 
 // Bound returns a value that none of the tenants has exceeded in any other cell.

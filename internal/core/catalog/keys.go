@@ -76,4 +76,9 @@ func (c *Catalog) revokeKeys(op Operation) {
 		c.RevokedKeys, c.change.forceDelta = view.KeyList{Revision: c.Applied.Revision, Keys: keys}, true
 		c.change.RevokedKeys = new(c.RevokedKeys)
 	}
+	c.Cells.UndoRenewals(c.isRevoked)
+}
+
+func (c *Catalog) isRevoked(key ids.KeyID) bool {
+	return slices.ContainsFunc(c.RevokedKeys.Keys, func(k ids.RevokedKey) bool { return k.Key == key })
 }

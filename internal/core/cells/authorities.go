@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -18,6 +19,69 @@ type Authority struct {
 	// ID is the cell's, or zero until it has answered at Members. It answers only once its own operator trusts this cell.
 	ID      ids.ClusterID `cbor:"3,keyasint,omitempty"`
 	Members []ids.Address `cbor:"4,keyasint,omitempty"`
+
+	// Once the cell has replaced its Certificates, Given are the operator's, and Vouchers the keys on whose word they have changed.
+	Given    []byte      `cbor:"5,keyasint,omitempty" since:"6"`
+	Vouchers []ids.KeyID `cbor:"6,keyasint,omitempty" since:"6"`
+}
+
+// maxVouchers bounds those. It is enough for dozens of new authorities.
+const maxVouchers = 256
+
+// Renewal is a cell's word, under the authorities that were trusted for it, that it has others now.
+type Renewal struct {
+	Cell     ids.ClusterID `cbor:"1,keyasint"`
+	Old      []byte        `cbor:"2,keyasint"`
+	New      []byte        `cbor:"3,keyasint"`
+	Vouchers []ids.KeyID   `cbor:"4,keyasint"` // The key of the member that has answered, and those of its issuers.
+}
+
+// renewed returns the place of the authority that a renewal changes, and its new record. The place is -1 if the renewal is late or too large.
+func (s *State) renewed(r *Renewal) (int, Authority) {
+	at := slices.IndexFunc(s.Authorities, func(a Authority) bool { return a.ID == r.Cell && bytes.Equal(a.Certificates, r.Old) })
+	if at < 0 {
+		return -1, Authority{}
+	}
+	a := s.Authorities[at]
+	if a.Given == nil {
+		a.Given = a.Certificates
+	}
+	a.Certificates, a.Vouchers = r.New, slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Vouchers, r.Vouchers))))
+	if len(a.Certificates) > MaxAuthorityBytes || len(a.Vouchers) > maxVouchers {
+		return -1, Authority{}
+	}
+	return at, a
+}
+
+// IsRenewed reports whether the authority of a name rests on that cell's own word.
+func (s *State) IsRenewed(name string) bool {
+	at := s.authorityNamed(name)
+	return at >= 0 && s.Authorities[at].Given != nil
+}
+
+// TakesRenewal reports whether Renew would change anything.
+func (s *State) TakesRenewal(r *Renewal) bool {
+	at, _ := s.renewed(r)
+	return at >= 0
+}
+
+// Renew trusts a cell's new authorities in place of its old ones.
+func (s *State) Renew(r *Renewal) {
+	if at, a := s.renewed(r); at >= 0 {
+		s.Authorities = slices.Clone(s.Authorities)
+		s.Authorities[at] = a
+	}
+}
+
+// UndoRenewals goes back to the operator's word wherever a revoked key has had a say, since a thief may have named its own authority.
+func (s *State) UndoRenewals(isRevoked func(ids.KeyID) bool) {
+	for i, a := range s.Authorities {
+		//plant:cell-thief-keeps-its-authority cond = false
+		if slices.ContainsFunc(a.Vouchers, isRevoked) {
+			s.Authorities = slices.Clone(s.Authorities)
+			s.Authorities[i] = Authority{Name: a.Name, Certificates: a.Given, ID: a.ID, Members: a.Members}
+		}
+	}
 }
 
 // authorityNamed returns the place of an authority, or -1.

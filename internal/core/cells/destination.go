@@ -53,7 +53,7 @@ func (s *State) Hear(h Host, call *Call) *Answer {
 }
 
 func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
-	t, err := s.meet(h, call.Header)
+	t, err := s.meet(h, call.Header, !call.Retire) // A cell that is about to remove this one wants no link.
 	if err != nil {
 		return err.Error()
 	}
@@ -167,8 +167,12 @@ func (s *State) judge(h Host, from *Cell, offer Record) Refusal {
 // here, from a backup that is older than their link, this is how it knows whom to ask.
 func (s *State) noteSeeker(h Host, call *Call) {
 	_, known := s.WithID(call.Header[0].ID)
-	t, err := s.meet(h, call.Header[:1])
+	t, err := s.meet(h, call.Header[:1], true)
 	if err == nil && (!known || s.Cells[t.sender()].Seeks != 0) {
-		s.Cells[t.sender()].Seeks = call.To
+		c := &s.Cells[t.sender()]
+		c.Seeks = call.To
+		if _, kept := h.Advances(); kept {
+			c.Promised = call.Header.listingOf(call.To).ReopensAt
+		}
 	}
 }

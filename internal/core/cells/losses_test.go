@@ -246,3 +246,28 @@ func TestEmptiedCellThatGetsATenantUnheardIsLostAndNotRetired(t *testing.T) {
 	w.lose(a, b)
 	b.createsAgain(1)
 }
+
+func TestCreateReportsNoHigherAdvanceThanATenantGot(t *testing.T) {
+	w := newWorld(t, 1, 0, 0, 0).linkAll()
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	c.createsAgain(500)
+	a.must(advance(1, w.now+20*hour))
+	c.must(advance(500, w.now+hour))
+	w.heal()
+	w.lose(a, b)
+	w.lose(c, b)
+	op := create(1, 500)
+	probed := b.probe(op, 0, nil)
+	for _, operands := range b.CoverForgotten(&probed, op) {
+		b.exchange(operands)
+	}
+	b.CoverForgotten(&probed, op)
+	if !slices.Equal(probed.Advanced, op.Tenants) {
+		t.Fatalf("tenants %v are reported as advanced", probed.Advanced)
+	}
+	for i, tenant := range probed.Advanced {
+		if offset, _ := b.OffsetOf(tenant); probed.AdvancedTo[i].Apart(w.now+offset) > cells.MaxLift {
+			t.Errorf("tenant %d is %d ms ahead, but is reported as advanced by %d ms", tenant, offset/stamp.Millisecond, (probed.AdvancedTo[i]-w.now)/stamp.Millisecond)
+		}
+	}
+}

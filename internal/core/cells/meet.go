@@ -37,6 +37,8 @@ type Host interface {
 	Unreserved([]ids.TenantID)
 	// Settle acts on as much of State.Due as it can.
 	Settle()
+	// StartOver stops serving the tenants, and calls State.StartOver.
+	StartOver()
 }
 
 var validName = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]*$`)
@@ -94,7 +96,7 @@ func (s *State) header(h Host) Header {
 	for i, c := range s.Cells {
 		header[i] = Listing{
 			Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked, Own: c.Common.Own, Theirs: c.Common.Theirs,
-			AddedAt: c.AddedAt, Unbound: c.Unbound, Heir: c.ReopensAt != 0, Advances: c.Advances, LostAt: c.LostAt,
+			AddedAt: c.AddedAt, Unbound: c.Unbound, ReopensAt: c.ReopensAt, Advances: c.Advances, LostAt: c.LostAt,
 		}
 	}
 	header[Here].Contact = s.self(h)
@@ -127,17 +129,23 @@ func (t translation) record(r Record) Record {
 
 var errTooManyCells = fmt.Errorf("a cell can know of %d others at most, removed ones included", MaxCells-1)
 
-// meet takes in the header of a message. After an error the rest of the message must be ignored.
-func (s *State) meet(h Host, header Header) (translation, error) {
+// meet takes in the header of a message, and may link a sender that it has only heard of. After an error the rest of the message must
+// be ignored.
+func (s *State) meet(h Host, header Header, links bool) (translation, error) {
 	s.begin(h)
 	sender := header[0]
 	if sender.ID == s.Cells[Here].ID {
 		return nil, errors.New("both are the same cell")
 	}
+	_, kept := h.Advances()
 	at, known := s.WithID(sender.ID)
 	//plant:cells-unfenced cond = false
 	if known && sender.Cluster != s.Cells[at].Cluster && sender.Generation <= s.Cells[at].Generation { // [fences]
-		return nil, fmt.Errorf("a restore has replaced cluster %s with cluster %s", sender.Cluster.Hex(), s.Cells[at].Cluster.Hex())
+		return nil, &replacedError{sender.Cluster, s.Cells[at].Contact}
+	}
+	//plant:cells-returned-unfenced cond = false
+	if kept && known && sender.Summarized && sender.Generation < s.Cells[at].Generation { // [fences_returned]
+		return nil, fmt.Errorf("cluster %s has yet to ask which tenants have moved while it was replaced", sender.Cluster.Hex())
 	}
 	t := make(translation, len(header))
 	for i, l := range header {
@@ -151,19 +159,24 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 			return nil, err
 		}
 	}
+	self := header.listingOf(s.Cells[Here].ID)
+	//plant:cells-returned-asks-nobody cond = false
+	if kept && self.Cluster == s.Cells[Here].Cluster && self.Generation > s.Cells[Here].Generation { // See returns.go [returned_asks].
+		s.Cells[Here].Generation = self.Generation
+		h.StartOver()
+	}
 	c := &s.Cells[t.sender()]
 	if !slices.Equal(c.Advertised, sender.Members) {
 		c.Members, c.Advertised = sender.Members, sender.Members
 	}
-	if c.Standing == Mentioned {
+	if c.Standing == Mentioned && links {
 		s.link(c)
 	}
 	//plant:common-not-told value = ids.Span{}
 	c.Common.Theirs = header.linkTo(s.Cells[Here].ID).Own
 	c.noteAddresses()
-	if _, kept := h.Advances(); kept {
+	if kept {
 		c.Summarized = sender.Summarized // A restore can take a cell back to an earlier version.
-		self := header.listingOf(s.Cells[Here].ID)
 		c.reopen(self)
 		if self.Removed { // No call will end its offers.
 			h.Unreserved(c.Reserved)
@@ -171,6 +184,7 @@ func (s *State) meet(h Host, header Header) (translation, error) {
 		}
 		//plant:pasts-advances-unheard drop
 		s.TakeSummaries(h, header)
+		s.releaseLostHeirs(header)
 	}
 	return t, nil
 }
@@ -187,7 +201,7 @@ func (s *State) meetSelf(l Listing, unasked bool) error {
 		self.Generation = l.Generation + 1
 		s.askAgain()
 	default:
-		return fmt.Errorf("a restore has replaced cluster %s with cluster %s", self.Cluster.Hex(), l.Cluster.Hex())
+		return &replacedError{self.Cluster, l.Contact}
 	}
 	return nil
 }
@@ -282,12 +296,12 @@ func (s *State) Add(h Host, name string, members []ids.Address, header Header) e
 	if !h.Founded() {
 		header = header[:1] // Which of the others it will be is not known yet.
 	}
-	t, err := s.meet(h, header)
+	t, err := s.meet(h, header, true)
 	if err != nil {
 		return err
 	}
 	c := &s.Cells[t.sender()]
-	c.Name, c.Members, c.Seeks = name, members, 0
+	c.Name, c.Members, c.Seeks, c.Promised = name, members, 0, 0
 	c.noteAddresses()
 	s.link(c)
 	if _, kept := h.Advances(); kept {
@@ -310,11 +324,12 @@ func (s *State) Remove(h Host, at Index) {
 type inert struct{ Host }
 
 func (inert) Unreserved([]ids.TenantID) {}
+func (inert) StartOver()                {}
 
 // IsNews reports whether a header would change the state. If not, a greeting or its answer needs no entry in the log.
 func (s *State) IsNews(h Host, header Header) bool {
 	trial := s.Frozen()
-	_, _ = trial.meet(inert{h}, header)
+	_, _ = trial.meet(inert{h}, header, true)
 	return !slices.EqualFunc(s.Cells, trial.Cells, func(a, b Cell) bool {
 		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members) &&
 			a.Common == b.Common && a.Advances == b.Advances && a.LostAt == b.LostAt && a.EmptiedAt == b.EmptiedAt && a.ReopensAt == b.ReopensAt &&

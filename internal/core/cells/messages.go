@@ -28,8 +28,8 @@ type Listing struct {
 	// These are as in the sender's Cell.
 	AddedAt stamp.Timestamp `cbor:"10,keyasint,omitempty" since:"6"`
 	Unbound bool            `cbor:"11,keyasint,omitempty" since:"6"`
-	// Heir says that the cell has the sender's promise to take no tenant.
-	Heir bool `cbor:"13,keyasint,omitempty" since:"6"`
+	// ReopensAt is set while the cell has the sender's promise to take no tenant.
+	ReopensAt stamp.Timestamp `cbor:"13,keyasint,omitempty" since:"6"`
 }
 
 // Call is what one cell's leader says to another's. One with no Turn is a greeting, which only tells who and where the cells are.
@@ -103,6 +103,10 @@ type Answer struct {
 	Delay string `cbor:"16,keyasint,omitempty" since:"6"`
 	// Declines refuses the promise that Call.Retire asks for.
 	Declines bool `cbor:"18,keyasint,omitempty" since:"6"`
+
+	// The caller adds these from the connection, under separate authorities. They are for a Renewal.
+	Authority []byte      `cbor:"-" since:"6"`
+	Vouchers  []ids.KeyID `cbor:"-" since:"6"`
 }
 
 // Arrival confirms a move.

@@ -98,26 +98,3 @@ func TestBystanderTakesOverNoOffsetOfATenantThatLivesOn(t *testing.T) {
 	c.inherit(a)
 	c.expectNoOffset(1)
 }
-
-func TestCreateReportsNoHigherAdvanceThanATenantGot(t *testing.T) {
-	if knownbug.Expect(t, `is reported as advanced`) {
-		return
-	}
-	w := newWorld(t, 1, 0, 0, 0).linkAll()
-	a, b, c := w.cells[0], w.cells[1], w.cells[2]
-	c.createsAgain(500)
-	a.must(advance(1, w.now+20*hour))
-	c.must(advance(500, w.now+hour))
-	w.heal()
-	w.lose(a, b)
-	w.lose(c, b)
-	op := create(1, 500)
-	probed := b.probe(op, 0, nil)
-	for _, operands := range b.CoverForgotten(&probed, op) {
-		b.exchange(operands)
-	}
-	b.CoverForgotten(&probed, op)
-	if offset, _ := b.OffsetOf(500); probed.AdvancedTo > w.now+offset+hour {
-		t.Errorf("tenant 500 is %d ms ahead, but is reported as advanced by %d ms", offset/stamp.Millisecond, (probed.AdvancedTo-w.now)/stamp.Millisecond)
-	}
-}

@@ -89,9 +89,6 @@ func TestNoCellAnswersForOneThatItRemovedBeforeItsOwnFirstMove(t *testing.T) {
 }
 
 func TestRestoredHeirAnswersForARetiredCellThatStillCallsIt(t *testing.T) {
-	if knownbug.Expect(t, `callers are refused`) {
-		return
-	}
 	w := newWorld(t, 1, 0, 0).linkAll()
 	a, b := w.cells[0], w.cells[1]
 	w.transfer(a, b, 1)
@@ -107,9 +104,6 @@ func TestRestoredHeirAnswersForARetiredCellThatStillCallsIt(t *testing.T) {
 }
 
 func TestRetiredCellReopensThoughALaterHeirHasLeft(t *testing.T) {
-	if knownbug.Expect(t, `retired by cell c`) {
-		return
-	}
 	w := newWorld(t, 1, 0, 0, 0)
 	a, b, c := w.cells[0], w.cells[1], w.cells[2]
 	a.add(b)
@@ -123,16 +117,15 @@ func TestRetiredCellReopensThoughALaterHeirHasLeft(t *testing.T) {
 	b.add(a)
 	a.add(b)
 	w.heal(a, b)
-	a.must(remove("c", true))
+	w.lose(c)
+	a.must(lossAbove("c", w.now))
+	w.heal()
 	if err := a.submit(create(2)).Err; err != nil {
 		t.Errorf("a create got %v", err)
 	}
 }
 
 func TestRemovalLinksNoCellThatIsKnownOnlyByHearsay(t *testing.T) {
-	if knownbug.Expect(t, `has linked the one that removed it`) {
-		return
-	}
 	w := newWorld(t, 1, 0, 0, 0)
 	a, b, c := w.cells[0], w.cells[1], w.cells[2]
 	for _, spare := range []*cell{b, c} {
@@ -148,5 +141,42 @@ func TestRemovalLinksNoCellThatIsKnownOnlyByHearsay(t *testing.T) {
 	c.retire(b)
 	if before != cells.Linked && standing() == cells.Linked {
 		t.Error("the cell has linked the one that removed it")
+	}
+}
+
+func TestRetiredCellStaysClosedToAnHeirThatOnlyItHasGivenUp(t *testing.T) {
+	w := newWorld(t, 1, 0, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	w.transfer(a, b, 1)
+	b.retire(a)
+	w.lose(b, a)
+	w.heal()
+	a.refuses(create(2), "retired by cell b")
+}
+
+func TestRestoredHeirAsksACellThatWasAddedAgainSinceItsBackup(t *testing.T) {
+	for _, retiredAgain := range []bool{false, true} {
+		w := newWorld(t, 1, 0, 0).linkAll()
+		a, b := w.cells[0], w.cells[1]
+		w.transfer(a, b, 1)
+		b.retire(a)
+		saved := b.backup()
+		b.add(a)
+		w.heal()
+		w.transfer(b, a, 1)
+		a.must(advance(1, w.now+hour))
+		w.ask(1, true)
+		holder := a
+		if retiredAgain {
+			w.transfer(a, b, 1)
+			b.retire(a)
+			holder = b
+		}
+		b.form()
+		w.deliver(letter{from: a, to: b, call: a.Greeting(b.id)})
+		b.finishRestore(saved, nil)
+		w.heal()
+		w.expect(1, holder.name)
+		w.ask(1, false)
 	}
 }

@@ -72,7 +72,7 @@ func (s *State) Found(h Host, saved State, recollected []Contact, tenants owners
 	//plant:cells-seeker-forgotten value = heard[:0]
 	for _, c := range heard {
 		at, err := s.meetOther(h, Listing{Contact: c.Contact})
-		if err == nil && c.Generation >= s.Cells[at].Generation {
+		if err == nil && c.Generation >= s.Cells[at].Generation && !s.Cells[at].staysRetired(c.Promised) {
 			s.Cells[at].Standing, s.Cells[at].Members, s.Cells[at].Advertised = c.Standing, c.Members, c.Advertised
 		}
 	}

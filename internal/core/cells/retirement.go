@@ -1,5 +1,7 @@
 package cells
 
+import "github.com/ledgerline/tso/internal/base/stamp"
+
 // Callers go on naming a cell after its tenants have left, so a cell that removes it answers under its ID. That is true only while
 // the removed cell has no tenant. So it first promises to take none, until the other adds it again. spec/losses.pml models this.
 
@@ -12,7 +14,7 @@ func (s *State) retire(h Host, heir *Cell, call *Call) (declines bool) {
 	if _, kept := h.Advances(); !kept { // It can keep no promise, and its callers must still be served.
 		return false
 	}
-	if s.Withholding || self.Heir || s.IsBystander() || h.Tenants() > 0 {
+	if s.Withholding || self.ReopensAt != 0 || s.IsBystander() || h.Tenants() > 0 {
 		return true
 	}
 	if !call.Bystander { // It may be the one that is leaving, and would never add this cell again.
@@ -28,6 +30,24 @@ func (c *Cell) reopen(self Listing) {
 	if self.Linked && (self.AddedAt >= c.ReopensAt || !c.Summarized) {
 		c.ReopensAt = 0
 	}
+}
+
+// releaseLostHeirs ends the promise to each cell that is gone for good, and so will never add this one. An heir under another authority
+// looks lost from the moment of its removal of this cell, so a third cell must have removed it too [lost_heir_has_witness].
+func (s *State) releaseLostHeirs(witness Header) {
+	for i := 1; i < len(s.Cells); i++ {
+		//plant:retired-reopened-unwitnessed drop term2
+		if c := &s.Cells[i]; c.LostAt != 0 && witness.listingOf(c.ID).Removed {
+			c.ReopensAt = 0
+		}
+	}
+}
+
+// staysRetired reports whether a removed cell that is calling has kept, all along, the promise that a backup knows of. It has then had
+// no tenant since. Each add that ends a promise makes the next one's date later.
+func (c *Cell) staysRetired(promised stamp.Timestamp) bool {
+	//plant:retired-promise-of-any-date value.term3 = promised != 0
+	return c.Standing == Removed && !c.Unbound && promised == c.AddedAt+1
 }
 
 // Heirs returns the labels of the cells that have this one's promise [stays_retired].

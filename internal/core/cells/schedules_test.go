@@ -46,7 +46,7 @@ func TestAnyScheduleLeavesEachTenantInOneCell(t *testing.T) {
 	}
 }
 
-func playSchedule(t *testing.T, seed uint64) {
+func newSchedule(t *testing.T, seed uint64) *schedule {
 	s := &schedule{
 		random: rand.New(rand.NewPCG(seed, 1)), restores: int(seed % 4 * 2), skewed: seed%3 == 0,
 		backups: map[*cell][]*catalog.Backup{}, deleted: map[ids.TenantID]bool{}, served: map[ids.TenantID]uint64{}, own: map[ids.TenantID]*cell{},
@@ -56,12 +56,18 @@ func playSchedule(t *testing.T, seed uint64) {
 	} else {
 		s.world = newWorld(t, scheduleTenants, stamp.Second, 0, stamp.Second/2).linkAll()
 	}
-	a, withRestores := s.cells[0], s.restores > 0
+	a := s.cells[0]
 	a.must(catalog.Operation{Kind: catalog.Advance, Tenants: []ids.TenantID{advanced}, To: s.now + 3*hour})
 	a.must(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{limited}, Rates: limit})
 	for _, c := range s.cells {
 		s.backups[c] = append(s.backups[c], c.backup())
 	}
+	return s
+}
+
+func playSchedule(t *testing.T, seed uint64) {
+	s := newSchedule(t, seed)
+	withRestores := s.restores > 0
 	for range scheduleSteps {
 		s.step(withRestores)
 		s.judge()

@@ -59,7 +59,9 @@ type Cell struct {
 	// Floor is a group value there that puts every tenant which is known to have gone there above its past.
 	Floor stamp.Timestamp `cbor:"4,keyasint,omitempty"`
 	// Seeks is the cell that it was calling, if it has called this store before that had groups.
-	Seeks ids.ClusterID `cbor:"5,keyasint,omitempty"`
+	// Promised is the ReopensAt that it then had for that cell.
+	Seeks    ids.ClusterID   `cbor:"5,keyasint,omitempty"`
+	Promised stamp.Timestamp `cbor:"58,keyasint,omitempty" since:"6"`
 
 	Common Common `cbor:"6,keyasint,omitzero"`
 	// SeenAt are its latest addresses, old ones included. A caller that has never heard the cell knows it only by one of those.
@@ -169,7 +171,7 @@ func (s *State) Bytes() int {
 		bytes += cellBytes + c.Offered.Bytes() + c.Refused.Bytes() + departureBytes*len(c.Leaving) + idBytes*len(c.Reserved)
 	}
 	for _, a := range s.Authorities {
-		bytes += cellBytes + len(a.Certificates)
+		bytes += cellBytes + len(a.Certificates) + len(a.Given) + idBytes*len(a.Vouchers)
 	}
 	return bytes
 }

@@ -85,7 +85,7 @@ func (r Status) cellProblems() (p []string) {
 		case c.Leaving > 0:
 			p = append(p, fmt.Sprintf("Cell %s has not confirmed the arrival of %s, which this one no longer serves: %s.", c.Name, Count(c.Leaving, "tenant"), c.Trouble))
 		default:
-			p = append(p, fmt.Sprintf("No transfer to cell %s can go on: %s.", c.Name, c.Trouble))
+			p = append(p, fmt.Sprintf("No transfer to cell %s can go on, and creates may fail: %s.", c.Name, c.Trouble))
 		}
 	}
 	return p

@@ -84,6 +84,16 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestBoundOfALostCellCoversTheTenantsThatItsRemovalReleases"),
 	plant("pasts-restore-ignores-losses", "a restored tenant is served below what a cell that has been lost since may have given it").
 		caughtBy(cellsPackage, "TestRestoredTenantGoesOnAboveWhatAThirdCellKnowsOfALostOne"),
+	plant("cells-returned-asks-nobody", "a replaced cluster that is added again serves the tenants that the later one has sent away").
+		caughtBy(cellsPackage, "TestReplacedClusterThatIsAddedAgainAsksWhatHasMoved"),
+	plant("cells-returned-unfenced", "a replaced cluster that is added again is believed before it has asked the others").
+		caughtBy(cellsPackage, "TestReturnedClusterDeliversNoMoveBeforeItHasAsked"),
+	plant("retired-reopened-unwitnessed", "a retired cell reopens by giving up an heir that it merely cannot reach").
+		caughtBy(cellsPackage, "TestRetiredCellStaysClosedToAnHeirThatOnlyItHasGivenUp"),
+	plant("retired-promise-of-any-date", "a restore does not ask a cell that has had tenants between two retirements").
+		caughtBy(cellsPackage, "TestRestoredHeirAsksACellThatWasAddedAgainSinceItsBackup"),
+	plant("cell-thief-keeps-its-authority", "an authority that a stolen key has named outlasts the key's revocation").
+		caughtBy(cellsPackage, "TestCellsWordOnItsAuthorityYieldsToTheOperators"),
 	plant("pasts-usual-lead-ignored", "an ID starts at the clock, though its cell has only just failed").
 		caughtBy(cellsPackage, "TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed"),
 	plant("pasts-restored-below-namesake", "a restore brings back a tenant below what its ID has since had in another cell").

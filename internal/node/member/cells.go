@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/cells"
 	"github.com/ledgerline/tso/internal/net/convert"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // The store's leader has one goroutine for each other cell, which carries calls there and answers back. The catalog decides all that
@@ -36,6 +37,9 @@ const (
 	callPause = 100 * time.Millisecond
 	// longestCallPause is what the pause after failed calls doubles to. Each may cost both stores a handshake at every member.
 	longestCallPause = 2 * time.Second
+	// redialInterval is how long a link keeps its connections under TLS. They would go on working when no new one can be made, as for
+	// a create, and the status would say that all is well.
+	redialInterval = 10 * greetInterval
 )
 
 // cellLinks is the state of those goroutines. The core's lock guards it.
@@ -75,10 +79,11 @@ func (n *Node) followCells() {
 // duty is one goroutine's job: to call a cell, to compare IDs with one, to wait for a trusted one to answer, or with none of those to
 // settle the tenants that are due.
 type duty struct {
-	cell    ids.ClusterID
-	compare ids.ClusterID
-	changes uint64 // Of the Common with that cell. Each begins a new comparison.
-	awaited string
+	cell       ids.ClusterID
+	generation uint64 // This cell's. Each begins the questions of a restore anew.
+	compare    ids.ClusterID
+	changes    uint64 // Of the Common with that cell. Each begins a new comparison.
+	awaited    string
 }
 
 func (n *Node) cellDuties() (duties []duty) {
@@ -95,7 +100,7 @@ func (n *Node) cellDuties() (duties []duty) {
 		}
 		for i, cell := range c.Cells.Cells {
 			if i > 0 && (cell.Standing == cells.Linked || cell.AskFrom != 0) {
-				duties = append(duties, duty{cell: cell.ID})
+				duties = append(duties, duty{cell: cell.ID, generation: c.Cells.Cells[cells.Here].Generation})
 			}
 			if cell.Standing == cells.Linked && cell.Common.ToCompare() != (ids.Span{}) && cell.AskFrom == 0 {
 				duties = append(duties, duty{compare: cell.ID, changes: cell.Common.Changes})
@@ -146,6 +151,7 @@ func (n *Node) doDuty(ctx context.Context, d duty, wake dial.Signal) {
 	case d.cell != 0:
 		l := &cellLink{Node: n, cell: d.cell, wake: wake, disconnect: func() {}}
 		l.run(ctx)
+		l.sayFarewell()
 	case d.compare != 0:
 		n.keepComparing(ctx, d.compare)
 	case d.awaited != "":
@@ -201,6 +207,7 @@ type cellLink struct {
 	client     admin.Client // It has no members until it is connected.
 	authority  []byte
 	disconnect func()
+	dialed     clock.Instant
 	pause      time.Duration // After the last call, if that failed.
 	searching  atomic.Bool   // Its other addresses are being tried.
 }
@@ -267,10 +274,11 @@ func (l *cellLink) look() (at cells.Index, wants bool, greeting *cells.Call) {
 			authority = c.Cells.AuthorityOf(l.cell, "")
 		}
 	})
-	if !slices.Equal(members, l.client.Members) || !bytes.Equal(authority, l.authority) {
+	isStale := l.credentials != nil && !wants && clock.Now().Sub(l.dialed) > redialInterval
+	if isStale || !slices.Equal(members, l.client.Members) || !bytes.Equal(authority, l.authority) {
 		l.disconnect()
 		l.client, l.disconnect = l.clientOf(members, authority).Connected()
-		l.authority = authority
+		l.authority, l.dialed = authority, clock.Now()
 	}
 	return at, wants, greeting
 }
@@ -302,6 +310,7 @@ func (l *cellLink) carry(ctx context.Context, call *cells.Call, began clock.Inst
 	})
 	if err == nil {
 		l.pause = 0
+		l.followAuthority(ctx, answer)
 	}
 	switch {
 	case !news && err != nil:
@@ -328,6 +337,33 @@ func (l *cellLink) carry(ctx context.Context, call *cells.Call, began clock.Inst
 	return next
 }
 
+// followAuthority keeps the link through the steps by which the cell replaces its authority.
+func (l *cellLink) followAuthority(ctx context.Context, answer *cells.Answer) {
+	if bytes.Equal(l.authority, answer.Authority) || !trust.IsNextStep(l.authority, answer.Authority) {
+		return
+	}
+	renewal, takes := &cells.Renewal{Cell: l.cell, Old: l.authority, New: answer.Authority, Vouchers: answer.Vouchers}, false
+	l.Do(func(clock.Instant) { takes = l.member.Catalog().TakesRenewal(renewal) })
+	if takes {
+		l.exchange(ctx, catalog.CellOperands{Renewal: renewal})
+	}
+}
+
+// sayFarewell tells a cell that has just been removed so, which ends its reservations. Under its own authority it cannot ask any more.
+func (l *cellLink) sayFarewell() {
+	var greeting *cells.Call
+	var members []string
+	l.Do(func(clock.Instant) {
+		c := l.member.Catalog()
+		if at, known := c.Cells.WithID(l.cell); known && c.Cells.Cells[at].Standing == cells.Removed && l.member.Leading() {
+			greeting, members = c.Greeting(l.cell), l.addressesOf(c, l.cell)
+		}
+	})
+	if greeting != nil && l.authority != nil {
+		_, _ = exchangeWith(l.Running, l.clientOf(members, l.authority), greeting) // A cell that is gone needs no word.
+	}
+}
+
 func (n *Node) clientOf(members []string, authority []byte) admin.Client {
 	client := admin.Client{Members: members, Credentials: n.credentials}
 	if authorities, err := trust.ParseAuthorities(authority); err == nil && n.credentials != nil {
@@ -340,6 +376,9 @@ func exchangeWith(ctx context.Context, client admin.Client, call *cells.Call) (*
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	answer, err := client.Exchange(ctx, call)
+	if errors.Is(err, admin.ErrRefused) && client.Credentials != nil { // The connection may be older than this cell's authority.
+		answer, err = admin.Client{Members: client.Members, Credentials: client.Credentials}.Exchange(ctx, call)
+	}
 	switch {
 	case err == nil:
 		return answer, nil
@@ -395,6 +434,13 @@ func (n *Node) Answer(ctx context.Context, call *cells.Call, admit func([]cells.
 		}
 	})
 	return answer, nil
+}
+
+// Relay implements api.Cells.
+func (n *Node) Relay(ctx context.Context, leader ids.Address, request *tsov1.ExchangeRequest) (*tsov1.ExchangeResponse, error) {
+	client := admin.Client{Members: []string{string(leader)}, Credentials: n.credentials, Source: n.Endpoint.Source()}
+	n.Do(func(clock.Instant) { client.Cluster = n.member.Catalog().Cluster })
+	return client.Relay(ctx, request)
 }
 
 // Trouble implements api.Cells.

@@ -22,8 +22,12 @@ const (
 )
 
 type ExchangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	// The caller has had no answer from the leader, so a follower is to pass the call on.
+	Relay bool `protobuf:"varint,2,opt,name=relay,proto3" json:"relay,omitempty"`
+	// From such a follower: the keys of the authorities above the caller's certificate, if those are not this cell's.
+	Issuers       []uint64 `protobuf:"varint,3,rep,packed,name=issuers,proto3" json:"issuers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,9 +69,25 @@ func (x *ExchangeRequest) GetCall() []byte {
 	return nil
 }
 
+func (x *ExchangeRequest) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
+}
+
+func (x *ExchangeRequest) GetIssuers() []uint64 {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
 type ExchangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answer        []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The member's ca.crt, for a caller of another authority.
+	Authority     []byte `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +125,13 @@ func (*ExchangeResponse) Descriptor() ([]byte, []int) {
 func (x *ExchangeResponse) GetAnswer() []byte {
 	if x != nil {
 		return x.Answer
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
 	}
 	return nil
 }
@@ -1635,8 +1662,10 @@ type ChangeResponse struct {
 	Compared bool `protobuf:"varint,83,opt,name=compared,proto3" json:"compared,omitempty"`
 	// The tenants of a CreateTenants that start ahead, and above which value, since a linked cell that is restored, silent
 	// or lost may have had their IDs. That counts as an advance.
-	Advanced      []uint64 `protobuf:"varint,84,rep,packed,name=advanced,proto3" json:"advanced,omitempty"`
-	AdvancedTo    uint64   `protobuf:"varint,85,opt,name=advanced_to,json=advancedTo,proto3" json:"advanced_to,omitempty"`
+	Advanced   []uint64 `protobuf:"varint,84,rep,packed,name=advanced,proto3" json:"advanced,omitempty"`
+	AdvancedTo uint64   `protobuf:"varint,85,opt,name=advanced_to,json=advancedTo,proto3" json:"advanced_to,omitempty"`
+	// The value for each of `advanced`, in its order. `advanced_to` is the highest.
+	AdvancedEach  []uint64 `protobuf:"varint,86,rep,packed,name=advanced_each,json=advancedEach,proto3" json:"advanced_each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1732,6 +1761,13 @@ func (x *ChangeResponse) GetAdvancedTo() uint64 {
 		return x.AdvancedTo
 	}
 	return 0
+}
+
+func (x *ChangeResponse) GetAdvancedEach() []uint64 {
+	if x != nil {
+		return x.AdvancedEach
+	}
+	return nil
 }
 
 // Init makes groups 1 to `groups` on the registered servers, and tenants 1 to `tenants`.
@@ -3515,11 +3551,14 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"%\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"U\n" +
 	"\x0fExchangeRequest\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\fR\x04call\"*\n" +
+	"\x04call\x18\x01 \x01(\fR\x04call\x12\x14\n" +
+	"\x05relay\x18\x02 \x01(\bR\x05relay\x12\x18\n" +
+	"\aissuers\x18\x03 \x03(\x04R\aissuers\"H\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
-	"\x06answer\x18\x01 \x01(\fR\x06answer\"Y\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1c\n" +
+	"\tauthority\x18\x02 \x01(\fR\tauthority\"Y\n" +
 	"\aAddCell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1c\n" +
@@ -3611,7 +3650,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\vremove_cell\x18\xab\x01 \x01(\v2\x1d.ledgerline.tso.v1.RemoveCellH\x00R\n" +
 	"removeCell\x12P\n" +
 	"\x10transfer_tenants\x18\xac\x01 \x01(\v2\".ledgerline.tso.v1.TransferTenantsH\x00R\x0ftransferTenantsB\v\n" +
-	"\toperation\"\x80\x02\n" +
+	"\toperation\"\xa5\x02\n" +
 	"\x0eChangeResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x14\n" +
@@ -3623,7 +3662,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\bcompared\x18S \x01(\bR\bcompared\x12\x1a\n" +
 	"\badvanced\x18T \x03(\x04R\badvanced\x12\x1f\n" +
 	"\vadvanced_to\x18U \x01(\x04R\n" +
-	"advancedTo\"8\n" +
+	"advancedTo\x12#\n" +
+	"\radvanced_each\x18V \x03(\x04R\fadvancedEach\"8\n" +
 	"\x04Init\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\x04R\x06groups\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\"k\n" +
