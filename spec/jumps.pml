@@ -19,7 +19,8 @@ mtype = {
 	reached,        /* A member follows at once to where the store's time would be, had it not gone back. */
 	logged,         /* One that has restarted since follows at once to where its log has been, */
 	log_ahead,      /* if that is ahead of its old time, */
-	near_log        /* and no further than a small jump beyond it. */
+	near_log,       /* and no further than a small jump beyond it. */
+	counted         /* The log counts the time that passes while the clocks are set back. */
 };
 
 #define NONE 0
@@ -68,14 +69,15 @@ proctype world() {
 #define SMALL 2 /* A small jump. */
 #define START 6
 
-/* Clocks may be set back, and then jump ahead to any time, while others oppose them. The log's time stands still meanwhile, so a
- * member that has restarted knows their return for what it is only if that comes within a small jump. */
+/* Clocks may be set back, and then jump ahead to any time, while others oppose them. A member that has restarted
+ * knows their return for what it is only by its log. */
 proctype setback() {
 	byte real = START, log_time = START, back, wall, received_wall;
-	bool restarted;
+	bool restarted, uncounted;
 	select(back : 0 .. START);
 	do
-	:: real < 2 * START -> real++; log_time = max(log_time, real - back)
+	:: real < 2 * START -> real++; log_time = max(log_time, real - back * !kept(counted))
+	:: real < 2 * START -> real++; uncounted = true /* The store saves nothing. */
 	:: restarted = true
 	:: break
 	od;
@@ -87,7 +89,7 @@ proctype setback() {
 	received_wall = (kept(reached) && !restarted && wall <= real ||
 		kept(logged) && (log_time > real - back || !kept(log_ahead)) && (wall <= log_time + SMALL || !kept(near_log)) -> wall : real - back);
 	assert(received_wall <= real + (back > 0 -> SMALL : 0));
-	assert(received_wall == real || wall != real || restarted && (real > log_time + SMALL || log_time == real - back))
+	assert(received_wall == real || wall != real || back == 0 || restarted && uncounted)
 }
 
 init {

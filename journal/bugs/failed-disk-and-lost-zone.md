@@ -8,6 +8,6 @@ Date: 2027-01-09. Known as D240, and shown on real processes by an independent c
   joins that way if it starts on the failed disk, which ends D35 for one such disk. Another member that starts can now
   join with its vote, which ends the usual case of D37. All this needs cluster version 4.
 - **Cost.** One kind of blackout now waits for another member or an operator (D241). The other order of the two faults
-  remains, and cannot be mended safely.
+  remains, and [has no short cut that is safe](../decisions/without-a-save.md).
 - **Tests.** `TestFailoverIsInTimeThoughAZoneIsDownAndADiskSavesNothing`, the scenarios in `diskless_test.go` beside it,
   `tso-lab sim --failed-disk`, `TestZoneFailsOverThoughADiskHasHung`, and the episode `disk-then-zone`.

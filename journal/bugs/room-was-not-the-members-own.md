@@ -32,5 +32,7 @@ reserves; the log warns of that. Members of 0.3.0 report no room, and count as h
 **Tests.** `TestSavesGoOnThoughACopySharesEveryBlockOfAFullVolume`, `TestAMemberTakesBackTheRoomThatItHasLost`,
 `TestRoomIsTakenAsTheCatalogGrows`, `TestNoSnapshotOutgrowsItsBounds` and `TestCommandsAreRefusedBeforeTheyTakeTheRoomForFailovers`.
 
-**Open in part.** What is left is KN13 in the known issues, and
+**The second copy is a limit (KN13).** A copy keeps every written block of the log for good, and the next save needs a block that
+the member alone has. So each copy costs a log's room, and a volume that stays full gives none back. More reserves would only count
+more copies. A file's owner has no way to forbid a clone of it. This is by reasoning.
 `TestSavesGoOnThoughASecondCopyIsMadeOnAVolumeThatStaysFull` shows it.

@@ -10,9 +10,10 @@ Date: 2027-01-10. Found by seed 850 of the simulator.
 - **Fix.** A member also follows at once if its log has been beyond its old time, to within 5 s of the new one. That is the first rule of
   `walltime/jumps.go`, on other evidence. `spec/jumps.pml` needs each of its parts.
 - **Cost.** None that is known. Timestamps may already have gone that far.
-- **Left.** The log's time stands still while clocks are set back. So the fix applies only if they return within 5 s. After a longer
-  spell such a member judges their return as any other jump, and timestamps lag until the servers' clocks or the last member's are right.
-- **Test.** `TestMemberThatStartedUnderSlowClocksFollowsThemBackToWhereItsLogHasBeen`, which fails without the fix.
-
-**Open in part.** What is left is KN23 in the known issues, and
-`TestMemberThatStartedUnderLongSlowClocksFollowsThemBack` shows it.
+- **The rest (KN23).** The log's time stands still while clocks are set back, so that applied only if they returned within 5 s.
+  But the horizon goes on at half speed, by the time that leaders count. `Horizon.Reached` works that time out again, and the
+  member goes by it. No format changes. Time for which the store was down is not counted, since nothing measured it. After a
+  long blackout under slow clocks, their return is therefore judged like any other jump.
+- **Tests.** `TestMemberThatStartedUnderSlowClocksFollowsThemBackToWhereItsLogHasBeen`, and
+  `TestMembersThatStartedUnderLongSlowClocksFollowThemBackAndNoFurther`. The second replaces a test of package `walltime` alone,
+  which gave the member no evidence by which any rule could tell the return from a wrong jump.

@@ -7,6 +7,6 @@ Date: 2027-01-10. Found by the check of clients' records.
 - **Cause.** Each member's disk was judged alone. Nothing counted how many could save.
 - **Fix.** The status counts the members in reach that save, or that vote from memory. If they are too few, its first
   problem says so. `tso_store_cannot_save` exports that, and `TsoStoreCannotSave` pages after 15 s.
-- **Cost.** None. The outage itself stays, as D240.
+- **Cost.** None. The outage itself stays, as D240: see [what can be done without a save](../decisions/without-a-save.md).
 - **Tests.** `TestStatusSaysWhetherAHungDiskKeepsTheStoreFromSaving`, `TestStatusSaysFirstThatNoMajorityCanSave`, and a
   case in `alerts_test.yml`.

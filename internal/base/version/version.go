@@ -187,6 +187,9 @@ const (
 
 	// UnsavedVotes spares an election the wait for slow disks, since no member saves a vote before it sends it.
 	UnsavedVotes = Sixth
+
+	// SparePlaces lets a deleted tenant that was advanced be created again, though other advanced tenants have taken its place.
+	SparePlaces = Sixth
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

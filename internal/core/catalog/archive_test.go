@@ -28,7 +28,7 @@ func (s *fixture) fillArchive(tenants int, limit stamp.Timestamp) {
 }
 
 func TestADeletedTenantFreesItsPlaceAndKeepsItsOffset(t *testing.T) {
-	s := small(t)
+	s := smallAt(t, version.SparePlaces-1)
 	s.apply, s.kept = s.Apply, nil
 	s.do(imported(span(departed, MaxOffsets-len(s.Offsets))...))
 	s.refuses(imported(99), "100000 different tenants at most")

@@ -261,7 +261,7 @@ func (b *Backup) Outline() *Backup {
 
 func (b *Backup) valid() bool {
 	switch {
-	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets || len(b.Limits) > MaxLimits:
+	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsetRecords || len(b.Limits) > MaxLimits:
 		return false
 	case b.Initial.Groups == 0 || b.LastGroup > math.MaxInt64 || b.Limit > maxTime+maxTime/4 || badOffset(b.LeastOffset):
 		return false

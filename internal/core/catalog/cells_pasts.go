@@ -409,7 +409,7 @@ func (c *Catalog) CoverForgotten(p *Probed, op Operation) (exchanges []CellOpera
 		p.object(refuse(fmt.Sprintf("give --above %d, or run `tso upgrade finalize`", highest), "nothing was created: "+problem, highest))
 	case len(offsets) == 0:
 		return []CellOperands{{Pasts: &cells.Pasts{Bound: lift}}}
-	case len(c.Offsets)+len(offsets) > MaxOffsets || c.archive.Len()+len(c.Offsets)+len(offsets) > MaxArchived:
+	case len(offsets) > 0 && len(c.Offsets)+len(offsets) > MaxOffsets || c.archive.Len()+len(c.Offsets)+len(offsets) > MaxArchived:
 		p.object(refuse("create them in the restored cell, or once that time has passed; for a cell that is gone, --above with --force overrules this",
 			"nothing was created: "+problem+", and this one has no room for more advanced tenants", highest))
 	default:

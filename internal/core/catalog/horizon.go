@@ -61,6 +61,14 @@ func (h *Horizon) moveTo(now, elapsed stamp.Timestamp) {
 	h.Time = max(h.Time, now)
 }
 
+// Reached returns about where the store's time would be, had its clocks never been set back. While they are, Time stands still, but
+// the limit counts half of each entry's Elapsed. Leaders count that a twentieth short, and none counts the time between two of them.
+func (h *Horizon) Reached() stamp.Timestamp {
+	byClocks := max(h.Time+HorizonLead, h.RestoredLimit+h.Time.Past(h.RestoredAt)/2)
+	elapsed := 2 * h.Limit.Past(byClocks)
+	return h.Time + elapsed + elapsed/19
+}
+
 // restore makes room for groups that start at a floor far ahead of the clock.
 func (h *Horizon) restore(floor, now stamp.Timestamp) {
 	h.RestoredLimit, h.RestoredAt = floor+burst, now

@@ -132,6 +132,9 @@ func Largest(t testing.TB) *Catalog {
 	s.Version = version.CarriedCommands - 1 // There the advance takes no place in the queue.
 	s.ask(advanced)                         // An announcement makes an offset's record longer.
 	s.Version = version.Newest
+	for _, tenant := range span(firstTenant+MaxOffsets, MaxOffsetRecords-MaxOffsets) { // As if they had been created again.
+		s.Offsets[tenant], s.announced[tenant] = s.Offsets[firstTenant], true
+	}
 	s.fillQueue(firstGroup + 20_000)
 	s.refuses(remove(s.Tenants(plainGroup)[0]), "queued already")
 
@@ -140,7 +143,7 @@ func Largest(t testing.TB) *Catalog {
 		queued += len(transfer.Tenants)
 	}
 	got := []int{len(s.Groups), s.Owners.Len(), len(s.announced), len(s.Servers), len(s.Transfers), queued, len(s.Merges), len(s.Accepted)}
-	want := []int{MaxGroups, MaxTenants, MaxOffsets, ids.MaxServers, maxTransfers + maxClaims, maxTransferTenants, maxMerges, maxAccepted}
+	want := []int{MaxGroups, MaxTenants, MaxOffsetRecords, ids.MaxServers, maxTransfers + maxClaims, maxTransferTenants, maxMerges, maxAccepted}
 	if !slices.Equal(got, want) {
 		t.Fatalf("the catalog's tables have %v entries; want %v", got, want)
 	}

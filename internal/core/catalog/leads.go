@@ -97,7 +97,7 @@ func (b *Backup) WithAdvances(ofAny stamp.Timestamp, targets map[ids.TenantID]st
 			advanced.Offsets[tenant] = offset
 		}
 	}
-	if len(advanced.Offsets) > MaxOffsets {
+	if len(advanced.Offsets) > max(MaxOffsets, len(b.Offsets)) {
 		return nil, 0, refuse("give the highest target without a tenant", "a cluster can advance %d different tenants at most", MaxOffsets)
 	}
 	if ofAny >= b.CompleteUntil() {

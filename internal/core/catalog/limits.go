@@ -13,6 +13,9 @@ const (
 	MaxOffsets = 100_000 // Advanced tenants, other than the archived ones.
 	MaxLimits  = 100_000 // Tenants that an operator has limited.
 
+	// MaxOffsetRecords leaves spare places beyond MaxOffsets, which only tenants that are created again may take.
+	MaxOffsetRecords = MaxOffsets + MaxCommandTenants
+
 	MaxArchived = 2_000_000 // Advanced tenants that have ever been deleted; see archive.go.
 
 	// The queue of transfers has room for queuedCommands of the largest commands. One that finds it full must wait.

@@ -197,7 +197,7 @@ func (c *Catalog) verifyRecords() error {
 	if c.Boots == nil {
 		return errors.New("a table is missing")
 	}
-	if len(c.Groups) > MaxGroups || c.Owners.Len() > MaxTenants || len(c.Offsets) > MaxOffsets || c.archive.Len() > MaxArchived ||
+	if len(c.Groups) > MaxGroups || c.Owners.Len() > MaxTenants || len(c.Offsets) > MaxOffsetRecords || c.archive.Len() > MaxArchived ||
 		len(c.Limits) > MaxLimits || len(c.Servers) > ids.MaxServers {
 		return errors.New("a table is over its limit")
 	}

@@ -120,7 +120,7 @@ func (c *Clocks) hasReached(now clock.Instant, wall stamp.Timestamp) bool {
 	return c.highest.Wall != 0 && Surely(wall.Time().Sub((c.highest.Wall+catalog.ClockSkew).Time())) <= now.Sub(c.highest.At)
 }
 
-// logHasReached is hasReached for a member that started while the clocks were set back. Only its log shows where the store had been.
+// logHasReached is hasReached for a member that started while the clocks were set back. Only its log shows where the store would be.
 func (c *Clocks) logHasReached(old, wall stamp.Timestamp) bool {
 	return ahead(c.logged, old) && wall.Past(c.logged) <= smallJump
 }
@@ -152,7 +152,7 @@ func (c *Clocks) NoteOldTime(now clock.Instant, old stamp.Timestamp) {
 	}
 }
 
-// Tick notes where the store's time stands, and which clocks show it. Logged is the highest time in the store's log.
+// Tick notes where the store's time stands, and which clocks show it. Logged is the log's catalog.Horizon.Reached.
 func (c *Clocks) Tick(now clock.Instant, logged stamp.Timestamp) {
 	c.logged = logged
 	median := c.median(now)
