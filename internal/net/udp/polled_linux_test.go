@@ -80,3 +80,26 @@ func TestManyPolledSocketsTakeOneDescriptorEachAndAllWork(t *testing.T) {
 		}
 	}
 }
+
+func TestPolledSocketOpensHoweverFewDescriptorsAreFree(t *testing.T) {
+	assert.Must(OpenPolled()).Close() // Go's own poller has its descriptors now.
+	var usual unix.Rlimit
+	assert.NoError(unix.Getrlimit(unix.RLIMIT_NOFILE, &usual))
+	assert.NoError(unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: min(usual.Cur, 1024), Max: usual.Max}))
+	defer unix.Setrlimit(unix.RLIMIT_NOFILE, &usual)
+	var taken []*os.File
+	for file, err := os.Open(os.DevNull); err == nil; file, err = os.Open(os.DevNull) {
+		defer file.Close()
+		taken = append(taken, file)
+	}
+	for i, file := range taken[:4] {
+		file.Close()
+		p, err := OpenPolledAt(net.IPv4(127, 0, 0, 1))
+		if err != nil {
+			t.Fatalf("with %d descriptors free: %v", i+1, err)
+		}
+		assert.NoError(p.WriteTo([]byte("ping"), p.local.AddrPort()))
+		assert.Must(p.Read(make([]byte, MaxPacketBytes)))
+		p.Close()
+	}
+}

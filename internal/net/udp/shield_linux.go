@@ -26,6 +26,10 @@ func (p *Polled) takeOver(conn *net.UDPConn, shielded bool) error {
 	if err != nil {
 		return p.readPlainly(conn)
 	}
+	if !hasSpareDescriptor(conn) {
+		poller.Close()
+		return p.readPlainly(conn)
+	}
 	if err := p.detach(conn); err != nil {
 		poller.Close()
 		return err
@@ -36,6 +40,15 @@ func (p *Polled) takeOver(conn *net.UDPConn, shielded bool) error {
 		p.reader.Close()
 	}
 	return err
+}
+
+// hasSpareDescriptor reports whether conn can be detached, which takes another descriptor for a moment, and closes it even if that fails.
+func hasSpareDescriptor(conn *net.UDPConn) bool {
+	copied, err := conn.File()
+	if err == nil {
+		copied.Close()
+	}
+	return err == nil
 }
 
 func (s *shield) Read(packet []byte) (int, error) {
