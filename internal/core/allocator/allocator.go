@@ -53,11 +53,12 @@ func New(floor, ceiling stamp.Timestamp) *Allocator {
 	return a
 }
 
-// InheritLead counts the floor's lead over real time as values that the group has lately taken. Otherwise each new primary would
-// give greedy tenants a whole budget, and their leads would add up. Enough stays free for the calls that waited for this one.
+// InheritLead counts the floor's lead over real time as values that the group has lately taken. Otherwise each new primary or group
+// would give greedy tenants a whole budget, and their leads would add up. Enough stays free for the calls that waited for this one.
 func (a *Allocator) InheritLead(now clock.Instant, realTime stamp.Timestamp) {
 	if lead := a.last.Past(realTime); lead <= catalog.HorizonLead { // A greater lead is no tenant's doing, but a restart's.
-		a.shares.group = usage{min(lead, budget-catalog.MinReserve), periodOf(now)}
+		period := max(periodOf(now), a.shares.group.period)
+		a.shares.group = usage{max(a.shares.group.asOf(period), min(lead, budget-catalog.MinReserve)), period}
 	}
 }
 

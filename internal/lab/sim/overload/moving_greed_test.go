@@ -6,15 +6,11 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 func TestGreedyTenantsThatKeepMovingLeaveTheirNeighboursNearRealTime(t *testing.T) {
-	if knownbug.Expect(t, `a quiet tenant is \S+ ahead`) {
-		return
-	}
 	const groups = 40
 	s := scene.NewStory(t, scene.WithGroups(groups))
 	var greedy []ids.TenantID
