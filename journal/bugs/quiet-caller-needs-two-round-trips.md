@@ -1,14 +1,16 @@
 # A quiet caller needs two round trips
 
-Date: 2027-01-09. Found by an independent test of the clients (DB5). **Open.**
+Date: 2027-01-09. Found by an independent test of the clients (DB5).
+Seen again by a check of a record against every promise (RE15). Fixed on 2027-01-10.
 
 - **How it showed.** Round trips took 50 ms, deadlines were 90 ms, and callers did not retry. Under TLS, with a call
   every 8 s, 1 of 7 was served. Without UDP, with a limited tenant's call every 6 s, 1 of 10 was.
 - **Cause.** A revocation check lapses after 7 s, and only a reply brings the next. And a relayed request to a server
   that has been silent for 5 s always [proves its path](no-time-to-prove-a-path.md) first.
-- **What is left to try.** Send the check beside the request, which would add a crowd's checks to every outage. Spare a
-  hurried relayed call the proof, which would let it [pay for lost replies](limit-paid-for-lost-replies.md) again.
-  Neither has been tried.
-- **Cost.** None, since no fix is in this build.
-- **Test.** `TestQuietCallWithoutUDPProvesNoPathIfItsCallerCannotWaitTwoRoundTrips` is expected to fail. No test shows
-  the check's round trip.
+- **Fix.** A call that begins when the last check is over 5 s old has two members asked beside its request
+  (`net/clientconn/ahead.go`). And a relayed call's first try is spared the proof if its caller has no time for it.
+- **Not chosen.** To start the usual checks at the call: in an outage they go on to handshakes after a second, in every client.
+- **Cost.** In an outage, a client with calls sends two more questions in 5 s. A hurried call can pay for one lost reply.
+  A call that needs a new connection, as after a minute of rest without UDP, still takes that handshake's round trips.
+- **Tests.** `TestQuietCallersCheckGoesBesideItsRequest`,
+  `TestQuietCallWithoutUDPProvesNoPathIfItsCallerCannotWaitTwoRoundTrips`.

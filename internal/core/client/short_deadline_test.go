@@ -3,15 +3,10 @@ package client
 import (
 	"testing"
 	"time"
-
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // A limited tenant's server refuses such a request, and the caller leaves before the repeat is answered.
 func TestQuietCallWithoutUDPProvesNoPathIfItsCallerCannotWaitTwoRoundTrips(t *testing.T) {
-	if knownbug.Expect(t, `the call needs two round trips`) {
-		return
-	}
 	s := begin(t)
 	s.call(1)
 	request := s.sentTo("primary")

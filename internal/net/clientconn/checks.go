@@ -19,8 +19,8 @@ import (
 // the server was no thief. Each check yields the list of revoked keys. A reply on a stream is good if its server's key is
 // not listed. A reply in a datagram is good if every listed key was revoked before its ticket was issued.
 //
-// Only replies bring checks about. So a client that is idle or in an outage sends none, and one that is served again
-// sends one. The client's core knows nothing of them: the call waits after the core has finished it.
+// Only replies bring checks about, but for ahead.go. So an idle client sends none, one in an outage hardly any, and one that is
+// served again sends one. The client's core knows nothing of them: the call waits after the core has finished it.
 
 const (
 	// checkInterval is the age at which a check is repeated. The rest of ticket.CheckLife is for finding a member that
@@ -57,6 +57,8 @@ type checks struct {
 	list atomic.Pointer[revokedList]
 
 	due, putOff dial.Signal                 // See judge and NotePutOff.
+	called      dial.Signal                 // See NoteCall.
+	ahead       atomic.Int64                // When it was last raised.
 	needed      atomic.Int64                // When a reply last needed a check.
 	waiting     atomic.Int64                // Calls in Believes.
 	heard       atomic.Int64                // When a member last answered a check in a datagram.
@@ -247,6 +249,8 @@ func (c *Conn) keepChecking() {
 		select {
 		case <-c.checks.due:
 			turn = c.checkUntilAnswered(turn, repeats)
+		case <-c.checks.called:
+			c.askAhead(clock.Now())
 		case <-c.checks.putOff:
 			now := clock.Now()
 			again := putOffAt.Within(checkInterval, now)

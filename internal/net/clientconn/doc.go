@@ -6,8 +6,8 @@
 //
 // Under TLS a call also returns a server's reply only if a revocation check of the last 7 s shows that the server was
 // no thief (checks.go). A check is one datagram to a store member, or one message on a stream to it. A client that is
-// being served needs one every 2 s, in the background. A client that is idle or in an outage sends no check, so its
-// next value waits for one more round trip. If the check shows that a thief may have sent the value, the call asks
+// being served needs one every 2 s, in the background. An idle client sends none. Its next call has two members asked
+// beside the request, once in 5 s at most, even in an outage (ahead.go). If the check shows that a thief may have sent the value, the call asks
 // again. If too few members answer, the call keeps its values, and the client asks servers for others every 2 s. Only
 // if those are silent too does the call ask again. A client that servers only put off sends a check at most once a
 // second, since a thief could do that for good. See docs/protocol.md for the format.
