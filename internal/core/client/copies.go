@@ -160,8 +160,10 @@ func (c *Core) divertToken(primary *destination) bool {
 		primary.diverted = false
 		return false
 	}
-	for range t.Members[1:] {
-		t.Turn++
+	for i := range t.Members[1:] {
+		if i > 0 || t.Standby().sent >= t.since { // Otherwise it has yet to have its turn.
+			t.Turn++
+		}
 		if standby := t.Standby(); !standby.suspect() && c.silentFor(standby.address) < c.timeout(standby) {
 			primary.paid, primary.diverted = false, true
 			c.tellStandby(t, standby).paid = true

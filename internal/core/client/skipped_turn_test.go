@@ -6,14 +6,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // Patience keeps a new call with its primary at first. That must not cost the standby its turn.
 func TestPatientTenantTurnsFirstToTheStandbyThatLastServedIt(t *testing.T) {
-	if knownbug.Expect(t, `the other standby was asked first`) {
-		return
-	}
 	s := newFixture(t, Config{})
 	s.know(1, "hidden", "helpful", "dead")
 	served := false
