@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/patience"
 )
@@ -53,7 +55,7 @@ func (c *Client) NextAbove(ctx context.Context, tenant TenantID, value Timestamp
 		deadline = time.Now().Add(defaultReach)
 	}
 	for least := time.Millisecond; ; least = min(2*least, stillPause) {
-		asked := time.Now()
+		asked, began := time.Now(), clock.Now()
 		got, err := c.Next(ctx, tenant)
 		//plant:above-takes-equal cond.term2 = got >= value
 		if err != nil || got > value {
@@ -61,7 +63,7 @@ func (c *Client) NextAbove(ctx context.Context, tenant TenantID, value Timestamp
 		}
 		// The answer may have been long on its way, so all that is sure is that the tenant had not passed it before it was asked for.
 		earliest := asked.Add(value.Time().Sub(got.Time())) // Sub saturates.
-		if !earliest.Before(deadline) && !mayCatchUp(got, value, deadline) {
+		if !earliest.Before(deadline) && !mayCatchUp(got, value, deadline) && !c.mayJumpPast(tenant, got, value, began) {
 			return 0, errAhead(tenant, got, value)
 		}
 		if spare, impatient := patience.IsImpatient(ctx); impatient && spare <= 0 { // The agent keeps its last places for others.
@@ -83,6 +85,16 @@ func (c *Client) NextAbove(ctx context.Context, tenant TenantID, value Timestamp
 // while the store cannot save, and then jumps. A greater lag than any such outage means that the client's own clock is wrong.
 func mayCatchUp(got, value Timestamp, deadline time.Time) bool {
 	return value.Time().Before(deadline) && time.Since(got.Time()) < longestOutage
+}
+
+// mayJumpPast is like mayCatchUp, but goes by a server's word since some instant. The wall clock says nothing of a tenant that has been
+// advanced. A server of release 0.4.0 gives no such word.
+func (c *Client) mayJumpPast(tenant TenantID, got, value Timestamp, since clock.Instant) bool {
+	return value.Time().Sub(got.Time()) < longestOutage && slices.ContainsFunc(c.all, func(each *cell) bool {
+		each.mu.Lock()
+		defer each.mu.Unlock()
+		return each.core.LaggedSince(&client.Call{Tenant: ids.TenantID(tenant)}, since)
+	})
 }
 
 func errStillBelow(tenant TenantID, got, value Timestamp, ended error) error {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/patience"
@@ -190,6 +192,29 @@ func TestPastValueIsNeverAheadOfATenantThatLags(t *testing.T) {
 	c.observe = func(context.Context, Call) { last.Add(uint64(stamp.Span(time.Minute))) }
 	if _, err := c.NextAbove(promised(t), 1, value); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestValueIsNotAheadOfAnAdvancedTenantThatIsSaidToLag(t *testing.T) {
+	member, server := assert.Must(net.ListenPacket("udp", "127.0.0.1:0")), assert.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer member.Close()
+	defer server.Close()
+	route := wire.Route{Group: 1, Seen: ids.Position{Term: 1, Revision: 1}, Members: []ids.Address{ids.Address(server.LocalAddr().String())}}
+	go answerRequests(member, func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Redirected, Route: route} })
+	usual, requests := stamp.At(time.Now().Add(time.Hour)), stamp.Timestamp(0)
+	go answerRequests(server, func(wire.Request) wire.Reply {
+		if requests++; requests < 5 {
+			return wire.Reply{Verdict: wire.Issued, Reason: wire.CeilingReached, First: usual - stamp.Span(time.Minute) + requests}
+		}
+		return wire.Reply{Verdict: wire.Issued, First: usual + requests}
+	})
+	c := assert.Must(Dial(t.Context(), []string{member.LocalAddr().String()}))
+	defer c.Close()
+	if _, err := c.NextAbove(promised(t), 1, Timestamp(usual)); err != nil {
+		t.Error(err)
+	}
+	if _, err := c.NextAbove(promised(t), 1, Timestamp(usual+stamp.Span(time.Minute))); !errors.Is(err, ErrAhead) {
+		t.Errorf("once the tenant has caught up, NextAbove gives %v", err)
 	}
 }
 

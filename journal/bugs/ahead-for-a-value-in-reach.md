@@ -13,3 +13,16 @@ Date: 2027-01-10. Found by the test of clients and connectors (CN3, CN12), and b
 - **What remains.** An advanced tenant has no relation to real time, so its lag in such an outage cannot be seen.
 - **Tests.** `TestLateAnswerPutsNoValueOutOfReach`, `TestValueIsNotAheadBecauseItsCallerSeemsToHaveLeft`,
   `TestPastValueIsNeverAheadOfATenantThatLags`.
+
+## An advanced tenant that lags
+
+Date: 2027-01-10. Found by the second test of clients and connectors (YB2).
+
+- **How it showed.** The store had not saved for 25 s. `NextAbove` gave `ErrAhead` at once for an advanced tenant's usual
+  time, which the tenant passed 3 s later.
+- **Cause.** The client judged a lag by its wall clock, and knows no tenant's offset.
+- **Fix.** A primary says with its values that they lag, and a forwarder passes that on. The call then waits.
+- **Not chosen.** To ask twice and see whether time stands still: it does in a group that is ahead too, and a value out of
+  reach is promised to fail after one round trip.
+- **Cost.** While its tenant lags, a call for a value up to a day ahead waits for its deadline. Servers of 0.4.0 say nothing.
+- **Tests.** `TestValueIsNotAheadOfAnAdvancedTenantThatIsSaidToLag`, `TestValuesThatLagSaySoThroughAForwarderToo`.

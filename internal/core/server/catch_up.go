@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // No value may pass its ceiling, so values fall behind real time when raises are late: the store is slow to save, or
@@ -14,6 +15,15 @@ import (
 const catchUpLimit = raiseTimeout
 
 func (s *Server) lags(p *primary) bool { return p.Lag(s.realTime()) > stamp.Span(maxLag) }
+
+// lagReason returns the reason that goes with a request's values. Only this server can tell that they lag, since no client knows
+// its tenant's offset.
+func (p *pending) lagReason(lags bool) wire.Reason {
+	if lags && p.readsHints() {
+		return wire.CeilingReached
+	}
+	return 0
+}
 
 // beginCatchUp is called whenever a request finds its group lagging. The catch-up lasts until no group lags.
 func (s *Server) beginCatchUp() {

@@ -248,10 +248,10 @@ func (s *Server) throttle(p *pending, reason wire.Reason) nextStep {
 	return s.answer(p, p.refusal(reason, portion))
 }
 
-// refusal returns the reply to a request that is throttled. A client that does not state its calls could not read a portion.
+// refusal returns the reply to a request that is throttled.
 func (p *pending) refusal(reason wire.Reason, portion uint32) wire.Reply {
 	reply := wire.Reply{Verdict: wire.Refused, Reason: reason, Answered: reason == wire.Repeated}
-	if p.fromPeer || p.Calls != wire.Unstated {
+	if p.readsHints() {
 		reply.Max = stamp.Timestamp(portion)
 	}
 	return reply
