@@ -33,6 +33,7 @@ var (
 type Allocator struct {
 	last    stamp.Timestamp // The highest value issued, or the floor. Invariant: last <= ceiling.
 	ceiling stamp.Timestamp // Rises only once the store has saved it.
+	given   stamp.Timestamp // The room that its latest rise left.
 
 	// reserve is the room below the ceiling that values enter only one by one, never by jumping to real time. The
 	// group can therefore keep serving while the store cannot save a higher ceiling. It grows as soon as the rate does.
@@ -64,7 +65,10 @@ func (a *Allocator) InheritLead(now clock.Instant, realTime stamp.Timestamp) {
 
 // Lift raises the floor and the ceiling to values that the store has saved. Lower values change nothing.
 func (a *Allocator) Lift(floor, ceiling stamp.Timestamp) {
-	a.last, a.ceiling = max(a.last, floor), max(a.ceiling, ceiling)
+	a.last = max(a.last, floor)
+	if ceiling > a.ceiling {
+		a.ceiling, a.given = ceiling, ceiling.Past(a.last)
+	}
 	assert.That(a.last <= a.ceiling, "a floor lies above its ceiling")
 }
 
@@ -82,7 +86,7 @@ func (a *Allocator) Take(now clock.Instant, realTime stamp.Timestamp, tenant ids
 	if stamp.Timestamp(count) > room {
 		return 0, ErrCeiling
 	}
-	if err := a.shares.take(now, tenant, stamp.Timestamp(count), room); err != nil {
+	if err := a.shares.take(now, tenant, stamp.Timestamp(count), room, min(a.given, a.reserve)/keptParts); err != nil {
 		return 0, err
 	}
 	first, ok := a.Issue(realTime, count)

@@ -18,6 +18,9 @@ import (
 // k greedy tenants that ask in turn settle at 1/(k+4) of the budget each, and four times as much stays free. Network
 // switches share their buffers by this rule, as "dynamic thresholds" (Choudhury and Hahne, 1998). The same rule is
 // applied to the room below the ceiling.
+//
+// Greedy tenants that ask one after another each take a part of the rest, so dozens would leave nothing. The last of the budget,
+// and of the room, is therefore divided among them all, which keeps it for tenants that have taken little.
 
 const (
 	// What has been taken is halved once in each halfLife. So after a first burst a group gets half its budget in each,
@@ -30,6 +33,9 @@ const (
 	// A share is also at most roomMultiple times the room below the ceiling. That binds only while the ceiling cannot rise,
 	// as in the second after a restart of the store. The room is small then, so one tenant may have most of it.
 	roomMultiple = 4
+
+	// The last 1/keptParts of either is kept. It is divided by the number of tenants that have asked lately, up to as many.
+	keptParts = 64
 
 	// Tenants are counted singly only once the whole group has taken 1/contended of one share. Until then none can be
 	// near its share, so an ordinary request needs no lookup.
@@ -52,12 +58,16 @@ type shares struct {
 	byTenant map[ids.TenantID]usage
 }
 
-// take counts some values against a tenant's share, given the room below the ceiling. If the values would exceed the
-// share, take counts nothing and returns an error. That is ErrCeiling if a higher ceiling is all that the tenant needs.
-func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.Timestamp) error {
+// take counts some values against a tenant's share, given the room below the ceiling, and how much of that is kept. If the
+// values would exceed the share, take counts nothing and returns an error. That is ErrCeiling if a higher ceiling is all that the
+// tenant needs.
+func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room, keptRoom stamp.Timestamp) error {
 	period := max(periodOf(now), s.group.period)
 	taken := s.group.asOf(period)
 	share, shareOfRoom := (budget-taken)/budgetParts, min(room, budget)*roomMultiple
+	if rivals := stamp.Timestamp(len(s.byTenant)); rivals > budgetParts {
+		share, shareOfRoom = thin(share, budget-taken, budget/keptParts+count, rivals), thin(shareOfRoom, room, keptRoom+count, rivals)
+	}
 	//plant:unlimited-share drop
 	if (taken+count)*contended > min(share, shareOfRoom) {
 		own := s.byTenant[tenant].asOf(period) + count
@@ -74,6 +84,14 @@ func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.
 	}
 	s.group = usage{taken + count, period}
 	return nil
+}
+
+// thin returns a share of what is left, which is the usual one until less is left than is kept.
+func thin(usual, left, kept, rivals stamp.Timestamp) stamp.Timestamp {
+	if left >= kept {
+		return usual
+	}
+	return left / min(rivals, keptParts)
 }
 
 // forgetIdle drops the tenants whose usage has decayed to nothing.

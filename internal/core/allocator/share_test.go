@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // takeAll takes for a tenant until even one value is refused, and returns how many values the tenant got.
@@ -56,6 +57,27 @@ func TestGreedyTenantsLeaveAModestOneItsValuesAndNeverOutrunHalfTheClock(t *test
 			if _, err := a.Take(at, now, 1, 1000); err != nil && greedy < 20 {
 				t.Fatalf("beside %d greedy tenants, after %v, a modest one is refused: %v", greedy, elapsed, err)
 			}
+		}
+	}
+}
+
+func TestDozensOfGreedyTenantsLeaveAQuietOneItsValues(t *testing.T) { askBesideGreedyTenants(t, 100) }
+
+func TestHundredsOfGreedyTenantsLeaveAQuietOneItsValues(t *testing.T) {
+	if knownbug.Expect(t, `a quiet one is refused`) {
+		return
+	}
+	askBesideGreedyTenants(t, 1000)
+}
+
+func askBesideGreedyTenants(t *testing.T, greedy ids.TenantID) {
+	a := New(now, now+hour)
+	for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 50 * time.Millisecond {
+		for tenant := range greedy {
+			takeAll(a, clock.Instant(elapsed), tenant+2)
+		}
+		if _, err := a.Take(clock.Instant(elapsed), now, 1, 100); err != nil {
+			t.Fatalf("after %v, a quiet one is refused: %v", elapsed, err)
 		}
 	}
 }

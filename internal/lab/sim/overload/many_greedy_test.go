@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 // After a restart of the store the group is ahead of real time, and has few values to spare.
 func TestDozensOfGreedyTenantsDelayNoNeighbour(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow under the race detector.
 	scene.WithAndWithout(t, func(t *testing.T, greed bool) {
 		const tenants = 60
 		s := scene.NewGreedScenario(t, tenants)
