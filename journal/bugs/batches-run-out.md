@@ -17,8 +17,11 @@ Date: 2027-01-10. Found by the check of clients' records.
   | A fixed half second. | A store with syncs of 2 s needs all the room that is left when its ceilings arrive. |
   | Higher ceilings. | Some failovers would jump by more than the 3 s that are promised. |
 
-- **Cost.** Callers begin to wait when a raise is 2 s late, and not 2.5 s. In a group that takes over 6 million values a
-  second, they do so after 1 s; it used to take 25 million. No ceiling is higher for a group that follows real time.
+- **A regression, mended.** With less room to follow real time, a store whose syncs take 1.4 s gave values over 1 s late under
+  6 seeds of 100, and under none before. So a server now serves values that lag by up to 0.85 s, and not 0.5 s. It needs less
+  margin, since it [retakes values](old-time-from-grants.md) that prove 25 ms early. That gave none of 100 again.
+- **Cost.** Callers begin to wait when a raise is 2.35 s late, and not 2.5 s. In a group that takes over 6 million values a
+  second, they do so after 1.35 s. It used to be 1 s from 25 million on. No ceiling is higher for a group that follows real time.
 - **What no design can fix.** Saved values are finite, so an outage that is long enough uses them up. D19 has the figures.
 - **Tests.** `TestTenantThatTakesBatchesIsServedThoughADiskFailsAfterAZoneIsLost`,
   `TestBatchesThatBeginOnlyOnceTheStoreCannotSaveAreServed`.

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -8,13 +10,16 @@ import (
 
 // No value may pass its ceiling, so values fall behind real time when raises are late: the store is slow to save, or
 // changes its leader, or this server was cut off from it. The server then catches up. It asks for new ceilings at once, and
-// a group whose values would lag by more than maxLag makes its requests wait for them.
+// a group whose values would lag by more than bearableLag makes its requests wait for them.
 
 // catchUpLimit is how long requests wait for new ceilings. After that the store counts as unable to save, and late
 // timestamps are better than none. A longer wait would leave too little of the 10 s for a failover that may follow.
 const catchUpLimit = raiseTimeout
 
-func (s *Server) lags(p *primary) bool { return p.Lag(s.realTime()) > stamp.Span(maxLag) }
+// bearableLag is the second that is promised, less a margin for the error in this server's time.
+const bearableLag = 850 * time.Millisecond
+
+func (s *Server) lags(p *primary) bool { return p.Lag(s.realTime()) > stamp.Span(bearableLag) }
 
 // lagReason returns the reason that goes with a request's values. Only this server can tell that they lag, since no client knows
 // its tenant's offset.
