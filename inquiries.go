@@ -31,8 +31,8 @@ type inquiries struct {
 	leads    []ids.Address // That cluster's members.
 	turn     int
 
-	askedNeighbors          clock.Instant
-	neighborsTurn, vainAsks int
+	askedNeighbors, askedOthers clock.Instant
+	neighborsTurn, vainAsks     int
 }
 
 const (

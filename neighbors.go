@@ -58,6 +58,44 @@ func (c *cell) isSilentAs(neighbor wire.Neighbor) bool {
 	return unheard && c.is(neighbor) && !wire.Foreign(neighbor.Cluster, c.config.Cluster)
 }
 
+// isRebuiltAs reports whether another of the client's cells is linked to a stranger at all of this one's addresses, and knows that this
+// one is nowhere else. The client then has that cell, as it would if it were started now.
+func (c *cell) isRebuiltAs(stranger ids.ClusterID) bool {
+	own, now := c.identity.Load().Descent.Founder, clock.Now()
+	return stranger != own && slices.ContainsFunc(c.all, func(other *cell) bool {
+		n := other.word(now)
+		if n == nil || other == c {
+			return false
+		}
+		theirs, _ := n.addressesOf(stranger)
+		haveGoneOver := func(addresses []ids.Address) bool {
+			return !slices.ContainsFunc(addresses, func(a ids.Address) bool { return !slices.Contains(theirs, a) })
+		}
+		old, known := n.addressesOf(own)
+		return known && haveGoneOver(c.config.Store) && (slices.Contains(n.Former, own) || haveGoneOver(old))
+	})
+}
+
+func (n *neighbors) addressesOf(founder ids.ClusterID) (_ []ids.Address, known bool) {
+	at := slices.IndexFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Founder == founder })
+	if at < 0 {
+		return nil, false
+	}
+	return n.Cells[at].Store, true
+}
+
+// askOthersForNeighbors gets the word that isRebuiltAs needs. Each cell has a lock of its own, so that is left to goroutines.
+func (c *cell) askOthersForNeighbors() {
+	if !c.inquiries.askedOthers.TryReset(neighborsPause, clock.Now()) {
+		return
+	}
+	for _, other := range c.all {
+		if other != c && other.identity.Load().Cluster != 0 {
+			go asyncClient{other}.AskForNeighbors()
+		}
+	}
+}
+
 // Vouches implements async.Cell.
 func (c asyncClient) Vouches(now clock.Instant, tenant ids.TenantID, other async.Cell) bool {
 	theirs, n := other.(asyncClient), c.word(now)

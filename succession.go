@@ -51,16 +51,22 @@ func (c *cell) follows(reply *wire.Reply, from ids.Address) bool {
 		next.Descent = *reply.Descent
 	}
 	isFormer := slices.Contains(own.Former, next.Cluster)
-	if isFormer && !c.misled || !isFormer && !next.Descent.Succeeds(own.Descent) {
+	rebuilt := !isFormer && c.isRebuiltAs(next.Descent.Founder)
+	if isFormer && !c.misled || !isFormer && !rebuilt && !next.Descent.Succeeds(own.Descent) {
+		c.askOthersForNeighbors()
 		return false
 	}
 	if !c.conn.BelievesMember(c.source, from) {
 		return false
 	}
 	next.Former = append(slices.DeleteFunc(slices.Clone(own.Former), func(id ids.ClusterID) bool { return id == next.Cluster }), own.Cluster)
-	if isFormer {
+	news := "the timestamp oracle's cluster was restored, and the client follows it"
+	switch {
+	case isFormer:
 		next.MadeUp = [2]clock.Instant{own.Since, clock.Now()}
-	} else {
+	case rebuilt:
+		next.Since, news = own.Since, "a new cell has taken the addresses of one that was removed, and the client follows it"
+	default:
 		next.Since = clock.Now()
 	}
 	c.identity.Store(next)
@@ -68,7 +74,7 @@ func (c *cell) follows(reply *wire.Reply, from ids.Address) bool {
 	c.misled, c.inquiries.stranger = false, ""
 	c.replaceCore(next.Cluster, c.withConfigured(c.core.Store()))
 	c.core.LocateAt(clock.Now(), from, c.tenant) // Most of the other addresses may be dead.
-	c.warnLater("the timestamp oracle's cluster was restored, and the client follows it", "from", own.Cluster.Hex(), "to", next.Cluster.Hex())
+	c.warnLater(news, "from", own.Cluster.Hex(), "to", next.Cluster.Hex())
 	return true
 }
 

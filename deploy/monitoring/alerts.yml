@@ -26,10 +26,12 @@ groups:
           summary: "Requests are refused because groups have reached their ceilings."
           runbook: docs/runbook.md#tsoceilingreached
 
+      # A spare, which has had no groups for a day, refuses every caller that has it as a cell.
       - alert: TsoRefusing
         expr: >-
           sum by (job) (rate(tso_refusals_total{reason!~"over_limit|over_share"}[1m]))
           / sum by (job) (rate(tso_replies_total{verdict!="parked"}[1m])) > 0.01
+          unless max by (job) (max_over_time(tso_groups[1d])) == 0
         for: 2m
         labels: {severity: page}
         annotations:

@@ -50,6 +50,24 @@ tests:
               summary: "10% of requests are refused."
               runbook: docs/runbook.md#tsorefusing
 
+  # Neither store has groups, but one has lost its disks.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_groups{job="spare", instance="a"}', values: 0x71}
+      - {series: 'tso_replies_total{job="spare", instance="a", verdict="refused"}', values: 0+100x71}
+      - {series: 'tso_refusals_total{job="spare", instance="a", reason="no_store"}', values: 0+100x71}
+      - {series: 'tso_groups{job="tso", instance="a"}', values: 8x5 0x65}
+      - {series: 'tso_replies_total{job="tso", instance="a", verdict="refused"}', values: 0+100x71}
+      - {series: 'tso_refusals_total{job="tso", instance="a", reason="no_store"}', values: 0+100x71}
+    alert_rule_test:
+      - alertname: TsoRefusing
+        eval_time: 240s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "100% of requests are refused."
+              runbook: docs/runbook.md#tsorefusing
+
   - interval: 5s
     input_series:
       - {series: 'tso_shed_total{job="tso", instance="a"}', values: 0x10 0+100x60}

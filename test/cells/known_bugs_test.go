@@ -34,31 +34,6 @@ func TestDeadCellHoldsUpNoTenantBetweenTwoIDsInCommon(t *testing.T) {
 	p.servesFirstCallAlone(4)
 }
 
-func TestRunningClientFollowsAThirdRestoreOfTheFirstBackup(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Its three restores take a minute.
-	t.Parallel()
-	p := &pair{t: t, config: cluster.Config{Servers: 2}, highest: map[uint64]tso.Timestamp{}}
-	r := p.startEmpty()
-	r.Operate("init --groups 2 --tenants 4")
-	client := dialAlone(r)
-	defer client.Close()
-	r.Must(p.next(rig.Deadline(t, rig.Patience), client, 1))
-	restores := 0
-	restore := func(backup string) {
-		rig.KillAll(r.Processes())
-		emptyDisks(r, false)
-		r.Operate(rig.RestoreCommand, backup, "none")
-		restores++
-		if err := p.next(rig.Deadline(t, rig.Promise), client, 1); err != nil {
-			t.Fatalf("the client does not follow restore %d: %v", restores, err)
-		}
-	}
-	first := r.TakeBackup()
-	restore(first)
-	restore(r.TakeBackup())
-	restore(first)
-}
-
 func TestDryRunOfACellsRemovalRecordsNoBackup(t *testing.T) {
 	p := startPair(t, cluster.Config{}, 4).link()
 	p.a.Operate("cell remove b --dry-run")

@@ -83,9 +83,7 @@ func TestAgentThatFailsEveryCallPages(t *testing.T) {
 
 // docs/cells.md advises such a cluster for the loss of a region.
 func TestSpareClusterThatAnAgentKnowsPagesNobody(t *testing.T) {
-	if knownbug.ExpectSlow(t, `nothing is wrong, and these page: .*TsoRefusing`) {
-		return
-	}
+	rig.LongTest(t)
 	r := rig.Start(t, rig.Shape{Idle: true})
 	spare := rig.StartCluster(t, cluster.Config{Servers: 1})
 	r.RunAgent("--cell", spare.StoreFlag())

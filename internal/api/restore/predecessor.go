@@ -61,6 +61,9 @@ func (a *attempt) replaceEarlierRestores() {
 			// Its cluster may be empty, or in other use. Under the name of the backup's cluster, it counts only if it was restored.
 			possible = append(named(f.of), possible...)
 		default:
+			if len(members) == 0 { // Its callers follow only a cluster that is known to have replaced it.
+				members = f.Members[:min(len(f.Members), 1)]
+			}
 			known, certain = append(known, into), append(named(into), certain...)
 		}
 	}

@@ -98,3 +98,15 @@ func TestBystanderTakesOverNoOffsetOfATenantThatLivesOn(t *testing.T) {
 	c.inherit(a)
 	c.expectNoOffset(1)
 }
+
+func TestCellAnswersForARetiredOneThatHasSentNoTenant(t *testing.T) {
+	if knownbug.Expect(t, `callers are refused`) {
+		return
+	}
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	a.retire(b)
+	if !a.answersFor(b) {
+		t.Error("the removed cell's callers are refused")
+	}
+}

@@ -32,7 +32,7 @@ func (c *call) Context() (context.Context, context.CancelFunc) {
 
 func (c *call) End() async.Flusher {
 	s, err := c.session, c.call.Err
-	answer := s.server.names.answerOf(s.cluster, c.call.First, c.call.Cluster, err)
+	answer := s.server.names.answerOf(s.cluster, &s.told, c.call.First, c.call.Cluster, err)
 	answer.Kind, answer.Count, answer.ID = frame.Reserve, c.call.Count, c.id
 	if answer.Status == frame.OK {
 		answer.Max = c.call.Max
@@ -48,8 +48,8 @@ func (c *call) End() async.Flusher {
 }
 
 // answerOf translates the outcome of a call for a caller that may have named a cluster.
-func (n *names) answerOf(named ids.ClusterID, first stamp.Timestamp, answered ids.ClusterID, err error) frame.Answer {
-	cluster, sure := n.answerAs(named, n.lasting(answered, err == nil))
+func (n *names) answerOf(named ids.ClusterID, caller *told, first stamp.Timestamp, answered ids.ClusterID, err error) frame.Answer {
+	cluster, sure := n.answerAs(named, n.lasting(caller, answered, err == nil))
 	answer := frame.Answer{Cluster: cluster}
 	answer.Status, answer.Reason = statusOf(err)
 	switch {

@@ -1,9 +1,9 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,11 +20,15 @@ type names struct {
 	cells []async.Cell
 	// pinned says that the agent was given its cluster's ID, and so follows no restore.
 	pinned bool
-	// first is the cluster of the agent's first answer. Libraries and TiKV's client keep to the first that they are told, even
-	// on a connection that names none, so the agent tells them this one for life.
-	first     atomic.Uint64
+	// first holds the cluster of each cell's first answer, by its founder. So a restore does not change it.
+	first     sync.Map
+	toldPD    told
 	inquiring atomic.Bool
 }
+
+// told is the cluster that a caller which names none has been told. Libraries and TiKV's client keep to the first, for life. So it is
+// that of the cell which first serves them: the ID of another is forgotten if that leaves without having sent a tenant anywhere.
+type told struct{ atomic.Uint64 }
 
 // inquiryWait allows for a handshake with a far member, after one that is silent.
 const inquiryWait = time.Second
@@ -40,11 +44,23 @@ func (n *names) current() ids.ClusterID {
 }
 
 // lasting returns the cluster for a caller that names none, given the one that has just answered. That counts only if it is believed.
-func (n *names) lasting(answered ids.ClusterID, believed bool) ids.ClusterID {
-	if believed && n.first.Load() == 0 {
-		n.first.CompareAndSwap(0, uint64(answered))
+func (n *names) lasting(caller *told, answered ids.ClusterID, believed bool) ids.ClusterID {
+	if known := caller.Load(); known != 0 {
+		return ids.ClusterID(known)
 	}
-	return cmp.Or(ids.ClusterID(n.first.Load()), answered)
+	var cell ids.ClusterID
+	if at := slices.IndexFunc(n.cells, func(c async.Cell) bool { return c.Identity().Has(answered) }); at >= 0 {
+		cell = n.cells[at].Identity().Descent.Founder
+	}
+	if believed && answered != 0 {
+		first, _ := n.first.LoadOrStore(cell, answered)
+		caller.CompareAndSwap(0, uint64(first.(ids.ClusterID)))
+		return ids.ClusterID(caller.Load())
+	}
+	if first, known := n.first.Load(cell); known {
+		return first.(ids.ClusterID)
+	}
+	return answered
 }
 
 // answerAs returns the cluster for a caller that may have named one, given the agent's usual. The two differ if the name is

@@ -35,7 +35,8 @@ const (
 // not read, and answers that the socket will not take are left to a goroutine.
 type session struct {
 	server  *frameServer
-	cluster ids.ClusterID   // The hello's.
+	cluster ids.ClusterID // The hello's.
+	told    told
 	life    context.Context // Ends with the connection.
 	end     context.CancelFunc
 

@@ -74,14 +74,14 @@ func (a *agent) askForSnapshot(caller context.Context, named ids.ClusterID, aske
 	defer leave()
 	got, cluster, err := a.snapshot(ctx, asked)
 	a.names.awaitSure(ctx, named)
-	return a.names.answerOf(named, got, cluster, err), err
+	return a.names.answerOf(named, new(told), got, cluster, err), err
 }
 
 // runSnapshot makes a frame's call, which has its place in the session but does not enter the core itself, and answers it.
 func (c *call) runSnapshot(asked frame.Call) {
 	s := c.session
 	got, cluster, err := c.snapshot(asked)
-	answer := s.server.names.answerOf(s.cluster, got, cluster, err)
+	answer := s.server.names.answerOf(s.cluster, &s.told, got, cluster, err)
 	answer.Kind, answer.ID = asked.Kind, asked.ID
 	if flusher := s.finish(c, answer); flusher != nil {
 		flusher.Flush()
