@@ -105,10 +105,8 @@ func (c asyncClient) Vouches(now clock.Instant, tenant ids.TenantID, other async
 	if n == nil {
 		return false
 	}
-	// A doubt toward any cell counts. The namesake may have gone to a third, or the vacant cluster may be awaiting its restore.
-	doubts := slices.ContainsFunc(n.Cells, func(cell wire.Neighbor) bool { return cell.Doubted.Has(tenant) })
 	//plant:namesake-vouched-for drop term1
-	return !doubts && (slices.ContainsFunc(n.Cells, theirs.is) || theirs.isVacant())
+	return !n.Doubts(tenant) && (slices.ContainsFunc(n.Cells, theirs.is) || theirs.isVacant())
 }
 
 // Accounts implements async.Cell.

@@ -24,10 +24,15 @@ func (p *pair) servesFirstCallAlone(tenant uint64) {
 	}
 }
 
-func TestDeadCellHoldsUpNoTenantBetweenTwoIDsInCommon(t *testing.T) {
+func TestDeadCellHoldsUpNoTenantOfOneThatWasNeverLinkedToIt(t *testing.T) {
 	if knownbug.ExpectSlow(t, heldUp) {
 		return
 	}
+	startPair(t, cluster.Config{}, 8).servesFirstCallAlone(4)
+}
+
+func TestDeadCellHoldsUpNoTenantBetweenTwoIDsInCommon(t *testing.T) {
+	rig.LongTest(t)
 	p := startPair(t, cluster.Config{}, 8)
 	p.b.Operate("tenant create 2 6")
 	p.linkAndHear("2 IDs in common")

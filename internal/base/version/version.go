@@ -151,6 +151,9 @@ const (
 	// RenewedCells lets a linked cell replace its authority, on the word of a member under the old one.
 	RenewedCells = Sixth
 
+	// NarrowDoubts keeps the IDs that two cells have in common as several spans, and not as one.
+	NarrowDoubts = Sixth
+
 	// ArrivalsOutrunSteps keeps an arrival from waiting for clocks that have been set back.
 	ArrivalsOutrunSteps = Sixth
 

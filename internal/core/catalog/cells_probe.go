@@ -97,7 +97,7 @@ func (c *Catalog) ToCompare(with ids.ClusterID) (*cells.Comparison, iter.Seq[ids
 	common, here, withheld, coming := c.Cells.Cells[at].Common, c.Owners, c.Cells.Withheld, c.Cells.Due
 	coming.Put(slices.Sorted(maps.Keys(c.queuedCreations())), 1)
 	span, moves := common.ToCompare(), c.Cells.Moves
-	return &cells.Comparison{With: with, Changes: common.Changes}, func(yield func(ids.TenantID) bool) {
+	return &cells.Comparison{With: with, Changes: common.Changes, Narrows: c.Version >= version.NarrowDoubts}, func(yield func(ids.TenantID) bool) {
 		for _, table := range []owners.Table{here, withheld.Table, coming.Table} {
 			for tenant := range table.From(span.First) {
 				if tenant > span.Last {

@@ -26,6 +26,9 @@ type Common struct {
 	Unchecked ids.Span `cbor:"4,keyasint,omitzero"`
 	// Changes counts the additions to Own and Unchecked. A comparison that began before one is void.
 	Changes uint64 `cbor:"5,keyasint,omitempty"`
+	// These narrow Own and Theirs, for callers.
+	OwnRuns   Runs `cbor:"6,keyasint,omitzero" since:"6"`
+	TheirRuns Runs `cbor:"7,keyasint,omitzero" since:"6"`
 }
 
 // Doubted returns the IDs for which the cell does not vouch.
@@ -42,6 +45,9 @@ type Comparison struct {
 	Count   uint64        `cbor:"4,keyasint,omitempty"`
 	// MovedOn holds the IDs of that cell's tenants which have gone to a third. They are in doubt there from now on.
 	MovedOn *ids.Span `cbor:"5,keyasint,omitempty" since:"6"`
+	// Runs narrow Found, if the comparison Narrows.
+	Runs    Runs `cbor:"6,keyasint,omitzero" since:"6"`
+	Narrows bool `cbor:"-" since:"6"`
 }
 
 // Add takes in that cell's answer to a probe of the cell with an ID.
@@ -50,6 +56,9 @@ func (c *Comparison) Add(self ids.ClusterID, a *Answer) {
 		switch {
 		case f.Use == InUse || f.Use == Creating:
 			c.Found, c.Count = c.Found.With(f.Tenant), c.Count+1
+			if c.Narrows {
+				c.Runs = c.Runs.with(ids.Span{}.With(f.Tenant))
+			}
 		case f.Use == MovedOn && a.Header[f.To].ID != self:
 			c.MovedOn = new(cmp.Or(c.MovedOn, new(ids.Span)).With(f.Tenant))
 		}
@@ -62,7 +71,7 @@ func (c Common) Compared(by *Comparison) Common {
 	if by.Changes != c.Changes {
 		return c
 	}
-	c.Own, c.Count, c.Unchecked = by.Found, by.Count, ids.Span{}
+	c.Own, c.OwnRuns, c.Count, c.Unchecked = by.Found, by.Runs, by.Count, ids.Span{}
 	return c
 }
 
@@ -74,7 +83,7 @@ func (s *State) TakeComparison(by *Comparison) {
 			c.Common = c.Common.Compared(by)
 		//plant:common-moved-on-ignored cond = false
 		case c.Standing == Linked && by.MovedOn != nil:
-			c.Common.Own, c.Common.Changes = c.Common.Own.Join(*by.MovedOn), c.Common.Changes+1
+			c.Common.doubt(*by.MovedOn)
 		}
 	}
 }
@@ -87,6 +96,24 @@ func (s *State) Doubted() (all ids.Span) {
 		}
 	}
 	return all
+}
+
+// DoubtedRuns returns the parts of Doubted that are really in doubt.
+func (s *State) DoubtedRuns() (all []ids.Span) {
+	for i := range s.Cells {
+		if c := &s.Cells[i].Common; s.Cells[i].Standing == Linked {
+			all = slices.Concat(all, c.OwnRuns.within(c.Own), c.TheirRuns.within(c.Theirs))
+		}
+	}
+	return all
+}
+
+func (c *Common) doubt(tenants ids.Span) {
+	c.Own, c.Changes = c.Own.Join(tenants), c.Changes+1
+	//plant:common-runs-miss-a-doubt cond = false
+	if c.OwnRuns != (Runs{}) {
+		c.OwnRuns = c.OwnRuns.with(tenants)
+	}
 }
 
 func (c *Cell) doubtAll() {
@@ -117,7 +144,7 @@ func (s *State) doubtArrivals(from Header, moves []Record) {
 		for _, r := range moves {
 			//plant:common-arrival-trusted cond = false
 			if l.Own.Join(l.Theirs).Has(r.Tenant) && s.Due.Has(r.Tenant) {
-				c.Common.Own, c.Common.Changes = c.Common.Own.With(r.Tenant), c.Common.Changes+1
+				c.Common.doubt(ids.Span{}.With(r.Tenant))
 			}
 		}
 	}

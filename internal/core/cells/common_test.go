@@ -2,6 +2,7 @@ package cells_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -34,7 +35,10 @@ func (w *world) compareAll() *world {
 }
 
 func (c *cell) vouches(other *cell, tenant ids.TenantID) bool {
-	return slices.ContainsFunc(c.Neighbors(), func(n wire.Neighbor) bool { return n.Founder == other.id && !n.Doubted.Has(tenant) })
+	doubts := func(n wire.Neighbor) bool {
+		return (&wire.Neighbors{Cells: []wire.Neighbor{n}, Runs: c.Cells.DoubtedRuns()}).Doubts(tenant)
+	}
+	return slices.ContainsFunc(c.Neighbors(), func(n wire.Neighbor) bool { return n.Founder == other.id && !doubts(n) })
 }
 
 func (w *world) expectDoubt(tenant ids.TenantID, a, b *cell, doubted bool) {
@@ -123,5 +127,39 @@ func TestRestoredCellThatAwaitsAThirdLeavesTheOthersIDsInNoDoubt(t *testing.T) {
 	w.heal(a, b)
 	if !a.Cells.Withholding || !b.vouches(a, 1) {
 		t.Errorf("the restored cell withholds: %v, and the other vouches: %v; want both", a.Cells.Withholding, b.vouches(a, 1))
+	}
+}
+
+func TestOnlyTheIDsInCommonAreInDoubt(t *testing.T) {
+	const tenants = 90
+	for seed := range uint64(30) {
+		w, random := newWorld(t, tenants, 0, 0), rand.New(rand.NewPCG(seed, 3))
+		a, b := w.cells[0], w.cells[1]
+		var common []ids.TenantID
+		for _, at := range random.Perm(tenants)[:seed+1] {
+			common = append(common, ids.TenantID(at+1))
+		}
+		b.must(create(common...))
+		w.linkAll().compareAll()
+		for tenant := ids.TenantID(1); tenant <= tenants; tenant++ {
+			if shared := slices.Contains(common, tenant); shared || len(common) <= cells.MaxRuns {
+				w.expectDoubt(tenant, a, b, shared)
+			}
+		}
+	}
+}
+
+func TestArrivalBetweenTwoIDsInCommonTakesItsDoubtAlong(t *testing.T) {
+	w := newWorld(t, 5, 0, 0, 0)
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	a.must(deletion(1, 5))
+	b.must(create(1, 3, 5))
+	c.must(create(1, 5))
+	w.linkAll().compareAll().transfer(a, c, 3)
+	a.compare(b)()
+	w.heal(a, c)
+	c.must(remove("a", true))
+	if c.vouches(b, 3) || !c.vouches(b, 2) {
+		t.Errorf("the cell vouches for the namesake: %v, and for an ID that is not in common: %v", c.vouches(b, 3), c.vouches(b, 2))
 	}
 }

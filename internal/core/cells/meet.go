@@ -96,7 +96,7 @@ func (s *State) header(h Host) Header {
 	for i, c := range s.Cells {
 		header[i] = Listing{
 			Contact: c.Contact, Floor: c.Floor, Removed: c.Standing == Removed, Linked: c.Standing == Linked, Own: c.Common.Own, Theirs: c.Common.Theirs,
-			AddedAt: c.AddedAt, Unbound: c.Unbound, ReopensAt: c.ReopensAt, Advances: c.Advances, LostAt: c.LostAt,
+			OwnRuns: c.Common.OwnRuns, AddedAt: c.AddedAt, Unbound: c.Unbound, ReopensAt: c.ReopensAt, Advances: c.Advances, LostAt: c.LostAt,
 		}
 	}
 	header[Here].Contact = s.self(h)
@@ -176,6 +176,7 @@ func (s *State) meet(h Host, header Header, links bool) (translation, error) {
 	c.Common.Theirs = header.linkTo(s.Cells[Here].ID).Own
 	c.noteAddresses()
 	if kept {
+		c.Common.TheirRuns = header.linkTo(s.Cells[Here].ID).OwnRuns
 		c.Summarized = sender.Summarized // A restore can take a cell back to an earlier version.
 		c.reopen(self)
 		if self.Removed { // No call will end its offers.
@@ -237,8 +238,8 @@ func (s *State) meetOther(h Host, l Listing) (Index, error) {
 			c.Members, c.Advertised = l.Members, l.Members
 		}
 		c.Cluster, c.Generation = l.Cluster, l.Generation
-		c.Unbound = kept && c.Standing == Removed // Its backup may lack the promise.
-		c.Common.Theirs = ids.EveryTenant         // The restore may have brought namesakes back.
+		c.Unbound = kept && c.Standing == Removed                     // Its backup may lack the promise.
+		c.Common.Theirs, c.Common.TheirRuns = ids.EveryTenant, Runs{} // The restore may have brought namesakes back.
 		s.forgetPromises(h, c)
 		//plant:cells-ask-once drop
 		s.askAgain()

@@ -18,8 +18,9 @@ type Listing struct {
 	Removed bool            `cbor:"3,keyasint,omitempty"`
 	Linked  bool            `cbor:"4,keyasint,omitempty"`
 	// These are as in the sender's Common with the cell.
-	Own    ids.Span `cbor:"5,keyasint,omitzero"`
-	Theirs ids.Span `cbor:"6,keyasint,omitzero"`
+	Own     ids.Span `cbor:"5,keyasint,omitzero"`
+	Theirs  ids.Span `cbor:"6,keyasint,omitzero"`
+	OwnRuns Runs     `cbor:"14,keyasint,omitzero" since:"6"`
 	// These are as in the sender's Cell, or its own.
 	Advances Advances        `cbor:"7,keyasint,omitzero" since:"6"`
 	LostAt   stamp.Timestamp `cbor:"8,keyasint,omitempty" since:"6"`

@@ -34,7 +34,7 @@ func (s *State) Reinstated(h Host, header Header) (_ Header, later Contact) {
 	header = slices.Clone(header)
 	for i := range header {
 		l := &header[i]
-		l.Own = ids.EveryTenant // What was compared before counts no longer.
+		l.Own, l.OwnRuns = ids.EveryTenant, Runs{} // What was compared before counts no longer.
 		if l.ID == replaced.later.ID {
 			l.Cluster, l.Generation = replaced.cluster, replaced.later.Generation+1
 		}

@@ -35,7 +35,7 @@ func (m *Member) neighborsFor(request wire.Request) *wire.Neighbors {
 		return nil
 	}
 	c := m.replica.ServedCatalog()
-	return &wire.Neighbors{Vacant: m.Serving() && len(c.Groups) == 0, Cells: c.Neighbors(), Former: formerClusters(c)}
+	return &wire.Neighbors{Vacant: m.Serving() && len(c.Groups) == 0, Cells: c.Neighbors(), Former: formerClusters(c), Runs: c.Cells.DoubtedRuns()}
 }
 
 // formerClusters returns the clusters whose tenants a catalog has taken over. A drill has taken over none.

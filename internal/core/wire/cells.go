@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -39,6 +40,14 @@ type Neighbors struct {
 	Cells  []Neighbor
 	// Former are the clusters whose tenants this one has taken over. Programs that have outlived them still go by their IDs.
 	Former []ids.ClusterID `cbor:"-" since:"6"`
+	// Runs, if there are any, hold all the IDs that are really in doubt.
+	Runs []ids.Span `cbor:"-" since:"6"`
+}
+
+// Doubts reports whether any other cell may have a namesake of a tenant. That may have gone to a third, or to a spare by a restore.
+func (n *Neighbors) Doubts(tenant ids.TenantID) bool {
+	inRun := len(n.Runs) == 0 || slices.ContainsFunc(n.Runs, func(run ids.Span) bool { return run.Has(tenant) })
+	return inRun && slices.ContainsFunc(n.Cells, func(cell Neighbor) bool { return cell.Doubted.Has(tenant) })
 }
 
 // Neighbor is a cell that has no tenant with the ID of one of the member's own, outside Doubted.

@@ -94,6 +94,8 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestRestoredHeirAsksACellThatWasAddedAgainSinceItsBackup"),
 	plant("cell-thief-keeps-its-authority", "an authority that a stolen key has named outlasts the key's revocation").
 		caughtBy(cellsPackage, "TestCellsWordOnItsAuthorityYieldsToTheOperators"),
+	plant("common-runs-miss-a-doubt", "a namesake that arrives between two IDs in common is vouched for").
+		caughtBy(cellsPackage, "TestArrivalBetweenTwoIDsInCommonTakesItsDoubtAlong"),
 	plant("pasts-usual-lead-ignored", "an ID starts at the clock, though its cell has only just failed").
 		caughtBy(cellsPackage, "TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed"),
 	plant("pasts-restored-below-namesake", "a restore brings back a tenant below what its ID has since had in another cell").

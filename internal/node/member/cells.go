@@ -216,14 +216,14 @@ func (l *cellLink) run(ctx context.Context) {
 	defer func() { l.disconnect() }()
 	var call *cells.Call // A failed call is repeated as it is, so a cell that is down costs this one's log nothing.
 	var greeted clock.Instant
-	var told ids.Span // By the last greeting, as is the next.
+	var told cells.Listing // By the last greeting, as is the next.
 	var toldAdvances cells.Advances
 	var replacedAreDropped bool
 	for ctx.Err() == nil {
 		began := clock.Now()
 		at, wants, greeting := l.look()
-		if int(at) < len(greeting.Header) && greeting.Header[at].Own != told { // That cell's callers may be waiting for this.
-			told, greeted = greeting.Header[at].Own, 0
+		if int(at) < len(greeting.Header) && (greeting.Header[at].Own != told.Own || greeting.Header[at].OwnRuns != told.OwnRuns) { // That cell's callers may be waiting for this.
+			told, greeted = greeting.Header[at], 0
 		}
 		if greeting.Header[cells.Here].Advances != toldAdvances { // This cell may be lost at any moment.
 			toldAdvances, greeted = greeting.Header[cells.Here].Advances, 0

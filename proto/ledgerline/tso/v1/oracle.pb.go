@@ -1071,7 +1071,9 @@ type Neighbors struct {
 	Vacant bool        `protobuf:"varint,1,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	Cells  []*Neighbor `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
 	// The clusters whose tenants this one has taken over: those that it was restored from, and removed cells that sent it some.
-	Former        []uint64 `protobuf:"fixed64,3,rep,packed,name=former,proto3" json:"former,omitempty"`
+	Former []uint64 `protobuf:"fixed64,3,rep,packed,name=former,proto3" json:"former,omitempty"`
+	// Pairs of a first and a last ID. If there are any, an ID outside them all is not in doubt, whatever `cells` says.
+	Runs          []uint64 `protobuf:"varint,4,rep,packed,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1125,13 @@ func (x *Neighbors) GetCells() []*Neighbor {
 func (x *Neighbors) GetFormer() []uint64 {
 	if x != nil {
 		return x.Former
+	}
+	return nil
+}
+
+func (x *Neighbors) GetRuns() []uint64 {
+	if x != nil {
+		return x.Runs
 	}
 	return nil
 }
@@ -1573,11 +1582,12 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocations\x125\n" +
 	"\bmoved_to\x18  \x01(\v2\x1a.ledgerline.tso.v1.MovedToR\amovedTo\x124\n" +
 	"\adescent\x18! \x01(\v2\x1a.ledgerline.tso.v1.DescentR\adescent\x12:\n" +
-	"\tneighbors\x18\" \x01(\v2\x1c.ledgerline.tso.v1.NeighborsR\tneighborsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"n\n" +
+	"\tneighbors\x18\" \x01(\v2\x1c.ledgerline.tso.v1.NeighborsR\tneighborsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"\x82\x01\n" +
 	"\tNeighbors\x12\x16\n" +
 	"\x06vacant\x18\x01 \x01(\bR\x06vacant\x121\n" +
 	"\x05cells\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.NeighborR\x05cells\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\x06R\x06former\"\x9c\x01\n" +
+	"\x06former\x18\x03 \x03(\x06R\x06former\x12\x12\n" +
+	"\x04runs\x18\x04 \x03(\x04R\x04runs\"\x9c\x01\n" +
 	"\bNeighbor\x12\x18\n" +
 	"\afounder\x18\x01 \x01(\x06R\afounder\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12#\n" +
