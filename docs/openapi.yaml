@@ -37,7 +37,7 @@ paths:
                   description: |
                     Allow an `above` that is over a day ahead or over ten years old, or `must_be_new` for a tenant that
                     was deleted. If it allows neither, it lets the call go ahead while a linked cell cannot be asked
-                    whether it has the ID.
+                    whether it has the ID. An agent that has that cell too does so only if `force` is the only field.
                   type: boolean
       responses:
         "200":
@@ -143,6 +143,11 @@ components:
       required: [id]
       properties:
         id: {$ref: "#/components/schemas/Uint64"}
+        advanced_to:
+          description: |
+            A create has put the tenant above this, since a cell that is restored, silent or lost may have got that far.
+            Take a backup, as after any advance.
+          allOf: [{$ref: "#/components/schemas/Uint64"}]
     Deleted:
       type: object
       required: [id, bound]

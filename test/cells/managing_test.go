@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/net/frame"
 	"github.com/ledgerline/tso/test/rig"
 )
@@ -65,4 +66,34 @@ func TestLibraryIsToldToRetryWhileItsClusterAwaitsARestore(t *testing.T) {
 	}
 	f.Operate(rig.RestoreCommand, file, "none")
 	f.CallOnce(0, library.next, 1)
+}
+
+func TestManagedCreationIsForcedPastACellThatIsDownAndNamesItsAdvance(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 2).link()
+	p.b.Operate("tenant create 60 70 --above %d", inAnHour())
+	p.b.Operate("tenant transfer 60 --to a") // Cell a has heard of the advance by now.
+	agent := p.a.RunAgent("--manage", "--cell", p.b.StoreFlag())
+	rig.KillAll(p.b.Processes())
+	var done struct {
+		AdvancedTo uint64 `json:"advanced_to,string"`
+	}
+	assert.NoError(json.Unmarshal([]byte(expectManaged(t, agent, `PUT 65 {"force": true}`, http.StatusCreated)), &done))
+	if now := p.a.Get(1); done.AdvancedTo < now+rig.Hour/2 {
+		t.Errorf("the tenant is said to start above %d, at %d", done.AdvancedTo, now)
+	}
+}
+
+func TestManagedCallOutlastsARestartOfTheStore(t *testing.T) {
+	rig.LongTest(t)
+	r := rig.StartBare(t, cluster.Config{})
+	agent := r.RunAgent("--manage")
+	expectManaged(t, agent, "PUT 9000", http.StatusCreated)
+	rig.KillAll(r.Members())
+	var calling sync.WaitGroup
+	calling.Go(func() { expectManaged(t, agent, "PUT 9001", http.StatusCreated) })
+	calling.Go(func() { expectManaged(t, agent, `PUT 9002 {"must_be_new": true}`, http.StatusCreated) })
+	time.Sleep(5 * time.Second) // One attempt gives up after 3 s.
+	r.Restart(r.Members()...)
+	calling.Wait()
 }

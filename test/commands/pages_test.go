@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/lacking"
 	"github.com/ledgerline/tso/test/rig"
 )

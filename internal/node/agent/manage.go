@@ -89,7 +89,7 @@ func route[Input any](m *manager, call func(context.Context, *admin.Client, tso.
 		ctx, cancel := context.WithTimeout(ctx, manageFor)
 		defer cancel()
 		run := func() error {
-			return m.keepTrying(ctx, tenant, r.Method == http.MethodDelete, func(store *admin.Client) error {
+			return m.keepTrying(ctx, tenant, mannerOf(r, input), func(store *admin.Client) error {
 				ownCode, ownBody, err := call(ctx, store, tenant, input)
 				if err == nil {
 					code, body = ownCode, withHigherBound(ownBody, body)
@@ -117,6 +117,18 @@ func route[Input any](m *manager, call func(context.Context, *admin.Client, tso.
 		}
 		return code, body
 	}
+}
+
+// manner says how a call finds its cells, and is repeated.
+type manner struct {
+	toAll     bool // It goes to every cell that has deleted the tenant.
+	forced    bool // It may do without a cell that is silent.
+	mustBeNew bool // A repeat is refused if an earlier attempt has taken effect.
+}
+
+func mannerOf(r *http.Request, input any) manner {
+	in, _ := input.(createInput)
+	return manner{toAll: r.Method == http.MethodDelete, forced: in == createInput{Force: true}, mustBeNew: in.MustBeNew}
 }
 
 // flagsToFields rewords the store's advice, which is written for the operator's commands.
@@ -175,7 +187,12 @@ func createTenant(ctx context.Context, store *admin.Client, tenant tso.TenantID,
 	if len(done.Created) > 0 {
 		code = http.StatusCreated
 	}
-	return code, tenantID{decimal(tenant)}, err
+	return code, creation{decimal(tenant), decimal(done.AdvancedTo)}, err
+}
+
+type creation struct {
+	ID         decimal `json:"id"`
+	AdvancedTo decimal `json:"advanced_to,omitzero"`
 }
 
 type tenantID struct {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/admin"
@@ -31,14 +32,22 @@ func isPassing(err error) bool {
 		errors.Is(err, admin.ErrRefused) && slices.ContainsFunc(passingRefusals, says)
 }
 
-// keepTrying repeats inCellsOf while it fails for a passing cause. The pauses double, since the store logs each refusal.
-func (m *manager) keepTrying(ctx context.Context, tenant tso.TenantID, toAll bool, call func(*admin.Client) error) error {
+// keepTrying repeats inCellsOf while it fails for a passing cause, or the store is down. The pauses double, since the store logs each refusal.
+func (m *manager) keepTrying(ctx context.Context, tenant tso.TenantID, how manner, call func(*admin.Client) error) error {
+	var unanswered error // Of an attempt that may have taken effect.
 	for pause := firstManagePause; ; pause *= 2 {
-		err := m.inCellsOf(ctx, tenant, toAll, call)
-		if !isPassing(err) {
+		switch err := m.inCellsOf(ctx, tenant, how, call); {
+		case errors.Is(err, admin.ErrUnreachable):
+			unanswered, pause = err, firstManagePause
+			m.probe()
+			if !dial.Sleep(ctx, pause) {
+				return err
+			}
+		case !isPassing(err) && how.mustBeNew && errors.Is(err, admin.ErrRefused):
+			return cmp.Or(unanswered, err)
+		case !isPassing(err):
 			return err
-		}
-		if !dial.Sleep(ctx, pause) {
+		case !dial.Sleep(ctx, pause):
 			return fmt.Errorf("%v", err) // It must not count as a refusal.
 		}
 	}
@@ -47,7 +56,7 @@ func (m *manager) keepTrying(ctx context.Context, tenant tso.TenantID, toAll boo
 // inCellsOf runs a call where its tenant is. If it is refused because the tenant has left meanwhile, it runs the call again.
 //
 // A tenant that no cell has may have been deleted in several. The call then goes to each until one accepts it, or else to all.
-func (m *manager) inCellsOf(ctx context.Context, tenant tso.TenantID, toAll bool, call func(*admin.Client) error) error {
+func (m *manager) inCellsOf(ctx context.Context, tenant tso.TenantID, how manner, call func(*admin.Client) error) error {
 	router, several := async.Of(m.client).(*cells.Router)
 	if !several {
 		return m.inOnlyCell(ctx, tenant, call)
@@ -55,14 +64,14 @@ func (m *manager) inCellsOf(ctx context.Context, tenant tso.TenantID, toAll bool
 	var refusedBy []*managedCell
 	var refusal error
 	for {
-		found, err := m.find(ctx, router, tenant)
+		found, err := m.findFor(ctx, router, tenant, how)
 		switch {
 		case err != nil:
 			return err
 		case slices.Equal(found, refusedBy) && !errors.Is(refusal, admin.ErrMoved):
 			return refusal
 		}
-		refusedBy, refusal = found, runInEach(ctx, found, toAll, call)
+		refusedBy, refusal = found, runInEach(ctx, found, how.toAll, call)
 		if code := statusOfFailure(refusal); code != http.StatusNotFound && code != http.StatusConflict || isPassing(refusal) {
 			return refusal
 		}
@@ -96,6 +105,39 @@ func (m *manager) inOnlyCell(ctx context.Context, tenant tso.TenantID, call func
 			return absence
 		}
 	}
+}
+
+// forcedPatience is how long a forced create waits for every cell, as a store does.
+const forcedPatience = 4 * time.Second
+
+// findFor is find, but leaves a forced create to the first cell if some cell is silent. That store asks the others again.
+func (m *manager) findFor(ctx context.Context, router *cells.Router, tenant tso.TenantID, how manner) ([]*managedCell, error) {
+	if !how.forced {
+		return m.find(ctx, router, tenant)
+	}
+	brief, cancel := context.WithTimeout(ctx, forcedPatience)
+	defer cancel()
+	found, err := m.find(brief, router, tenant)
+	if err == nil || brief.Err() == nil {
+		return found, err
+	}
+	live := router.Live()
+	for _, i := range live[1:] { // The first cell may not be linked to one that answers, and has the tenant.
+		if m.cells[i].showsTenant(ctx, tenant) {
+			return m.cells[i : i+1], nil
+		}
+	}
+	return []*managedCell{m.cells[live[0]]}, nil
+}
+
+// showsTenant reports whether the cell's store soon says that it has a tenant.
+func (c *managedCell) showsTenant(ctx context.Context, tenant tso.TenantID) bool {
+	ctx, cancel := context.WithTimeout(ctx, forcedPatience/2)
+	defer cancel()
+	return c.run(ctx, func(store *admin.Client) error {
+		_, err := store.Tenant(ctx, tenant)
+		return err
+	}) == nil
 }
 
 // find returns the cell that has a tenant. For one that none has, it returns those that have deleted it, the latest first. They
