@@ -81,7 +81,7 @@ var cellBugs = []bug{
 	plant("retired-forgets-later-heir", "a retired cell reopens while one that was linked later answers under its ID").
 		caughtBy(cellsPackage, "TestRetiredCellAwaitsAnHeirThatWasLinkedLater"),
 	plant("pasts-bound-skips-withheld", "a restored cell gives up another, and serves its own tenants below that one's bound").
-		caughtBy(cellsPackage, "TestBoundOfALostCellCoversTheTenantsThatItsRemovalReleases"),
+		caughtBy(cellsPackage, "TestBoundOfALostCellCountsThoughItsTrustIsAwaited"),
 	plant("pasts-restore-ignores-losses", "a restored tenant is served below what a cell that has been lost since may have given it").
 		caughtBy(cellsPackage, "TestRestoredTenantGoesOnAboveWhatAThirdCellKnowsOfALostOne"),
 	plant("cells-returned-asks-nobody", "a replaced cluster that is added again serves the tenants that the later one has sent away").
