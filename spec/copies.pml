@@ -17,6 +17,7 @@ mtype = {
 	commits,      /* And for another member's committed entries. */
 	saved_entry,  /* And for an original's last entry, which its member may not know to be committed. */
 	few_lag,      /* A copy that the marks vouch for covers only as many earlier ones as a commit can leave out. */
+	no_original,  /* Marks vouch for no original, though two members have never stopped, and all their servers show marks. */
 	keeps_log,    /* A copy that is in doubt takes no later log, by which it would be judged at its next start. */
 	empty_waits,  /* An empty member copies no log while copies are in doubt, since it would then count as an original. */
 	lasting       /* A directory counts as a copy until its member is proven, however often that starts. */
@@ -42,7 +43,9 @@ mtype = {
 #define best_shown (best_log - (!kept(saved_entry) && best_log > 0 && copies[best_log] == 0))
 #define vouched(age) (enough(age, ADVANCED) && marks_pass(age) && (!kept(commits) || best_shown <= limit(age)))
 #define covered (unvouched < sum(copies) && (unvouched <= spare || !kept(few_lag)))
-#define in_doubt (kept(one_copy) && present - unvouched + 1 < majority && !covered)
+#define all_show(age) (shows(0, age, age) + shows(1, age, age) + shows(2, age, age) == last(age) && last(age) > 0)
+#define originals_vouched (!kept(no_original) && originals[best_log] >= 2 && all_show(best_log) && best_mark <= best_log)
+#define in_doubt (kept(one_copy) && present - unvouched + 1 < majority && !covered && !originals_vouched)
 
 byte members, present, unvouched, best_log, best_mark, i;
 byte originals[3], copies[3], old[3]; /* How many members start, by the age at which their logs end. The old had the advance. */

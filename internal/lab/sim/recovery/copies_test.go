@@ -172,3 +172,25 @@ func lastSaved(m *sim.Machine) ids.Position {
 	assert.NoError(err)
 	return storage.LastOf(image)
 }
+
+// To the four members that are up, and to every server that was running, this looks just like two members that were moved while the store ran.
+func TestCopiesUndoNoAdvanceBesideTwoMembersThatWereCutOffWithEveryServer(t *testing.T) {
+	s := scene.NewStory(t, scene.WithMembers(6), func(setup *sim.Setup) { setup.Files = true })
+	copied, stayed, lost := scene.Together(s.Members[:2]), s.Members[2:4], s.Members[4:]
+	disks := copied.Backup()
+	spare := s.Servers[0]
+	spare.PowerOff()
+	s.Run(15 * time.Second)
+	heal := s.Cut(slices.Concat(stayed, s.Servers[1:]), slices.Concat(copied, lost, s.Servers[:1]))
+	spare.Start()
+	s.Run(5 * time.Second)
+	s.Confirmed(s.Advance(2, time.Hour))
+	before := s.Get(s.Clients[0], 2)
+	scene.Each(slices.Concat(copied, lost, []*sim.Machine{spare}), (*sim.Machine).PowerOff)
+	copied.SwapDisk(disks)
+	heal()
+	startOnCopies(s, copied...)
+	expectHalted(s, doubted)
+	scene.Each(lost, (*sim.Machine).Start)
+	s.ExpectStillAbove(before, s.Clients[0])
+}
