@@ -34,9 +34,17 @@ func (r *Replica) raftDistance() time.Duration {
 	return r.peers.Distance()
 }
 
+// electionPatience leaves the disk out of patience where no leader could be deposed, and no vote waits for a sync.
+func (r *Replica) electionPatience() time.Duration {
+	if r.catalog.Version >= version.UnsavedVotes && r.role.leader == nil && (r.elections() > 0 || r.restarting()) {
+		return r.peers.Starved()
+	}
+	return r.patience()
+}
+
 // leaderTimeout returns the silence after which this member gives up its leader, or an election that is under way.
 func (r *Replica) leaderTimeout() time.Duration {
-	elections, patience := r.elections(), r.patience()+r.raftDistance()/2
+	elections, patience := r.elections(), r.electionPatience()+r.raftDistance()/2
 	switch {
 	case elections > 0: // An election is under way, and a vote takes a round trip, or two syncs more in release 0.4.0.
 		// Turns that are shorter than a message takes can split the vote in every term, so a split makes them longer.
@@ -130,7 +138,7 @@ func (r *Replica) takeTurn(timeout time.Duration) bool {
 
 // turnCycle returns the time in which every member has one turn. A turn must outlast a message's way to the next member.
 func (r *Replica) turnCycle(timeout time.Duration) time.Duration {
-	return max(timeout, urgentTimeout+r.patience()) + r.raftDistance()*time.Duration(len(r.peers.Members))/2
+	return max(timeout, urgentTimeout+r.electionPatience()) + r.raftDistance()*time.Duration(len(r.peers.Members))/2
 }
 
 // outranksRival breaks the tie between two members whose requests for pre-votes have crossed. Slow disks make that likely, since each
