@@ -28,6 +28,9 @@ A restart with one disk at 0.8 s was then still late under five seeds of eight. 
 - A pre-vote that cannot be sent at once is dropped. Three candidates had got theirs together when the era was saved, and split the vote.
 - The member stays diskless down to 0.3 s a sync. With one threshold, the record came and went with each save.
 
+The second was first built without an exception for a diskless member, whose disk is always overdue. It then gave no pre-vote,
+and a bare majority elected nobody unless that member could win. Seed 63 showed it, and `TestDisklessMemberVotesForAnother` now does.
+
 ## Not taken
 
 | option | why |

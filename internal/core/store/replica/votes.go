@@ -30,9 +30,9 @@ func (r *Replica) sendVotesAhead(write *pb.Message) {
 	}
 }
 
-// mayVoteAhead reports whether this member has saved its era (see eras.go), and its disk works. A leader that needs a disk which
-// saves nothing could commit nothing.
+// mayVoteAhead reports whether this member has saved its era (see eras.go), and can acknowledge entries. Otherwise a leader that
+// needs it could commit nothing.
 func (r *Replica) mayVoteAhead() bool {
 	overdue := r.log.SavingFor(min(r.log.LastSaveTime(), FullAfter)+peers.StallLimit, r.now)
-	return ids.EraOf(r.log.SavedHard().GetTerm()) == ids.EraOf(r.log.Term()) && !overdue
+	return ids.EraOf(r.log.SavedHard().GetTerm()) == ids.EraOf(r.log.Term()) && (!overdue || r.mayBeDiskless())
 }

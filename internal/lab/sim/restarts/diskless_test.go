@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
@@ -329,4 +331,12 @@ func TestMemberThatStartsOnAFailedDiskStandsInForOneThatHearsNoServer(t *testing
 			s.ExpectServed(s.Clients[0], 2)
 		})
 	}
+}
+
+func TestDisklessMemberVotesForAnother(t *testing.T) {
+	withFailedDisk(t, func(s failedDisk) {
+		s.Disturb([]*sim.Machine{s.diskless}, s.Members, sim.Noise{Loss: 1, Only: scene.RaftMessages(pb.MsgPreVote)})
+		scene.Each(append(s.far[1:], s.near[0]), (*sim.Machine).PowerOff)
+		s.expectFailover()
+	})
 }
