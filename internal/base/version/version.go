@@ -170,6 +170,9 @@ const (
 	// SharedRegistrations lets several servers register in one entry, which is then one delta to the fleet.
 	SharedRegistrations = Sixth
 
+	// SickServersPassedOver gives a group to a server from outside it, before a member that is sick: see catalog/fitness.go.
+	SickServersPassedOver = Sixth
+
 	// BriefAdoptions makes the delta of an adoption name each group's new primary, in place of the group's whole record.
 	BriefAdoptions = Sixth
 

@@ -192,7 +192,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	}
 	c.noteOutage(min(cmd.Time, maxTime))
 	c.Time = min(cmd.Time, maxTime)
-	c.change = change{Delta: view.Delta{Offsets: map[ids.TenantID]view.Offset{}, Limits: map[ids.TenantID]view.Rates{}}, degraded: cmd.Degraded, busy: cmd.Busy}
+	c.change = change{Delta: view.Delta{Offsets: map[ids.TenantID]view.Offset{}, Limits: map[ids.TenantID]view.Rates{}}, degraded: cmd.Degraded, busy: cmd.Busy, sick: cmd.Sick}
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
 	onlyCeilings := false // By the part that takes effect, if a command has several.
 	switch {

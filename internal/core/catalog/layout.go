@@ -37,7 +37,10 @@ func (c *Catalog) initialize(initial Initial) {
 // layOut makes a cluster's first groups, which must be in order of ID. A group keeps its saved members, among the former
 // servers, if its primary is here. The other groups get their primaries round robin.
 func (c *Catalog) layOut(groups []SavedGroup, former []SavedServer) {
-	usable := (*view.Server).Available
+	usable := c.fit
+	if len(c.ServersWhere(usable)) == 0 {
+		usable = (*view.Server).Available
+	}
 	if len(c.ServersWhere(usable)) == 0 { // A restore has drained them all.
 		usable = func(s *view.Server) bool { return s != nil && s.State == view.Live }
 	}

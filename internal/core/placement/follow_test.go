@@ -74,18 +74,16 @@ func TestChanceMovesFewQuietTenantsWithClientsInEveryZone(t *testing.T) {
 	}
 }
 
-func TestStrainedFleetFollowsItsClientsOnlyOnceThatHasEnded(t *testing.T) {
+func TestFleetThatIsAlwaysStrainedFollowsItsClients(t *testing.T) {
 	s := beginRegion(t, 6, 200, 4000, 100_000)
 	s.deal(zoneNames...)
 	s.verdict.Strained = true
-	s.pass(30)
-	s.wantAtHome(0, "under strain")
-	if home := s.atHome(); home > 0.6 {
-		t.Fatalf("%.2f of the requests have been brought home under strain", home)
-	}
-	s.verdict.Strained = false
 	s.pass(15)
-	s.wantAtHome(0.9, "15 s after the strain")
+	s.wantAtHome(0.9, "after 15 s of strain")
+	s.pass(15)
+	if ops := len(s.pass(30)); ops > 30 {
+		t.Errorf("%d more operations in 30 s, once the clients had been followed", ops)
+	}
 }
 
 func TestGroupsReturnHomeWhenTheirZoneDoes(t *testing.T) {

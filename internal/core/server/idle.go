@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // Nobody waits for an idle server's failover. So it asks for the longest lease, and rests between its rounds while it has nothing
@@ -32,6 +34,7 @@ type rest struct {
 	least     time.Duration // and how much of that no trouble ends.
 	expected  bool          // A majority has heard of a rest since the last round without one, and so bears a lost round.
 	leftStep  bool          // See leaveStep.
+	spotCheck clock.Instant // A random moment in the rest, at which the server looks whether it is running: see tickDue.
 
 	awaited ids.Incarnation // For the next round: see msg.Idleness.
 
@@ -63,6 +66,18 @@ func (s *Server) noteAwaited(primary ids.Incarnation) {
 	s.rouse()
 }
 
+// noteTurnsToStandbys does the same for the primaries that the forwarder has found late. It may have no other standby to tell.
+func (s *Server) noteTurnsToStandbys(requests []wire.Request) {
+	for i := range requests {
+		if requests[i].Mode != wire.Standby {
+			continue
+		}
+		if g := s.view.Groups[requests[i].Group]; g != nil && g.Primary != "" {
+			s.noteAwaited(s.view.Servers[g.Primary].Incarnation)
+		}
+	}
+}
+
 // announceIdleness completes the renewal of a round that is about to begin.
 func (s *Server) announceIdleness(renew *msg.Renew) {
 	c := &s.current
@@ -85,6 +100,9 @@ func (s *Server) announceIdleness(renew *msg.Renew) {
 		}
 		if idleness.Rest != 0 {
 			idleness.Passed = s.skipToRealTime()
+		}
+		if idleness.Rest != 0 && c.rest.least == 0 {
+			c.rest.spotCheck = s.now.Add(time.Duration(s.config.Rand.Int64N(int64(idleness.Rest + s.interval()))))
 		}
 	}
 	c.rest.round, c.rest.idle, c.rest.announced, c.rest.awaited = c.holder.Next(), idleness.Roused != 0, idleness.Rest, 0

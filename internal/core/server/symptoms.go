@@ -30,8 +30,9 @@ const (
 // another, so no amount of load is taken for a stall. Nor is the time that it takes over a change of routes, which may be large.
 func (s *Server) advance(now clock.Instant) {
 	if gap := now.Sub(s.now); gap >= stall.Least && s.ticked != 0 && s.rerouted != s.now && now.Sub(s.tickDue()) >= pulse {
-		s.traffic.stalls.Add(now, max(gap-s.restTaken(), stall.Least))
-		s.traffic.slowdowns.stalled = max(s.traffic.slowdowns.stalled, gap-s.restTaken())
+		lost := min(gap, now.Sub(s.tickDue())+max(s.interval(), pulse)) // Any more of the gap was a rest.
+		s.traffic.stalls.Add(now, max(lost, stall.Least))
+		s.traffic.slowdowns.stalled = max(s.traffic.slowdowns.stalled, lost)
 	}
 	s.now = now
 }
@@ -39,6 +40,7 @@ func (s *Server) advance(now clock.Instant) {
 // tickDue is when the next routine round is due, a resting server must read its clock for a member, or the next pulse is due.
 // Without pulses, an idle server would sleep through
 // most of its stalls, and seem to have recovered. A large fleet does without: if its machines were short of CPU, pulses would take the rest.
+// There the members keep a sick server awake.
 func (s *Server) tickDue() clock.Instant {
 	due := s.ticked.Add(s.interval() + s.restTaken())
 	if s.current.rest.announced != 0 && slices.ContainsFunc(s.store.members, func(m *member) bool { return m.clockQuery != nil }) {
@@ -46,6 +48,9 @@ func (s *Server) tickDue() clock.Instant {
 	}
 	if s.current.rest.least == 0 && s.traffic.stalls.Stalled(s.now) > 0 {
 		return min(due, s.now.Add(pulse))
+	}
+	if s.current.rest.spotCheck > s.now { // Its rounds alone may keep in step with stalls, and miss them all.
+		return min(due, s.current.rest.spotCheck)
 	}
 	return due
 }

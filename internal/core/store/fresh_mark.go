@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/detector"
+	"github.com/ledgerline/tso/internal/core/store/peers"
 	"github.com/ledgerline/tso/internal/core/trail"
 )
 
@@ -26,7 +27,10 @@ type markQuery struct {
 	token         uint64 // Zero if none is open. It is random, since a snapshot may hold the answer to an earlier one.
 	began         clock.Instant
 	asked         int // The place among the contacts of the server that was asked last.
+	askedMember   int // Likewise among the members.
 	waiting, next []func(trail.Mark)
+
+	relayed map[ids.Address]uint64 // The latest token of each member for which this one has asked a server.
 }
 
 func (q *markQuery) full() bool { return len(q.next) >= maxMarkWaiters }
@@ -49,16 +53,40 @@ func (m *Member) mayAskForMark(c *detector.Server) bool { return c.Heard.Within(
 
 func (m *Member) hasServerToAsk() bool { return slices.ContainsFunc(m.detector.All(), m.mayAskForMark) }
 
-// askForMark asks the next such server.
+// askForMark asks the next server. If none is in hearing, or a first answer is overdue, it also asks through the next member.
 func (m *Member) askForMark() {
+	q := &m.markQuery
+	if m.askServerForMark(q.token) && q.began.Within(lease.Min, m.now) {
+		return
+	}
+	others := m.peers.Addresses(func(p *peers.Peer) bool { return p != m.peers.Self && m.peers.Reachable(p) })
+	if len(others) > 0 {
+		q.askedMember = (q.askedMember + 1) % len(others)
+		m.replica.SendToMember(others[q.askedMember], &msg.Message{MarkQuery: q.token})
+	}
+}
+
+// relayMarkQuery asks a server with another member's token. So the mark is as fresh as if that member had asked, and no query goes in a circle.
+func (m *Member) relayMarkQuery(member ids.Address, token uint64) {
+	q := &m.markQuery
+	if q.relayed == nil {
+		q.relayed = map[ids.Address]uint64{}
+	}
+	q.relayed[member] = token
+	m.askServerForMark(token)
+}
+
+// askServerForMark asks the next server that has lately renewed, and reports whether there is one.
+func (m *Member) askServerForMark(token uint64) bool {
 	q, contacts := &m.markQuery, m.detector.All()
 	for range contacts {
 		q.asked = (q.asked + 1) % len(contacts)
 		if c := contacts[q.asked]; m.mayAskForMark(c) {
-			m.replica.Send(c.Address, &msg.Message{MarkQuery: q.token})
-			return
+			m.replica.Send(c.Address, &msg.Message{MarkQuery: token})
+			return true
 		}
 	}
+	return false
 }
 
 // tickMarkQuery asks another server, or gives up.
@@ -76,6 +104,15 @@ func (m *Member) handleMarkAnswer(from ids.Address, answer *msg.MarkAnswer) {
 	if answer.Query == msg.SavedMark {
 		m.handleSavedMark(from, answer.Mark)
 	}
+	for _, p := range m.peers.Members {
+		if token, asked := m.markQuery.relayed[p.Address]; asked && token == answer.Query {
+			m.replica.SendToMember(p.Address, &msg.Message{MarkAnswer: answer})
+		}
+	}
+	m.takeFreshMark(answer)
+}
+
+func (m *Member) takeFreshMark(answer *msg.MarkAnswer) {
 	//plant:bounds-by-old-mark drop term1
 	if answer.Query == m.markQuery.token && m.catalog.Signed(answer.Mark) {
 		m.closeMarkQuery(answer.Mark)

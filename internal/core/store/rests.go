@@ -19,6 +19,9 @@ const sharedRaiseInterval = time.Second / 2
 // handleIdleness acts on what a renewal says of its own server's idleness.
 func (m *Member) handleIdleness(c *contact, renew *grant.Renewal) {
 	c.passed = renew.Idleness.Passed
+	if m.servers().WouldSleepThroughSickness(c.Server) {
+		m.rouse(c.Server)
+	}
 	if c.Resting(m.now) && m.servers().Record(c.Server) != nil && !c.load.Arrived.Within(time.Second-lease.Rest, m.now) {
 		load := msg.Load{Server: c.Address}
 		for _, group := range slices.Sorted(m.catalog.GroupsLedBy(c.Address)) {

@@ -12,11 +12,13 @@
 //	                A far server gets its distance, up to 0.9 s.
 //	                While most servers queue, each gets 250 ms.
 //	                An idle one gets its rest, and in a large fleet
-//	                two more
+//	                two more. One that leads no group gets 0.9 s, but
+//	                from 250 ms on has a probation as if it had failed
 //	hung up         its side has closed its connection, and one renewal  suspect, whatever the allowance
 //	                is missing; only under an adaptive lease
 //	awaited         it is idle, and has hung up, or a standby says that  rouse it: end its rest, and judge it
-//	                a client waits for it; or its zone is silent         by a busy one's lease: see rest.go
+//	                a client waits for it; or its zone is silent; or a   by a busy one's lease: see rest.go
+//	                rest would hide that it keeps stalling
 //	failing         far more of its renewals are bad than of any other   suspect
 //	                server's, for half the lease's cap. If others are
 //	                in trouble too, or just were: than of the best
@@ -40,7 +42,7 @@
 //	                three would be dismissed in 1 s
 //	stopped         the last alone holds; they went from health to       suspect them all after 120 ms, or two
 //	together        silence, and at least as many servers are calm       leases if they are of one zone and a
-//	                                                                     member has stopped too: see together.go
+//	                                                                     member there has stopped too: see together.go
 //	holds up        for 500 ms its view has been behind, or it has been  suspect
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal that a claim awaits

@@ -41,6 +41,8 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) []ids.Incarnation {
 	for _, c := range j.all {
 		failover = max(failover, c.deposed)
 	}
+	restsDeeply := lease.LeastRest(len(j.catalog.Servers)) > 0
+	starting := restsDeeply && j.mostAreNew()
 	for _, c := range j.all {
 		s := j.Record(c)
 		if s == nil || s.State != view.Live || !c.renewed || !c.Awake().Within(lease.AdaptiveCap, j.now) {
@@ -51,7 +53,11 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) []ids.Incarnation {
 			continue // It sleeps through its stalls, so it is no measure of the others. And it keeps nobody waiting.
 		}
 		j.describe(c, s, machine)
-		machine.Failover = failover
+		if starting {
+			machine.NoteStrain(j.now)
+		}
+		machine.Failover, machine.Rests = failover, c.rest > 0
+		machine.Atypical = restsDeeply && machine.Sick && j.entryOf(c).leads == 0 || j.retryRests(c) > 0
 		running, machines = append(running, c), append(machines, machine)
 	}
 	verdict := health.Judge(j.now, machines, func(i int) uint64 { return load(running[i].Address) })
@@ -76,6 +82,20 @@ func (j Judge) judgeHealth(load func(ids.Address) uint64) []ids.Incarnation {
 		}
 	}
 	return incarnationsOf(slices.DeleteFunc(sick, func(c *Server) bool { return slices.Contains(kept, c) }))
+}
+
+// mostAreNew reports whether most live servers have only just registered. The start of a large fleet fills its machines, some before others.
+func (j Judge) mostAreNew() bool {
+	live, fresh := 0, 0
+	for _, c := range j.all {
+		if s := j.Record(c); s != nil && s.State == view.Live {
+			live++
+			if c.Registered.Within(reliefTime, j.now) {
+				fresh++
+			}
+		}
+	}
+	return 2*fresh > live
 }
 
 // machineOf is like Health, but begins a record if there is none.

@@ -91,6 +91,19 @@ func (j Judge) TryRouse(c *Server) bool {
 	return true
 }
 
+// WouldSleepThroughSickness reports whether a server has begun a rest that would make it seem to have recovered. A rest hides a silence
+// from the members, and in a large fleet it hides most stalls from the server itself.
+func (j Judge) WouldSleepThroughSickness(c *Server) bool {
+	s := j.Record(c)
+	if s == nil || c.rest == 0 {
+		return false
+	}
+	if j.retryRests(c) == 0 {
+		return j.hasLapsed(c, s)
+	}
+	return c.symptoms.Stalled > 0 && j.Health(s).Sick // Its silence is more likely a slow store's, which more renewals would not help.
+}
+
 // endRest is called first when a renewal has arrived. It leaves the time that the server has rested out of all that is being timed.
 func (c *Server) endRest(arrived clock.Instant, renew *grant.Renewal) {
 	if c.wasRoused() && renew.Idleness.Roused == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/view"
 )
@@ -28,10 +29,29 @@ func (j Judge) silentAt(c *Server, s *view.Server, fleet fleetHealth) clock.Inst
 	if c.amidQueues && s.Adaptive { // A server that has spent its CPU falls silent before its lease can follow, and the rest have no room.
 		borne = max(borne, lease.AdaptiveCap)
 	}
+	if j.entryOf(c).leads == 0 { // Its dismissal would move nothing, and it may be the only server that some clients reach: see spared.
+		borne = max(borne, patientSilence)
+	}
 	if slices.Contains(fleet.restarted, c.Address) { // Patience and long leases are for a process that may yet wake.
 		borne = min(j.LeaseOf(c, s), lease.AdaptiveCap)
 	}
 	return j.allowForChanges(c, j.now.Add(borne+j.unread.length(j.now)-silence))
+}
+
+// noteLapse records a silence for which any primary would be dismissed. The catalog hears of no failure, and so begins no probation.
+func (j Judge) noteLapse(c *Server, s *view.Server, fleet fleetHealth) {
+	if j.entryOf(c).leads == 0 && j.silenceOf(c, fleet) >= max(j.LeaseOf(c, s), lease.AdaptiveCap)+j.retryRests(c) {
+		c.lapsed = j.now
+	}
+}
+
+// hasLapsed reports whether that probation would still last.
+func (j Judge) hasLapsed(c *Server, s *view.Server) bool {
+	if c.lapsed == 0 {
+		return false
+	}
+	record := view.Server{Flaps: max(s.RecentFlaps(j.catalog.Time), 2)} // A first one is too short to meet a second pause.
+	return stamp.Span(j.now.Sub(c.lapsed)) < record.Probation()
 }
 
 // silenceOf returns how much of a server's silence counts against it.

@@ -107,3 +107,17 @@ func TestClaimsAgainstASilentPrimaryWaitForGoodOnlyIfItHasHungUp(t *testing.T) {
 		t.Error("claims against a primary that has been silent for 2 s are still held back")
 	}
 }
+
+func TestSilentMemberOfAnotherZoneDoesNotHastenAFailover(t *testing.T) {
+	const lost = allowance + 1
+	for zone, hastens := range map[string]bool{"lost": true, "": true, "other": false} {
+		f := newFleet(3 * lost)
+		for _, c := range f.All()[:lost] {
+			f.catalog.Servers[c.Address].Zone = "lost"
+		}
+		f.NoteSilentMembers([]string{zone})
+		if suspects, took := f.run(time.Second, lost, 0); len(suspects) != lost || (took < togetherSilence) != hastens {
+			t.Errorf("beside a silent member of zone %q, %v are suspected after %v", zone, suspects, took)
+		}
+	}
+}

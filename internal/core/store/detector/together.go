@@ -17,9 +17,9 @@ import (
 // one server's, and they may all have stalled over the same work.
 const togetherSilence = 4 * lease.Min
 
-// NoteSilentMember takes in that another member has just fallen silent. It does none of the servers' work, so if they have stopped
-// with it, the cause is the place that they share.
-func (d *Detector) NoteSilentMember(now clock.Instant) { d.silentMember = now }
+// NoteSilentMembers takes in the zones of the members that have just fallen silent. A member does none of the servers' work, so if those
+// of its zone have stopped with it, the cause is the place that they share.
+func (d *Detector) NoteSilentMembers(zones []string) { d.silentZones = zones }
 
 // lastSeenHealthy reports whether a server's latest renewals showed no trouble.
 func (c *Server) lastSeenHealthy() bool { return c.Ready && c.bad <= degradedMargin }
@@ -66,11 +66,12 @@ func (j Judge) stoppedTogether(doubted []*Server, justDismissed int) []*Server {
 }
 
 // silentTogetherAt returns when servers that have stopped together will have been borne for long enough. They are all suspected at
-// one moment, so that they share their log entries. If they are of one zone and a member has stopped too, they get two leases: the store
+// one moment, so that they share their log entries. If they are of one zone and a member there has stopped too, they get two leases: the store
 // needs about that long to replace a leader. On machines whose delays have made leases long, that is no sooner.
 func (j Judge) silentTogetherAt(stopped []*Server, fleet fleetHealth) clock.Instant {
 	elsewhere := func(c *Server) bool { return j.Record(c).Zone != j.Record(stopped[0]).Zone }
-	at, placeFailed := clock.Never, j.silentMember == j.now && !slices.ContainsFunc(stopped, elsewhere)
+	mayShare := func(zone string) bool { return zone == "" || zone == j.Record(stopped[0]).Zone } // A member need not be told its zone.
+	at, placeFailed := clock.Never, len(stopped) > 0 && slices.ContainsFunc(j.silentZones, mayShare) && !slices.ContainsFunc(stopped, elsewhere)
 	for _, c := range stopped {
 		borne := togetherSilence
 		if placeFailed {

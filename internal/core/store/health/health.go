@@ -8,7 +8,9 @@
 //	the server    its symptoms                             what follows
 //	------------  ---------------------------------------  -------------------------------------------------------
 //	stalls        Stalled is over 100 ms plus twice the    it is sick
-//	              median: two stalls of 60 ms
+//	              median: two stalls of 60 ms. For its
+//	              first 3.5 s, also the median of those
+//	              that do not rest
 //	queues        it is busy, and Queue is over 20 ms      if that lasts for 0.2 s and does not drain, it reads
 //	              plus three times the median, plus any    all that it can. So its share falls to three quarters
 //	              delay that the rest of its zone has      of Rate over the median, and the balancer runs at once
@@ -22,7 +24,8 @@
 //	              over and this one has not stalled
 //	is strained   in the last 3 s the median Queue was     a quiet one that falls sick has 3 s to recover. A
 //	with the rest over 20 ms, as in an overload, or after  busy one is dismissed only if it is slow, and else
-//	              a pause of the store                     its share falls
+//	              a pause of the store; or most servers    its share falls
+//	              of a large fleet were new
 //	is sick       until it neither queues nor is slow,     it gets no groups, and is dismissed. Beyond the
 //	              and has half of the limit on stalls      store's budget it first has 3 s to hand them over,
 //	                                                       unless it is slow
@@ -51,6 +54,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -71,6 +75,10 @@ const (
 	cut    = 0.75
 	cutGap = 200 * time.Millisecond
 
+	// noticeTime is a dozen rounds of a resting server. Stalls add up only if they take over a tenth of the time, so most such
+	// servers meet one in that many.
+	noticeTime = 12 * lease.Rest
+
 	// ReliefTime is how long the balancer is given to take load from a server that has too much.
 	ReliefTime = 3 * time.Second
 )
@@ -82,20 +90,26 @@ type Server struct {
 	Zone         string
 	Failover     clock.Instant // When any server last lost its groups.
 	Busy         bool          // It serves so many requests that they could be the cause of its trouble.
+	Rests        bool          // It notices a stall only if that delays one of its few rounds, and keeps watch from then on.
+	Atypical     bool          // It is here only for its trouble, while the idle servers that are well are left out. So it is no measure.
 
 	Sick               bool
 	weak, slow         bool
 	weakness, slowness spell
+	stalling           spell
+	stalls             bool
+	lastSlow           clock.Instant
 	kept               bool          // See TryKeep.
 	firstKept          clock.Instant // In this sickness.
 	reprieved          clock.Instant // When it fell sick, if its load or the fleet's may have been the cause.
-	overloaded         clock.Instant // When most servers last had a queue.
+	overloaded         clock.Instant // When most servers last had a queue, or were new.
 
 	portion
 	usualRate float64 // The average of Rate, over about the last second in which it had no queue.
 
 	judged   clock.Instant
-	returned clock.Instant // When it was last judged after a gap.
+	returned clock.Instant // When it was last judged after a gap, which may have been this member's own stall.
+	wasAway  clock.Instant // The same, if it has been silent for 0.3 s.
 }
 
 // String gives an operator the evidence against the server, or "" if it is used in full.
@@ -124,6 +138,9 @@ func (s *Server) TryKeep(now clock.Instant, overBudget bool) bool {
 	return s.kept
 }
 
+// NoteStrain takes in that the whole fleet has more to do than usual.
+func (s *Server) NoteStrain(now clock.Instant) { s.overloaded = now }
+
 // Verdict is what a judgement asks of the store.
 type Verdict struct {
 	Dismiss  []int // Indexes of the servers that should lead nothing.
@@ -137,25 +154,31 @@ func Judge(now clock.Instant, servers []*Server, load func(server int) uint64) (
 	if len(servers) == 0 {
 		return v
 	}
-	usual := normOf(servers)
+	usual := normOf(typical(servers))
 	v.Full = usual.Queue > harmlessQueue
 	well, sick := make([]int, 0, len(servers)), 0
+	var previous clock.Instant
+	for _, s := range servers {
+		previous = max(previous, s.judged)
+	}
 	for i, s := range servers {
+		if s.judged != 0 && (previous.Sub(s.judged) > glance || now.Sub(s.judged) > lease.AdaptiveCap+glance) {
+			s.wasAway = now
+		}
 		if s.examine(now, usual) {
 			well = append(well, i)
 		}
 	}
 	for i, s := range servers {
-		stalls := s.Stalled > usual.stallLimit()
 		if v.Full {
-			s.overloaded = now
+			s.NoteStrain(now)
 		}
-		ails, strained := stalls || s.weak || s.slow, s.overloaded.Within(ReliefTime, now)
-		if ails && !s.Sick && (strained || stalls && s.Busy && carriesFarMore(i, well, load)) {
+		ails, strained := s.stalls || s.weak || s.slow, s.overloaded.Within(ReliefTime, now)
+		if ails && !s.Sick && (strained || s.stalls && s.Busy && carriesFarMore(i, well, load)) {
 			s.reprieved = now
 		}
 		s.Sick = s.Sick || ails
-		if s.Sick {
+		if s.Sick && !s.Atypical {
 			sick++
 		}
 		excused := s.reprieved.Within(ReliefTime, now) || s.Busy && strained
@@ -178,28 +201,42 @@ func (s *Server) examine(now clock.Instant, usual norm) (well bool) {
 		s.returned = now
 	}
 	s.judged = now
+	s.examineStalls(now, usual)
 	rate, limit := float64(s.Rate), usual.queueLimit(s)
 	if s.Queue <= harmlessQueue {
 		s.usualRate += (rate - s.usualRate) * elapsed.Seconds()
 	}
-	readsLittle := rate < max(float64(usual.Rate), cut*s.usualRate) && !s.hasBacklog(now)
+	readsLittle := rate < max(float64(usual.Rate), cut*s.usualRate) && !s.hasBacklog(now, s.returned)
 	if s.weakness.follow(now, s.Busy && s.Queue > limit && readsLittle, s.Queue) >= glance {
 		s.weak = s.weak || s.Queue > max(hopeless*limit, s.weakness.queue)
 	}
-	slowFor := s.slowness.follow(now, s.RoundTrip > usual.roundTrip+max(slowMargin, queueRatio*usual.Queue), 0)
-	s.slow = slowFor >= slowGap && (s.slow || !s.hasBacklog(now))
+	late := s.RoundTrip > usual.roundTrip+max(slowMargin, queueRatio*usual.Queue)
+	slowFor := s.slowness.follow(now, late, 0)
+	s.slow = slowFor >= slowGap && (s.slow || !s.hasBacklog(now, s.wasAway)) // The backlog of a brief stall does not last for slowGap.
+	if s.slow || late && s.lastSlow.Within(slowGap, now) {
+		s.lastSlow = now
+	}
 
-	if s.slow || s.Stalled >= usual.stallLimit()/2 || s.Queue > limit {
+	// A delay that all share hides a slow path for a moment. That is no recovery, which would earn the server another 3 s.
+	if s.lastSlow.Within(slowGap, now) || s.Stalled >= usual.stallLimit()/2 || s.Queue > limit {
 		return false
 	}
 	s.Sick, s.weak, s.reprieved, s.firstKept = false, false, 0, 0
 	return s.Queue <= harmlessQueue
 }
 
+// examineStalls finds out whether a server stalls far more than the others. Those that rest are believed only once they have had
+// time to notice.
+func (s *Server) examineStalls(now clock.Instant, usual norm) {
+	beyond := s.Stalled > usual.stallLimit()
+	lasted := s.stalling.follow(now, beyond, 0)
+	s.stalls = beyond && (s.Stalled > stallLimitBeside(usual.stalledAwake) || lasted >= noticeTime)
+}
+
 // hasBacklog reports whether a healthy server might now be doing other work than to read requests. To dismiss it would pass
 // the backlog on. Inherited groups explain no stalls.
-func (s *Server) hasBacklog(now clock.Instant) bool {
-	return s.Busy && (s.returned.Within(ReliefTime, now) || s.Failover.Within(ReliefTime, now) && s.Stalled == 0)
+func (s *Server) hasBacklog(now, returned clock.Instant) bool {
+	return s.Busy && (returned.Within(ReliefTime, now) || s.Failover.Within(ReliefTime, now) && s.Stalled == 0)
 }
 
 // spell times one kind of trouble. The zero spell is none.

@@ -13,6 +13,7 @@ import (
 type norm struct {
 	msg.Symptoms               // The medians.
 	roundTrip    time.Duration // Likewise.
+	stalledAwake time.Duration // The median among those that do not rest.
 	crowded      bool          // At least half have a queue.
 	zones        map[string]*quickest
 }
@@ -20,14 +21,25 @@ type norm struct {
 // quickest has the two servers of a zone whose round trips are the shortest.
 type quickest struct{ first, second *Server }
 
+// typical returns the servers that are a measure of the others, or all if none is.
+func typical(servers []*Server) []*Server {
+	if found := slices.DeleteFunc(slices.Clone(servers), func(s *Server) bool { return s.Atypical }); len(found) > 0 {
+		return found
+	}
+	return servers
+}
+
 func normOf(servers []*Server) norm {
 	n := norm{zones: map[string]*quickest{}}
 	n.Stalled = median(servers, func(s *Server) time.Duration { return s.Stalled })
 	n.Queue = median(servers, func(s *Server) time.Duration { return s.Queue })
 	n.Rate = median(servers, func(s *Server) uint64 { return s.Rate })
 	n.roundTrip = median(servers, func(s *Server) time.Duration { return s.RoundTrip })
-	queues := 0
+	queues, awake := 0, make([]time.Duration, 0, len(servers))
 	for _, s := range servers {
+		if !s.Rests {
+			awake = append(awake, s.Stalled)
+		}
 		if s.Queue > harmlessQueue {
 			queues++
 		}
@@ -43,20 +55,22 @@ func normOf(servers []*Server) norm {
 			z.second = s
 		}
 	}
-	n.crowded = 2*queues >= len(servers)
+	n.crowded, n.stalledAwake = 2*queues >= len(servers), middle(awake)
 	return n
 }
 
 // StallLimit returns how much time one of some machines may have lost to stalls, given what each has.
 func StallLimit(stalled []time.Duration) time.Duration {
-	return norm{Symptoms: msg.Symptoms{Stalled: middle(stalled)}}.stallLimit()
+	return stallLimitBeside(middle(stalled))
 }
 
-func (n norm) stallLimit() time.Duration { return harmlessStalls + stallRatio*n.Stalled }
+func stallLimitBeside(median time.Duration) time.Duration { return harmlessStalls + stallRatio*median }
+
+func (n norm) stallLimit() time.Duration { return stallLimitBeside(n.Stalled) }
 
 // queueLimit allows for a delay that all the other servers of a zone have. That is a longer path, which less load would not shorten.
 func (n norm) queueLimit(s *Server) time.Duration {
-	zone := n.zones[s.Zone]
+	zone := cmp.Or(n.zones[s.Zone], new(quickest))
 	limit, neighbour := harmlessQueue+queueRatio*n.Queue, zone.first
 	if neighbour == s {
 		neighbour = zone.second

@@ -65,7 +65,7 @@ func apportion(now clock.Instant, servers []*Server, usual norm) (fallen bool) {
 			s.regrow(elapsed, s.attainable(now, struck, usual.crowded))
 		}
 		s.apportioned, s.pace = now, float64(s.Rate+1)/float64(usual.Rate+1)
-		troubled := s.Busy && (s.Stalled > usual.stallLimit() || s.Queue > usual.queueLimit(s))
+		troubled := s.Busy && (s.stalls || s.Queue > usual.queueLimit(s))
 		if s.queueing.follow(now, troubled, s.Queue) >= cutGap {
 			s.queueing, fallen = spell{now, s.Queue}, true
 			s.setShare(now, min(s.Share(), cut*s.pace))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store/peers"
 )
@@ -67,4 +68,11 @@ func (r *Replica) handleDetour(sender *peers.Peer, d *msg.Detour) (work Work) {
 		r.Send(to.Address, &msg.Message{Detour: d})
 	}
 	return work
+}
+
+// SendToMember sends a message to another member, by a detour if need be.
+func (r *Replica) SendToMember(to ids.Address, message *msg.Message) {
+	if p := r.peers.At(to); p != nil {
+		r.sendPeer(p, message)
+	}
 }

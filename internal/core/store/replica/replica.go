@@ -141,6 +141,10 @@ type Work struct {
 	NotOfStore bool             // The message is not from one of the store's processes, and the replica has ignored it.
 	Forward    *catalog.Command // Take this to the leader, which may be this member.
 	Verdicts   bool             // A member has listed suspects or released servers, which may complete a majority.
+
+	Asker      ids.Address     // A member that wants a server's mark,
+	MarkQuery  uint64          // and its token.
+	MarkAnswer *msg.MarkAnswer // A server's, which a member has passed on.
 }
 
 // Step handles a message from another of the store's processes.
@@ -187,6 +191,10 @@ func (r *Replica) stepPeer(p *peers.Peer, message *msg.Message) (work Work) {
 	case message.ReadReply != nil:
 		r.learnFromReply(p, message.ReadReply)
 		r.handleReadReply(p, message.ReadReply)
+	case message.MarkQuery != 0:
+		work.Asker, work.MarkQuery = p.Address, message.MarkQuery
+	case message.MarkAnswer != nil:
+		work.MarkAnswer = message.MarkAnswer
 	case message.Loss != nil:
 		r.handleLoss(*message.Loss)
 	case message.Succession != nil:

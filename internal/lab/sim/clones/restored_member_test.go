@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/view"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -310,9 +309,6 @@ func TestLeaderThatIsRestoredToBeforeEveryServerWasDismissedStopsNoService(t *te
 // The standby's grants go missing, so it waits congestedClaimWait before it claims. Each restore makes it register anew, and
 // begin that wait again. See journal/bugs/claim-wait-begins-again.md.
 func TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew(t *testing.T) {
-	if knownbug.Expect(t, `not served`) {
-		return
-	}
 	s := scene.NewScenario(t, scene.WithLease(30*sim.Milli), func(setup *sim.Setup) { setup.Servers = 2 })
 	hidden, standby, member := s.Primary(2), s.Standby(2), s.Follower()
 	s.Cut([]*sim.Machine{hidden}, []*sim.Machine{member})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -97,12 +96,20 @@ func TestStaleMemberGivesNoMaximumThatATenantHasExceeded(t *testing.T) {
 
 // TiKV's client asks only one member for the minimum.
 func TestMemberGivesTheBoundsThoughItReachesNoServer(t *testing.T) {
-	if knownbug.Expect(t, `still waiting until it has the bounds`) {
-		return
-	}
 	s := newPunctualScenario(t)
 	member := s.Follower()
 	client := clientOf(s, member)
 	s.Cut([]*sim.Machine{member}, s.Servers)
 	getBounds(s, client)
+}
+
+func TestMemberCallsATenantUnknownThoughNoServerHearsIt(t *testing.T) {
+	s := newPunctualScenario(t)
+	member := s.Follower()
+	client := clientOf(s, member)
+	s.Disturb([]*sim.Machine{member}, s.Servers, sim.Noise{Loss: 1})
+	s.Cut([]*sim.Machine{client}, s.Servers)
+	call := client.Call(777, 1, sim.RecoveryLimit)
+	s.Until("the call has ended", func() bool { return call.Ended })
+	s.Expect(call.Outcome == history.Unknown, "the tenant was not called unknown: %v", call.Call)
 }

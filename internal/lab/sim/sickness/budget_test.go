@@ -12,9 +12,14 @@ import (
 
 // These scenarios are of the store's budget of dismissals; see journal/decisions/one-budget.md.
 
-// stallBriefly makes a server stall often enough to be sick, and never for long enough to be silent.
+// stallBriefly makes a server stall often enough to be sick, and never for long enough to be silent. The least stall that counts may
+// outlast the shortest lease, if a renewal was nearly due. So a briefer one comes first, which makes the server ask for a longer lease.
 func (f *fleet) stallBriefly(m *sim.Machine) (cure func()) {
-	return f.starve(m, 0.5, func() time.Duration { return 21 * sim.Milli })
+	next := 18 * sim.Milli
+	return f.starve(m, 0.5, func() (length time.Duration) {
+		length, next = next, 21*sim.Milli
+		return length
+	})
 }
 
 // Servers that share their hosts all have work at once when the store wakes, so some of them stall.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -23,9 +22,6 @@ func (f *fleet) expectNoGroupFrom(op catalog.Operation, sick *sim.Machine) {
 }
 
 func TestDrainGivesNoGroupToASickServer(t *testing.T) {
-	if knownbug.Expect(t, givenAGroup) {
-		return
-	}
 	f := newFleet(t, 4, light)
 	drained, sick := f.Primary(1), f.Standby(1)
 	throttled(f, sick)
@@ -34,9 +30,6 @@ func TestDrainGivesNoGroupToASickServer(t *testing.T) {
 }
 
 func TestRestoreGivesNoGroupToASickServer(t *testing.T) {
-	if knownbug.Expect(t, givenAGroup) {
-		return
-	}
 	w := sim.NewWorld(sim.Setup{
 		Size: sim.Size{Servers: 5, Groups: 50, Tenants: 50},
 		Seed: *scene.ScenarioSeed, Members: 4, Latency: sim.Milli / 2, Sync: sim.Milli, Restored: time.Second,
@@ -47,4 +40,27 @@ func TestRestoreGivesNoGroupToASickServer(t *testing.T) {
 	f.Stutter(70*sim.Milli, 100*sim.Milli, sick)
 	f.Run(5 * time.Second)
 	f.expectNoGroupFrom(f.InitOperation(), sick)
+}
+
+func TestGroupWhoseStandbysAreBothSickGoesToAnotherServer(t *testing.T) {
+	for name, lose := range map[string]func(*fleet, *sim.Machine){
+		"a drain": func(f *fleet, m *sim.Machine) { f.Begin(catalog.Operation{Kind: catalog.Drain, Server: m.Address}) },
+		"a stop":  func(_ *fleet, m *sim.Machine) { m.Terminate() },
+		"a crash": func(_ *fleet, m *sim.Machine) { m.Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 6, light)
+			f.Perform(catalog.Operation{Kind: catalog.Pause}) // So they stay its standbys.
+			primary, sick := f.Primary(1), []*sim.Machine{f.Standby(1), f.At[f.Group(1).Members[2]]}
+			scene.Each(sick, func(m *sim.Machine) { f.stallBriefly(m) })
+			f.Run(50 * time.Second)
+			leads := func() bool { return f.Catalog().Leads(sick[0].Address)+f.Catalog().Leads(sick[1].Address) > 0 }
+			f.Expect(!leads(), "%v have kept their groups", sick)
+			began := f.Now()
+			lose(f, primary)
+			f.Expect(!f.Await(2*time.Second, leads), givenAGroup)
+			f.Expect(f.Catalog().Leads(primary.Address) == 0, "%v has kept its groups", primary)
+			f.expectNoneOver(longestWait, began, f.Now())
+		})
+	}
 }
