@@ -57,8 +57,9 @@ hang in the last.
 | It serves again while the leader says that the entry is not committed. | Wrong. A leader that is restored from a snapshot may have committed it, and told the new primary. |
 | Refuse moves while the store has no member to spare. | Safe. But a lost zone is when load must be spread and sick servers relieved, and it can last for hours. The hang must fall within the few milliseconds of a move. |
 | The old primary serves again, up to the bound that it has reported, in rounds whose grants all know of no later entry. The new one first needs a round that shows a majority that entry. | Safe for the two primaries, since those majorities meet. Not for the rest, as below. |
-| As before, but no member applies the entry until a majority knows that it is committed. | Safe, as far as was seen. It adds a round trip to every move and deletion, and holds up all entries behind it. |
+| The new primary serves before the entry, on the old one's word that it has stopped. | Probably safe for moves and merges, if a seal is ended only once the new primary is fenced too. It needs a route that the view lacks, and a report that a stolen key cannot forge. A handover has no ceiling of its own to serve under. |
+| As the fourth, but no member applies the entry until a majority knows that it is committed. | Safe, as far as was seen. It adds a round trip to every move and deletion, and holds up all entries behind it. |
 
 In the fourth, others rely on the entry too. The bound `min` passes the old primary's values as soon as one member has
 applied it. A transfer to another cell can be decided by entries that were appended just behind it, if the new primary leaves.
-Neither takes a round. The fifth closes all such paths in one place, and is the one to model and build.
+Neither takes a round. The last closes all such paths in one place, and is the one to model and build.
