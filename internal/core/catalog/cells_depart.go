@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/cells"
-	"github.com/ledgerline/tso/internal/core/owners"
 	"github.com/ledgerline/tso/internal/core/view"
 )
 
@@ -80,7 +79,7 @@ func (c *Catalog) depart(to cells.Index, parts []cells.Sealed) {
 		}
 		c.keepPast(tenants, part.Closing)
 		//plant:cells-source-serves-on drop
-		c.setTenants(part.Group, owners.ListOf(difference(c.Tenants(part.Group), tenants)))
+		c.setTenants(part.Group, c.tenants[part.Group].Changed(tenants, difference))
 		c.touch(Depart, c.Groups[part.Group])
 		left = append(left, tenants...)
 	}

@@ -12,6 +12,9 @@ type List struct {
 	listed      []ids.TenantID // Nil if the tenants are evenly spaced.
 	first, step ids.TenantID
 	count       int
+
+	// A long list that has been changed is in parts instead, which its earlier forms share: see parts.go.
+	parts []part
 }
 
 // ListOf returns the list of some sorted tenants. It keeps the slice, which nobody may change.
@@ -27,6 +30,10 @@ func (l List) Len() int { return l.count }
 
 // At returns the tenant with an index below Len.
 func (l List) At(i int) ids.TenantID {
+	if l.parts != nil {
+		p := l.parts[sort.Search(len(l.parts), func(at int) bool { return l.parts[at].before > i })-1]
+		return p.At(i - p.before)
+	}
 	if l.listed != nil {
 		return l.listed[i]
 	}
@@ -47,9 +54,18 @@ func (l List) Slice() []ids.TenantID {
 	if l.listed != nil {
 		return l.listed
 	}
-	tenants := make([]ids.TenantID, l.count)
-	for i := range tenants {
-		tenants[i] = l.At(i)
+	return l.appendTo(make([]ids.TenantID, 0, l.count))
+}
+
+func (l List) appendTo(tenants []ids.TenantID) []ids.TenantID {
+	for _, p := range l.parts {
+		tenants = p.appendTo(tenants)
+	}
+	if l.parts != nil || l.listed != nil {
+		return append(tenants, l.listed...)
+	}
+	for i := range l.count {
+		tenants = append(tenants, l.At(i))
 	}
 	return tenants
 }
