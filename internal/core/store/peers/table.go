@@ -43,6 +43,7 @@ type Peer struct {
 	LogSentAt    clock.Instant // When the peer was last sent a log, by this member or probably by another.
 	SnapshotSent clock.Instant // When Raft sent the peer a snapshot, or zero if none is outstanding.
 	Appended     ids.Position  // The last entry that Raft has sent the peer, with the term in which it did.
+	Repeated     clock.Instant // When a large append last repeated entries that the peer had been sent.
 	Lagged       clock.Instant // When the link to the peer was last seen to hold messages up.
 	Detoured     clock.Instant // When a heartbeat last went to the peer by every detour.
 	NextHedge    clock.Instant // When the peer may next be sent entries in datagrams.

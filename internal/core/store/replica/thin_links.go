@@ -2,8 +2,10 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/store/peers"
@@ -11,6 +13,12 @@ import (
 
 // On a thin link a large append takes seconds. Dropping it as late would have Raft send it again, for ever, and each copy
 // would make the next message later still. Only time depends on what this file decides, since Raft bears any delay or loss.
+
+const (
+	largeAppendBytes = 16 << 10
+	// largeRepeatInterval is how long a link keeps a message while it has no connection.
+	largeRepeatInterval = time.Second
+)
 
 // tickTransfers records whether a large message is arriving, and whether commits must wait for one.
 func (r *Replica) tickTransfers() {
@@ -53,9 +61,22 @@ func (r *Replica) noteAppend(p *peers.Peer, message *pb.Message) (needless bool)
 	}
 	last := ids.Position{Term: message.GetTerm(), Revision: ids.Revision(message.GetIndex()) + ids.Revision(len(message.Entries))}
 	first := ids.Position{Term: message.GetTerm(), Revision: ids.Revision(message.GetIndex()) + 1}
-	if !p.Appended.Before(first) && r.config.Outbox.Sending(p.Address) {
+	if !p.Appended.Before(first) && !r.mayRepeat(p, message) {
 		return true
 	}
 	p.Appended = last
 	return false
+}
+
+// mayRepeat reports whether p may be sent entries again, and records it if so. Raft would repeat them after each answer to a heartbeat.
+// Nothing shows the copies that wait for a connection, or in the member that relays them, so large ones are also spaced out.
+func (r *Replica) mayRepeat(p *peers.Peer, message *pb.Message) bool {
+	if r.config.Outbox.Sending(p.Address) {
+		return false
+	}
+	if proto.Size(message) < largeAppendBytes {
+		return true
+	}
+	via := r.peers.NextHop(p)
+	return (via == nil || !r.config.Outbox.Sending(via.Address)) && p.Repeated.TryReset(largeRepeatInterval, r.now)
 }

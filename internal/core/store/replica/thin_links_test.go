@@ -117,9 +117,6 @@ func TestALogThatHasBegunToArriveIsSentOnceAndHasTheLinkToItself(t *testing.T) {
 
 // A link that has lost its connection keeps what it is given for a second, and does not count as sending meanwhile.
 func TestALargeAppendIsNotQueuedManyTimesWhileItsLinkReconnects(t *testing.T) {
-	if knownbug.Expect(t, `the entry was queued \d+ times`) {
-		return
-	}
 	s := newStore(t)
 	leader := s.running[s.running["a:1"].Leader().Address]
 	slow := addresses[slices.IndexFunc(addresses, func(a ids.Address) bool { return s.running[a] != leader })]
@@ -145,5 +142,26 @@ func TestALargeAppendIsNotQueuedManyTimesWhileItsLinkReconnects(t *testing.T) {
 	}
 	if copies > 2 {
 		t.Errorf("the entry was queued %d times", copies)
+	}
+}
+
+// Late probes are the sign of a crowded link, and more messages crowd it further.
+func TestMembersQueueNoMoreMessagesWhileAllTheirLinksAreLate(t *testing.T) {
+	if knownbug.Expect(t, `messages a second, and then`) {
+		return
+	}
+	s := newStore(t)
+	count := func(late bool) (queued int) {
+		s.holds = func(m msg.Addressed) bool {
+			if !m.Hedge && !m.Message.Urgent() {
+				queued++
+			}
+			return late && m.Message.Probe != nil
+		}
+		s.run(3 * time.Second)
+		return queued / 3
+	}
+	if calm, late := count(false), count(true); late > calm*11/10 {
+		t.Errorf("the members queued %d messages a second, and then %d", calm, late)
 	}
 }
