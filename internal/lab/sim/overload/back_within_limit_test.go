@@ -47,6 +47,9 @@ func ways(t *testing.T, play func(k *taker, clients []*sim.Machine)) {
 		t.Run(name, func(t *testing.T) {
 			s := scene.NewScenario(t)
 			createLimited(s, 100)
+			s.Until("the primary has the limit", func() bool {
+				return s.Primary(limitedTenant).Process.(*sim.TimestampServer).View().Limits[limitedTenant].Values != 0
+			})
 			var clients []*sim.Machine
 			for range way.clients {
 				clients = append(clients, s.NewClient())
@@ -120,6 +123,7 @@ func TestLargeCallWhoseValuesAreLostIsServedAgainInTime(t *testing.T) {
 		t.Run(cut.String(), func(t *testing.T) {
 			s := scene.NewScenario(t)
 			createLimited(s, 500)
+			s.Run(100 * sim.Milli) // The primary hears of the limit.
 			client := s.Clients[0]
 			s.Get(client, limitedTenant)
 			large := client.Call(limitedTenant, 15_000, sim.RecoveryLimit)
