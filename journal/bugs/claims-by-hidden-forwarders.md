@@ -21,11 +21,11 @@ Date: 2027-01-06. Found by [the outside check](../decisions/outside-check.md), i
 - **Result.** In 16 seeds of the simulator the healthy server lost the group 9 to 14 times in 30 s, and now never. On
   real processes it was claimed from 7 and 6 times in two runs, and now once in seven runs (seeds 4 to 10). Their
   longest waits were 3.2 to 4.4 s. That claim was for a request that an ordinary client had sent before the cut.
-- **Open.** Any other Go client or agent that reaches a hidden forwarder still brings such claims. The simulator's
-  callers then waited up to 4.5 s, but the cycle is the same as in the late run. Those clients are too many to ignore
-  the advice. A fix needs a new flag in the request, which says that the primary has not been tried; that was not
-  attempted. The flag *unheard* will not do as it is: a server outside the group overlooks it, so that it can claim for
-  the single request that a searching client sends it.
+- **The rest (P55), fixed on 2027-01-10.** Any other Go client or agent that reached a hidden forwarder still brought such
+  claims. We had thought that this needed a new flag, but *held up* will do: a client leaves its forwarder for the
+  primary within a second, and sets that flag only later. So a server claims for a Go client's request to forward only if it
+  is held up. A client that reaches only a server outside the group was served as soon as before, in 60 simulated runs with
+  deadlines from 0.1 to 10 s. Clients of 0.3.0 and earlier keep the old rule, since the oldest lack the flag.
 - **Tests.** `TestRequestsThatMembersForwardTakeNoGroupFromTheOneHealthyPrimary`, in the simulator, and
-  `TestAMemberAsksAVeryBusyTenantsPrimaryItself`, in `internal/node/agent`. The open case is
-  `TestHiddenForwarderTakesNoGroupFromTheOneHealthyPrimary`, an expected failure in the simulator.
+  `TestAMemberAsksAVeryBusyTenantsPrimaryItself`, in `internal/node/agent`. The rest has
+  `TestHiddenForwarderTakesNoGroupFromTheOneHealthyPrimary`, in the simulator.

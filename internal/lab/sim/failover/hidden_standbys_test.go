@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/server"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -46,10 +45,7 @@ func TestRequestsThatMembersForwardTakeNoGroupFromTheOneHealthyPrimary(t *testin
 	hideAllServersButOne(t, client.Config{StreamsOnly: true, IgnoresForwarders: true})
 }
 
-// A server cannot tell a client that was sent to it, as to a forwarder, from one that has tried the primary in vain.
+// A client that was sent to a server, as to a forwarder, has not tried the primary in vain.
 func TestHiddenForwarderTakesNoGroupFromTheOneHealthyPrimary(t *testing.T) {
-	if knownbug.Expect(t, `the group was taken from the one primary`) {
-		return
-	}
 	hideAllServersButOne(t, client.Config{})
 }
