@@ -143,7 +143,7 @@ func (s *State) meet(h Host, header Header, links bool) (translation, error) {
 	if known && sender.Cluster != s.Cells[at].Cluster && sender.Generation <= s.Cells[at].Generation { // [fences]
 		return nil, &replacedError{sender.Cluster, s.Cells[at].Contact}
 	}
-	//plant:cells-returned-unfenced cond = false
+	//plant:cells-unfenced,cells-returned-unfenced cond = false
 	if kept && known && sender.Summarized && sender.Generation < s.Cells[at].Generation { // [fences_returned]
 		return nil, fmt.Errorf("cluster %s has yet to ask which tenants have moved while it was replaced", sender.Cluster.Hex())
 	}
