@@ -1,6 +1,6 @@
 # A cell that has left keeps a retired one closed
 
-Date: 2027-01-10. Found by the third test of the removal of cells. It was XE1 in the known issues.
+Date: 2027-01-10. Found by the third test of the removal of cells. What is left of it is XE1 in the known issues.
 
 - **How it showed.** A retired cell stayed on. Another was linked to its heir, left again and was switched off. Once the retired cell was added again, it refused every tenant.
 - **Cause,** by reading. `meetOther` extends the promise to every cell that it hears of, and only that cell's own header ends it.
@@ -11,4 +11,4 @@ Date: 2027-01-10. Found by the third test of the removal of cells. It was XE1 in
   bring the claim back.
 - **Cost.** An heir that has left is removed from the retired cell with `--force`, like any cell that is off.
 - **Tests.** `TestRetiredCellReopensThoughALaterHeirHasLeft`, `TestRetiredCellStaysClosedToAnHeirThatOnlyItHasGivenUp`, and the rule `lost_heir_has_witness` in
-  [the model](../../spec/losses.pml).
+  [the model](../../spec/losses.pml). `TestRetiredCellReopensOnceAnHeirThatRunsOnIsRemoved` is marked for the plain removal.

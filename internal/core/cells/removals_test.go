@@ -180,3 +180,21 @@ func TestRestoredHeirAsksACellThatWasAddedAgainSinceItsBackup(t *testing.T) {
 		w.ask(1, false)
 	}
 }
+
+func TestRetiredCellReopensOnceAnHeirThatRunsOnIsRemoved(t *testing.T) {
+	if knownbug.Expect(t, `retired by cell c`) {
+		return
+	}
+	w := newWorld(t, 1, 0, 0, 0)
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	a.add(b)
+	w.transfer(a, b, 1)
+	b.retire(a)
+	b.add(c)
+	w.heal()
+	b.retire(c)
+	a.retire(c)
+	b.add(a)
+	w.heal(a, b)
+	a.createsAgain(2)
+}
