@@ -27,6 +27,9 @@ func TestEveryMetricThatIsNamedIsExported(t *testing.T) {
 	victim.Kill() // Some metrics wait for a first failover.
 	rig.Eventually(t, "the failover is counted", func() bool { return rig.Scrape(t, r.Leader())["tso_failovers_total"] > 0 })
 	r.Restart(victim)
+	other := &rig.Rig{Cluster: rig.StartCluster(t, cluster.Config{Servers: 1}), T: t} // Others wait for a linked cell.
+	other.Operate("init --groups 1 --tenants 0")
+	r.Operate("cell add other %s", other.StoreFlag())
 
 	exported := rig.Scrape(t, append(r.Processes(), r.RunAgent())...)
 	for _, path := range []string{alerts, dashboard, manual, runbook} {

@@ -188,6 +188,7 @@ func TestRetiredCellReopensOnceAnHeirThatRunsOnIsRemoved(t *testing.T) {
 	w := newWorld(t, 1, 0, 0, 0)
 	a, b, c := w.cells[0], w.cells[1], w.cells[2]
 	a.add(b)
+	b.add(a)
 	w.transfer(a, b, 1)
 	b.retire(a)
 	b.add(c)
