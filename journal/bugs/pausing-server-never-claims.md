@@ -9,8 +9,10 @@ Date: 2027-01-10. Found by the test of servers and members (CO6). R56, from the 
   request go unserved for 0.7 s, which regular pauses could always prevent.
 - **Fix.** Members bear 0.9 s of silence from a server that leads nothing, and keep groups from it as if it had failed.
   A silence outlasts the claimant's lapses and incarnations, whose time is left out of it. After 3 s of a group's
-  outage, a server outside it claims as a standby would. See [the decision](../decisions/sick-and-resting-servers.md).
+  outage, a server outside it claims as a standby would. At cluster version 6 a failover also keeps the claimant in the group,
+  if both standbys have been claimed from. See [the decision](../decisions/sick-and-resting-servers.md).
 - **Cost.** A silent server with no group is shown as live for up to 0.9 s. One whose process has died is not.
 - **Test.** `TestOnlyServerInReachServesThoughItKeepsPausing`,
-  `TestOnlyServerInReachServesAgainAndAgainHoweverLongItsPausesAre` and
+  `TestOnlyServerInReachServesAgainAndAgainHoweverLongItsPausesAre`,
+  `TestOnlyServerInReachStaysInItsGroupThoughItKeepsFailing` and
   `TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew`.

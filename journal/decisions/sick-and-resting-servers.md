@@ -41,7 +41,9 @@ the definition. Those must then be left out of the medians, or four of them woul
 **A wrong guess** was that bearing silence from a server with no groups costs nothing. Its dismissals had been what kept it on probation, so one that paused for
 0.3 s in every 0.8 got groups again after 10 to 22 s. The member now keeps that probation itself, and keeps the server awake meanwhile.
 
-**Another** was that its own pauses made a claimant think the network congested, and so wait for 3 s. Excusing those changed no run, and was dropped.
+**Another** was that it does not matter if a claimant takes its own pauses for congestion, and so waits for 3 s. Excusing those changed none of 60 runs, and was
+dropped. Then real processes showed that failovers put the claimant out of its group. Once it stayed a standby, 14 runs of 144 were late. With the excuse 9 were, and
+2 once a standby that has itself been away needs no second request from a client whose call is held up.
 The first attempt to leave its lapses out of a silence took off too much, since a healthy server's next grant is always a little overdue.
 
 None of this touches order: a wrong claim or dismissal costs a failover.

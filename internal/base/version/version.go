@@ -170,6 +170,9 @@ const (
 	// SharedRegistrations lets several servers register in one entry, which is then one delta to the fleet.
 	SharedRegistrations = Sixth
 
+	// ClaimantsStay keeps a failed primary among its group's members, if clients could reach neither of the others.
+	ClaimantsStay = Sixth
+
 	// SickServersPassedOver gives a group to a server from outside it, before a member that is sick: see catalog/fitness.go.
 	SickServersPassedOver = Sixth
 

@@ -33,6 +33,7 @@ type routineRound struct {
 // renewRoutinely begins a routine round, which reports on the latest of the earlier ones that is due.
 func (s *Server) renewRoutinely() {
 	h, r := s.current.holder, &s.current.rounds
+	paused := !s.store.renewed.Within(s.interval()+s.current.rest.announced+lease.AdaptiveCap, s.now) // So to hear nobody shows no congestion.
 	r.reported = 0 // While the lease grows, none may fall due, and one miss must not be reported twice.
 	for len(r.pending) > 0 && s.now >= r.pending[0].due {
 		before := r.granters(len(s.store.counted))
@@ -57,7 +58,7 @@ func (s *Server) renewRoutinely() {
 	if s.store.isolated {
 		// The round asks for no grants, so it can miss none. To report it would make one short break look like a bad link.
 		round.granted = math.MaxUint
-		if s.membersHeard()+1 < s.store.quorum().Size() {
+		if s.membersHeard()+1 < s.store.quorum().Size() && !paused {
 			r.noteFailure(s.now)
 		}
 	}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +33,18 @@ func TestOnlyServerInReachServesAgainAndAgainHoweverLongItsPausesAre(t *testing.
 				s.ExpectServed(client, 2)
 			}
 		})
+	}
+}
+
+func TestOnlyServerInReachStaysInItsGroupThoughItKeepsFailing(t *testing.T) {
+	s := scene.NewStory(t, func(setup *sim.Setup) { setup.Servers = 5 })
+	client, near := s.Clients[0], s.Primary(2)
+	s.Get(client, 2)
+	s.Cut([]*sim.Machine{client, near}, sim.Where(s.Servers, func(m *sim.Machine) bool { return m != near }))
+	s.Stutter(300*sim.Milli, 500*sim.Milli, near)
+	for range 12 {
+		s.Run(time.Second)
+		s.Expect(slices.Contains(s.Group(2).Members, near.Address), "%v has left the group", near)
+		s.ExpectServed(client, 2)
 	}
 }
