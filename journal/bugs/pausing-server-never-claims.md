@@ -16,3 +16,5 @@ Date: 2027-01-10. Found by the test of servers and members (CO6). R56, from the 
   `TestOnlyServerInReachServesAgainAndAgainHoweverLongItsPausesAre`,
   `TestOnlyServerInReachStaysInItsGroupThoughItKeepsFailing` and
   `TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew`.
+- **What stays,** under P65. With pauses of 0.8 and 1.5 s that take 45% of the time, 2 runs of 120 had one late call among their eight (seeds 22 and 17).
+  The client had backed off, and sent that server nothing for up to 5 s.
