@@ -34,7 +34,7 @@ type routineRound struct {
 func (s *Server) renewRoutinely() {
 	h, r := s.current.holder, &s.current.rounds
 	paused := !s.store.renewed.Within(s.interval()+s.current.rest.announced+lease.AdaptiveCap, s.now) // So to hear nobody shows no congestion.
-	r.reported = 0 // While the lease grows, none may fall due, and one miss must not be reported twice.
+	r.reported = 0                                                                                    // While the lease grows, none may fall due, and one miss must not be reported twice.
 	for len(r.pending) > 0 && s.now >= r.pending[0].due {
 		before := r.granters(len(s.store.counted))
 		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
