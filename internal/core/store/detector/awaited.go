@@ -21,6 +21,15 @@ func (j Judge) NoteUnsealed(c *Server) {
 	c.unsealing.position = j.catalog.Changed
 }
 
+// excuseSharedLag begins a server's wait anew while most servers lack that entry too. The change is then slow for all, and a successor
+// would lack it too.
+func (j Judge) excuseSharedLag(c *Server) {
+	overdue := c.View.Before(c.unsealing.position) && c.behind() > 0 && !c.unsealing.since.Within(lease.Min, j.now)
+	if overdue && j.most(func(other *Server) bool { return other.View.Before(c.unsealing.position) }) {
+		c.unsealing.since = j.now
+	}
+}
+
 // holdsUpTenants reports whether its tenants have waited for as long as they would for a dead primary. The server keeps its lease, so
 // it has had grants that left after the leader's copies of the entry. A short lease has no room for a repeat or another upstream.
 func (j Judge) holdsUpTenants(c *Server, s *view.Server) bool {

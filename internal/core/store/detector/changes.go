@@ -45,11 +45,16 @@ func (j Judge) timeChanges() {
 }
 
 func (j Judge) mostHave(position ids.Position) bool {
+	return j.most(func(c *Server) bool { return !c.View.Before(position) })
+}
+
+// most reports whether the views of most live servers match.
+func (j Judge) most(match func(*Server) bool) bool {
 	live, have := 0, 0
 	for _, c := range j.all {
 		if s := j.Record(c); s != nil && s.State == view.Live && j.retryRests(c) == 0 { // The rest confirm when they next renew.
 			live++
-			if !c.View.Before(position) {
+			if match(c) {
 				have++
 			}
 		}

@@ -47,7 +47,8 @@
 //	a claim         quiet and unable to serve under a long lease; and
 //	                it has not confirmed the seal that a claim awaits
 //	holds up        it keeps its lease, but for a lease, and for 250 ms  suspect
-//	tenants         at least, has lacked the entry that ends a seal
+//	tenants         at least, has lacked the entry that ends a seal,
+//	                while most servers have had it
 //	sick            it keeps stalling, reads too slowly, or is on a      put it on trial; suspect it unless it
 //	                slow link: see package health                        is spared, or is busy and the allowance
 //	                                                                     is spent; or over three machines, and

@@ -231,3 +231,11 @@ func TestMoveDismissesNoServerForItsSlowUpstream(t *testing.T) {
 		s.Expect(server.Flaps == 0, "%s was dismissed", server.Address)
 	}
 }
+
+func TestChangeThatReachesEveryServerLateDismissesNone(t *testing.T) {
+	s := newPunctualScenario(t)
+	longestWaitThrough(s, sealingChanges["merge"](s), func(*sim.Machine) {
+		s.Disturb(s.Members, s.Servers, sim.Noise{Lag: 5 * slowness, Only: scene.Deltas})
+	})
+	s.Expect(s.Catalog().History.Failovers == 0, "%d failovers", s.Catalog().History.Failovers)
+}
