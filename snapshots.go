@@ -63,7 +63,7 @@ func (c *Client) NextAbove(ctx context.Context, tenant TenantID, value Timestamp
 		}
 		// The answer may have been long on its way, so all that is sure is that the tenant had not passed it before it was asked for.
 		earliest := asked.Add(value.Time().Sub(got.Time())) // Sub saturates.
-		if !earliest.Before(deadline) && !mayCatchUp(got, value, deadline) && !c.mayJumpPast(tenant, got, value, began) {
+		if !earliest.Before(deadline) && !mayCatchUp(got, value, deadline) && !c.lagsBy(tenant, earliest.Sub(deadline), began) {
 			return 0, errAhead(tenant, got, value)
 		}
 		if spare, impatient := patience.IsImpatient(ctx); impatient && spare <= 0 { // The agent keeps its last places for others.
@@ -87,13 +87,14 @@ func mayCatchUp(got, value Timestamp, deadline time.Time) bool {
 	return value.Time().Before(deadline) && time.Since(got.Time()) < longestOutage
 }
 
-// mayJumpPast is like mayCatchUp, but goes by a server's word since some instant. The wall clock says nothing of a tenant that has been
-// advanced. A server of release 0.4.0 gives no such word.
-func (c *Client) mayJumpPast(tenant TenantID, got, value Timestamp, since clock.Instant) bool {
-	return value.Time().Sub(got.Time()) < longestOutage && slices.ContainsFunc(c.all, func(each *cell) bool {
+// lagsBy reports whether a server has said, since some instant, that a tenant lags by over some time. The wall clock says nothing
+// of a tenant that has been advanced. A server of release 0.4.0 gives no such word.
+func (c *Client) lagsBy(tenant TenantID, least time.Duration, since clock.Instant) bool {
+	return slices.ContainsFunc(c.all, func(each *cell) bool {
 		each.mu.Lock()
 		defer each.mu.Unlock()
-		return each.core.LaggedSince(&client.Call{Tenant: ids.TenantID(tenant)}, since)
+		lag := each.core.LagSince(&client.Call{Tenant: ids.TenantID(tenant)}, since)
+		return Timestamp(lag).Time().Sub(Timestamp(0).Time()) > least
 	})
 }
 

@@ -203,13 +203,16 @@ func TestValueIsNotAheadOfAnAdvancedTenantThatIsSaidToLag(t *testing.T) {
 	go answerRequests(member, func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Redirected, Route: route} })
 	usual, requests := stamp.At(time.Now().Add(time.Hour)), stamp.Timestamp(0)
 	go answerRequests(server, func(wire.Request) wire.Reply {
-		if requests++; requests < 5 {
-			return wire.Reply{Verdict: wire.Issued, Reason: wire.CeilingReached, First: usual - stamp.Span(time.Minute) + requests}
+		if requests++; requests < 8 {
+			return wire.Reply{Verdict: wire.Issued, Max: stamp.Span(time.Minute), First: usual - stamp.Span(time.Minute) + requests}
 		}
 		return wire.Reply{Verdict: wire.Issued, First: usual + requests}
 	})
 	c := assert.Must(Dial(t.Context(), []string{member.LocalAddr().String()}))
 	defer c.Close()
+	if _, err := c.NextAbove(promised(t), 1, Timestamp(usual+stamp.Span(5*time.Minute))); !errors.Is(err, ErrAhead) || c.Stats().Calls != 1 {
+		t.Errorf("for a value beyond the lag, NextAbove gives %v after %d calls", err, c.Stats().Calls)
+	}
 	if _, err := c.NextAbove(promised(t), 1, Timestamp(usual)); err != nil {
 		t.Error(err)
 	}

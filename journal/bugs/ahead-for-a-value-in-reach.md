@@ -21,8 +21,10 @@ Date: 2027-01-10. Found by the second test of clients and connectors (YB2).
 - **How it showed.** The store had not saved for 25 s. `NextAbove` gave `ErrAhead` at once for an advanced tenant's usual
   time, which the tenant passed 3 s later.
 - **Cause.** The client judged a lag by its wall clock, and knows no tenant's offset.
-- **Fix.** A primary says with its values that they lag, and a forwarder passes that on. The call then waits.
+- **Fix.** A primary says with its values how far they lag, and a forwarder passes that on. The call then waits.
+- **A regression,** found by the test of this fix (ZA2). At first it said only that they lag, and a call for a value 12 hours
+  ahead then waited out its deadline.
 - **Not chosen.** To ask twice and see whether time stands still: it does in a group that is ahead too, and a value out of
   reach is promised to fail after one round trip.
-- **Cost.** While its tenant lags, a call for a value up to a day ahead waits for its deadline. Servers of 0.4.0 say nothing.
+- **Cost.** A datagram rounds the lag up, so a call may wait for a value up to twice as far. Servers of 0.4.0 say nothing.
 - **Tests.** `TestValueIsNotAheadOfAnAdvancedTenantThatIsSaidToLag`, `TestValuesThatLagSaySoThroughAForwarderToo`.

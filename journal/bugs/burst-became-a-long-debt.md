@@ -16,3 +16,14 @@ Seen again by a check of a record against every promise (RE7). Fixed on 2027-01-
   which one is free. A client of 0.4.0 still waits for its own backlog, but stops no other.
 - **Tests.** `TestBurstOverALimitDoesNotStopItsTenantForLong`, `back_within_limit_test.go` beside it, and
   `allowance_test.go` in `core/server`.
+
+## Two regressions
+
+Both were found by the test of that fix.
+
+- **ZA5.** A large call left a debt of 4 s, beside calls at 75% of the limit. The oldest of those then waited over 10 s, since
+  the newest went first. Calls that have been offered nothing for a second now keep their turns. Test:
+  `TestCallsThatALargeCallsDebtHasStoppedKeepTheirTurns`.
+- **ZA6.** Beside a caller that took all it could, an agent of 0.4.0 never got a second large call: nothing went unused, so its
+  deferred loan stayed. A request that waits for that loan now has up to half of the limit repay it. Test:
+  `TestOlderClientsLargeCallIsServedBesideACallerThatTakesAll`.

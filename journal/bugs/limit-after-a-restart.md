@@ -15,6 +15,9 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** A message a second to each standby of a limited tenant. After a blackout, a backlog of more than a second's
   worth waits up to a second longer. The message only lowers savings, so it has no model.
 - **Tests.** `TestLimitHoldsWhenItsTenantGetsAnotherPrimary`, `TestSavingsFollowATenantToItsNextPrimary`.
+- **Two more ways,** found by the test of that fix. A round that took over a second cleared every record (ZA3). It now spares
+  tenants that were at their limits. And a promoted standby told nobody of a tenant until it had served it (ZA4). Test:
+  `TestLimitHoldsThoughTheStorePausesOrAnIdleTenantReturnsToItsRestartedPrimary`.
 - **What remains.** After a blackout no process knows what the tenant has used: that is counted in memory, and a request
   must not wait for a disk. Without the credit, the calls that have waited out the outage become a debt, and the next
   miss the 10 s. Requests have [such a credit](request-limit-after-an-outage.md) only for

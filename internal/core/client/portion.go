@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/client/batch"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -14,6 +17,9 @@ type portion struct {
 	lost  bool        // It is one large call, whose values may have been paid for and lost.
 	seen  batch.Place // The calls before this place had begun when the latest portion was asked for.
 	gain  batch.Place // How many more values the recent portions had than new calls asked for. Each portion halves the earlier part.
+
+	refused clock.Instant // Since when it has been offered nothing, or zero.
+	stopped bool          // That has lasted for over maxTimeout, since the tenant last had no calls.
 }
 
 // gainUpTo returns what the calls before a place leave of the gain.
@@ -67,6 +73,8 @@ func (c *Core) takeThrottling(t *tenant, e *entry, reply *wire.Reply) {
 	case offered > 0 && offered < e.Count && e.Calls == wire.SeveralCalls:
 		c.askForPortion(t, t.choosePortion(offered), false)
 	default:
+		t.portion.refused = cmp.Or(t.portion.refused, c.now)
+		t.portion.stopped = t.portion.stopped || !t.portion.refused.Within(maxTimeout, c.now)
 		c.pause(t, reply.Reason)
 	}
 }
@@ -80,9 +88,9 @@ func (t *tenant) mayHaveLostOldest(e *entry) bool {
 
 // choosePortion returns the calls that get so many values. Those are the oldest while the client's calls begin as fast as
 // they are served, so that each has its turn. Otherwise they are the newest: a burst that is over then delays no later call,
-// and what is left of it takes what those leave.
+// and what is left of it takes what those leave. Calls that a large call's debt has stopped are no burst, and keep their turns.
 func (t *tenant) choosePortion(values uint32) span {
-	if t.portion.gainUpTo(t.calls.End()) > batch.Place(values/spread) {
+	if !t.portion.stopped && t.portion.gainUpTo(t.calls.End()) > batch.Place(values/spread) {
 		return t.calls.Last(values)
 	}
 	return t.calls.First(0, values)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/rate"
+	"github.com/ledgerline/tso/internal/core/client/path"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -22,6 +23,7 @@ const limitBurst = time.Second
 type allowance struct {
 	bucket   rate.Bucket
 	deferred time.Duration // The part of the bucket's debt that drains last. Invariant, after update: it is no more than the debt.
+	repaid   clock.Instant // When repay was last called.
 }
 
 // allowanceFrom returns an allowance that has saved since an instant.
@@ -50,6 +52,13 @@ func (a *allowance) take(now clock.Instant, cost time.Duration, calls wire.Calls
 	a.bucket.Spend(a.bucket.Empty(), cost)
 	a.deferred = min(a.deferred, a.bucket.Debt(now))
 	return true
+}
+
+// repay is called while a request waits for the deferred loan to end. That gets up to half of the limit meanwhile, or callers that
+// leave nothing unused would shut the request out for good.
+func (a *allowance) repay(now clock.Instant) {
+	a.deferred -= min(a.deferred, min(now.Sub(a.repaid), path.MaxBackoff)/2)
+	a.repaid = now
 }
 
 // forgive ends every loan. It leaves the bucket full, so it gives no new burst.

@@ -48,6 +48,21 @@ func TestBacklogOfAnOlderClientIsServedAndStopsNoOtherCaller(t *testing.T) {
 	}
 }
 
+func TestOlderClientsLargeCallIsServedBesideACallerThatTakesAll(t *testing.T) {
+	s := begin(t)
+	s.limit(1, view.Rates{Values: 1000})
+	large := wire.Request{Tenant: 1, Count: 2000, Client: 7}
+	s.servedLike(1, large)
+	for range 50 {
+		s.servedOf(120, 1, 10)
+		s.run(200*time.Millisecond, nil)
+		if s.servedLike(1, large) == 1 {
+			return
+		}
+	}
+	t.Error("the second large call was not served in 10 s")
+}
+
 func TestClientThatCallsEveryCallLostBorrowsOnlyOneMore(t *testing.T) {
 	s := begin(t)
 	s.limit(1, view.Rates{Values: 100})

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // No value may pass its ceiling, so values fall behind real time when raises are late: the store is slow to save, or
@@ -21,11 +20,10 @@ const bearableLag = 850 * time.Millisecond
 
 func (s *Server) lags(p *primary) bool { return p.Lag(s.realTime()) > stamp.Span(bearableLag) }
 
-// lagReason returns the reason that goes with a request's values. Only this server can tell that they lag, since no client knows
-// its tenant's offset.
-func (p *pending) lagReason(lags bool) wire.Reason {
-	if lags && p.readsHints() {
-		return wire.CeilingReached
+// lagToTell returns the lag that goes with a request's values. No client can work it out, since none knows its tenant's offset.
+func (p *pending) lagToTell(lag stamp.Timestamp) stamp.Timestamp {
+	if lag > stamp.Span(maxLag) && p.readsHints() {
+		return lag
 	}
 	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -11,26 +12,26 @@ import (
 func TestValuesThatLagSaySoThroughAForwarderToo(t *testing.T) {
 	s := beginLater(t)
 	s.store.outrun = true // No request waits for a ceiling.
-	reasonAt := func(after time.Duration, calls wire.Calls) wire.Reason {
+	lagAt := func(after time.Duration, calls wire.Calls) stamp.Timestamp {
 		s.Ask(s.at, wire.Request{Tenant: 1, Count: 1, Calls: calls}, nil)
 		for range 3 {
 			s.pass(time.Millisecond)
 			s.grantAt(after, members...)
 		}
-		return s.expect(wire.Issued).Reason
+		return s.expect(wire.Issued).Max
 	}
-	before := reasonAt(0, wire.OneCall)
-	if stated, simple := reasonAt(time.Hour, wire.OneCall), reasonAt(time.Hour, wire.Unstated); before != 0 || stated != wire.CeilingReached || simple != 0 {
-		t.Errorf("the reasons are %v before, %v during the lag, and %v for a simple client", before, stated, simple)
+	before := lagAt(0, wire.OneCall)
+	if stated, simple := lagAt(time.Hour, wire.OneCall), lagAt(time.Hour, wire.Unstated); before != 0 || stated < 1600*stamp.Second || stated > 1700*stamp.Second || simple != 0 {
+		t.Errorf("the lags are %v before, %v during the lag, and %v for a simple client", before, stated, simple)
 	}
 
 	request := s.overdue(2)
 	request.Calls = wire.OneCall
 	s.Ask(s.at, request, nil)
 	reply := values(1)
-	reply.Reason = wire.CeilingReached
+	reply.Max = stamp.Second
 	s.reply("other", s.forwarded(), reply)
-	if reason := s.expect(wire.Issued).Reason; reason != wire.CeilingReached {
-		t.Errorf("forwarded values have the reason %v", reason)
+	if lag := s.expect(wire.Issued).Max; lag != stamp.Second {
+		t.Errorf("forwarded values have a lag of %v", lag)
 	}
 }

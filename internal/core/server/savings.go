@@ -19,16 +19,20 @@ import (
 // savingsWait is how long a tenant's new primary withholds its savings, unless the old primary's word comes sooner.
 const savingsWait = limitBurst
 
-// spenders is the tenants whose savings this server must tell of.
+// spenders is the tenants whose savings this server must tell of, or will if it is promoted.
 type spenders struct {
-	queue []ids.TenantID // The next to be told of is first.
-	has   map[ids.TenantID]bool
+	queue []ids.TenantID        // The next to be told of is first.
+	led   map[ids.TenantID]bool // Has each of them. It is true until the tenant's next primary has been told.
 	told  clock.Instant
 }
 
-func (q *spenders) add(tenant ids.TenantID) {
-	if !q.has[tenant] {
-		q.has[tenant], q.queue = true, append(q.queue, tenant)
+func (q *spenders) add(tenant ids.TenantID, leads bool) {
+	led, queued := q.led[tenant]
+	if !queued {
+		q.queue = append(q.queue, tenant)
+	}
+	if !queued || leads && !led {
+		q.led[tenant] = leads
 	}
 }
 
@@ -96,24 +100,26 @@ func (s *Server) tellSavings(onlyDeparted bool) {
 	q.queue = q.queue[len(due):]
 	lists := map[ids.Address][]msg.Savings{}
 	for _, tenant := range due {
-		g := s.view.GroupOf(tenant)
-		stays := g != nil && (g.Primary == s.config.Self || g.Primary == "")
-		if stays && onlyDeparted {
-			q.queue = append(q.queue, tenant)
+		g, led := s.view.GroupOf(tenant), q.led[tenant]
+		delete(q.led, tenant)
+		if _, limited := s.view.Limits[tenant]; g == nil || !limited {
 			continue
 		}
-		delete(q.has, tenant)
-		if _, limited := s.view.Limits[tenant]; g == nil || !limited {
+		leads := g.Primary == s.config.Self || led && g.Primary == ""
+		if onlyDeparted && (leads || !led) {
+			q.add(tenant, leads)
 			continue
 		}
 		a := s.usageOf(tenant, nil)
 		a.release()
 		saved := msg.Savings{Tenant: tenant, Values: savedIn(&a.values.bucket, s.now), Requests: savedIn(&a.allRequests, s.now)}
-		for _, member := range g.Members {
-			lists[member] = append(lists[member], saved)
+		if leads || led {
+			for _, member := range g.Members {
+				lists[member] = append(lists[member], saved)
+			}
 		}
-		if stays && min(saved.Values, saved.Requests) < limitCredit {
-			q.add(tenant)
+		if slices.Contains(g.Members, s.config.Self) && min(saved.Values, saved.Requests) < limitCredit {
+			q.add(tenant, leads)
 		}
 	}
 	delete(lists, s.config.Self)
@@ -138,8 +144,6 @@ func (s *Server) takeSavings(list []msg.Savings) {
 		a.release()
 		a.updated = s.now
 		s.usage[saved.Tenant] = a
-		if t.primary != nil {
-			s.spenders.add(saved.Tenant)
-		}
+		s.spenders.add(saved.Tenant, t.primary != nil)
 	}
 }

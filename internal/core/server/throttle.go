@@ -60,26 +60,39 @@ func (a *usage) hasSavedFor(p *pending, now clock.Instant) bool {
 
 // interruptions follows the times of over limitBurst in which the server has no lease. The time before it started is one.
 type interruptions struct {
-	confirmed clock.Instant // When a round last was.
-	ended     clock.Instant // When the latest did.
+	confirmed    clock.Instant // When a round last was.
+	began, ended clock.Instant // Of the latest.
 }
 
-// creditRequestsAfterOutage takes in a round that the store has confirmed, and whether the server had no lease until then.
-// The outage's own length would be too little credit, since forwarders have parked several copies of each waiting request.
-func (s *Server) creditRequestsAfterOutage(lapsed bool) {
+// creditAfterOutage takes in a round that the store has confirmed, how long that took, and whether the server had no lease until then.
+// The outage's own length would be too little credit, since several copies of each waiting request may be parked, and all are charged.
+// It is all that a tenant gets which was at its limit before.
+func (s *Server) creditAfterOutage(lapsed bool, delay time.Duration) {
 	i := &s.interruptions
-	if lapsed && !i.confirmed.Within(limitBurst, s.now) {
+	if lapsed && (delay > limitBurst || !i.confirmed.Within(limitBurst, s.now)) {
+		if !i.ended.Within(limitBurst, s.now) { // The rounds that one outage has held up end one after another.
+			i.began = i.confirmed
+		}
 		i.ended = s.now
 		for tenant, a := range s.usage {
-			since := s.now.Add(-limitCredit)
-			if a.allRequests.Debt(i.confirmed) > 0 { // It was at its limit before.
-				since = i.confirmed
+			switch {
+			case a.wasAtLimit(s.view.Limits[tenant], i.began):
+				a.requests = allowanceFrom(i.began)
+			case delay > limitBurst:
+				delete(s.usage, tenant)
+				continue
+			default:
+				a.requests = allowanceFrom(s.now.Add(-limitCredit))
 			}
-			a.requests = allowanceFrom(since)
 			s.usage[tenant] = a
 		}
 	}
 	i.confirmed = s.now
+}
+
+// wasAtLimit reports whether a tenant had saved next to nothing at an instant.
+func (a *usage) wasAtLimit(rates view.Rates, at clock.Instant) bool {
+	return rates.Values != 0 && savedIn(&a.values.bucket, at) < limitBurst || rates.Requests != 0 && savedIn(&a.allRequests, at) < limitBurst
 }
 
 // costOf returns what an amount takes of a limit, which is nothing if there is none.
@@ -209,7 +222,7 @@ func (s *Server) resetUsage(d *view.Delta) {
 		}
 		s.usage[tenant] = usage{requests: allowanceFrom(s.now), values: allowanceFrom(s.now), allRequests: rate.EmptyAt(s.now), forgiven: s.now}
 		if s.leads(tenant) {
-			s.spenders.add(tenant)
+			s.spenders.add(tenant, true)
 		}
 	}
 }
@@ -244,6 +257,11 @@ func (s *Server) throttle(p *pending, reason wire.Reason) nextStep {
 	var portion uint32
 	if reason == wire.OverLimit {
 		portion = s.portionFor(p)
+	}
+	if reason == wire.OverLimit && p.valuesFor() == wire.Unstated {
+		a := s.usageOf(p.Tenant, s.standingOf(p.Tenant).primary)
+		a.values.repay(s.now)
+		s.usage[p.Tenant] = a
 	}
 	return s.answer(p, p.refusal(reason, portion))
 }

@@ -28,8 +28,8 @@
 // until it has paid for it. A "lost call" is one whose earlier values may have been paid for and lost. It is served
 // despite that debt, if the tenant has repaid the last such loan. So is a tagged request that does not state its calls.
 //
-// Values for a request that states its calls have the reason "ceiling reached" if that has kept them over 0.5 s behind
-// real time. The tenant's time will jump once the store can save again.
+// Values for a request that states its calls come with a "lag" if their ceiling has kept them over 0.5 s behind real
+// time. Their reason is then 128 plus n, and the tenant's time will jump by up to 2^n values once the store can save.
 //
 // The flag "late" says that the first of these values has been awaited for over 100 ms beyond two round trips. It
 // changes no answer. The server only records it.

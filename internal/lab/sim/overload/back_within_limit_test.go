@@ -151,3 +151,13 @@ func TestAttemptsThatPiledUpInAPausedAgentDoNotStopTheirTenant(t *testing.T) {
 		k.Expect(k.longest < time.Second, "a call within the limit waited %v", k.longest)
 	})
 }
+
+func TestCallsThatALargeCallsDebtHasStoppedKeepTheirTurns(t *testing.T) {
+	ways(t, func(k *taker, clients []*sim.Machine) {
+		k.Get(clients[0], limitedTenant)
+		k.call(clients[0], 500, sim.RecoveryLimit, false, func() {})
+		k.pace(clients, 75, 25*time.Second, sim.RecoveryLimit, true)
+		k.Run(sim.RecoveryLimit)
+		k.Expect(k.longest < sim.RecoveryLimit, "a debt of 4 s has cost a wait of %v", k.longest)
+	})
+}

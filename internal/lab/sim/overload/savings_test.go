@@ -78,3 +78,37 @@ func TestSavingsFollowATenantToItsNextPrimary(t *testing.T) {
 		k.Expect(k.values > allowed-400 && k.values < allowed+400, "the tenant got %d values, and its limit allowed %d", k.values, allowed)
 	})
 }
+
+func TestLimitHoldsThoughTheStorePausesOrAnIdleTenantReturnsToItsRestartedPrimary(t *testing.T) {
+	for name, fault := range map[string]func(scene.Scenario){
+		"store": func(s scene.Scenario) {
+			scene.Each(s.Members, (*sim.Machine).Pause)
+			s.Run(2 * time.Second)
+			scene.Each(s.Members, (*sim.Machine).Resume)
+		},
+		"primary": func(s scene.Scenario) {
+			primary := s.Primary(limitedTenant)
+			primary.Kill()
+			s.Run(3 * time.Second)
+			primary.Start()
+			s.Run(3 * time.Second)
+			s.Perform(scene.Handover(s.Catalog().GroupOf(limitedTenant).ID, primary))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := &taker{Scenario: scene.NewScenario(t)}
+			createLimited(k.Scenario, 100)
+			began := k.Now()
+			k.Run(time.Second) // The primary hears of the limit.
+			if name == "store" {
+				k.takeAll()
+			}
+			k.Run(3 * time.Second)
+			fault(k.Scenario)
+			k.takeAll()
+			k.Run(8 * time.Second)
+			allowed := int(100 * (k.Now() - began).Seconds())
+			k.Expect(k.values < allowed+400, "the tenant got %d values, and its limit allowed %d", k.values, allowed)
+		})
+	}
+}

@@ -871,9 +871,9 @@ type ReserveStreamResponse struct {
 	// With VERDICT_ISSUED: the first of as many consecutive values as were asked for. With VERDICT_BOUNDED: the minimum.
 	First uint64 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
 	// With VERDICT_BOUNDED: the maximum. With REASON_OVER_LIMIT: how many values to ask for instead, or 0; see Calls.
+	// With VERDICT_ISSUED, if the request stated its calls: how far the values lag behind real time, or 0.
 	Max uint64 `protobuf:"fixed64,27,opt,name=max,proto3" json:"max,omitempty"`
-	// With VERDICT_REFUSED and VERDICT_PARKED. If the request stated its calls, REASON_CEILING_REACHED also comes with
-	// values that lag behind real time.
+	// With VERDICT_REFUSED and VERDICT_PARKED.
 	Reason Reason `protobuf:"varint,4,opt,name=reason,proto3,enum=ledgerline.tso.v1.Reason" json:"reason,omitempty"`
 	// With VERDICT_REDIRECTED, and with values if the request's route was out of date.
 	Route *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
