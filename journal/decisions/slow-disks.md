@@ -3,7 +3,7 @@
 Date: 2027-01-10
 
 - **Problem.** With a zone down, every commit needs every disk. One that took 1.9 s a sync made [a failover take 18 s](../bugs/slow-disk-delayed-a-zones-failover.md).
-- **Choice.** No vote waits for a disk. A member whose disk is slow becomes [diskless](diskless-voter.md) once the store needs it.
+- **Choice.** No vote waits for a disk. A member whose disk is slow becomes [diskless](diskless-voter.md) for the length of a failover that needs it.
 - **Deciding figure.** On real processes, the longest wait fell from 18 s to 3.3 s.
 
 ## Why a vote need not be saved
@@ -31,6 +31,16 @@ A restart with one disk at 0.8 s was then still late under five seeds of eight. 
 The second was first built without an exception for a diskless member, whose disk is always overdue. It then gave no pre-vote,
 and a bare majority elected nobody unless that member could win. Seed 63 showed it, and `TestDisklessMemberVotesForAnother` now does.
 
+## Slow disks everywhere
+
+With every sync at 400 ms and members that keep stalling (D64), 600 runs each, and 2,400 of the last:
+
+| design | median | p99 | longest |
+|---|---|---|---|
+| as it was | 5.4 s | 7.5 s | over 10 s, twice |
+| votes are not saved | 5.1 s | 7.2 s | 8.8 s |
+| also, turns to campaign do not allow for the disk while there is no leader | 5.0 s | 6.2 s | 7.1 s |
+
 ## Not taken
 
 | option | why |
@@ -42,6 +52,7 @@ and a bare majority elected nobody unless that member could win. Seed 63 showed 
 
 ## The price
 
-- While a zone is down and a slow disk is on record, a restart that has that disk and only one of the other three waits (D241).
-- The member writes its whole log again and again meanwhile, which is how it learns that its disk is mended.
+- While a slow disk is on record, a restart that has that disk and only one of the other three waits (D241). That lasts for about five of its
+  syncs after the failover. It first lasted for as long as the zone was down, [which was too long](../bugs/slow-disk-held-up-a-restart.md).
+- The member then writes its whole log, and commits wait for that.
 - No format changes. A leader of 0.4.0 ignores the request. Until version 6, candidates still allow for votes that are saved first.

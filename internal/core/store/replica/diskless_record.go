@@ -180,6 +180,6 @@ func (r *Replica) writtenOffError() error {
 	if voter == nil || !r.peers.Reachable(voter) || r.holderOfLogAfter(r.log.Last()) != nil {
 		return nil
 	}
-	return fmt.Errorf("the store waits for one more member, because the disk of %[1]s had failed, and may lack entries. "+
+	return fmt.Errorf("the store waits for one more member, because the disk of %[1]s had failed or was slow, and may lack entries. "+
 		"If no more can be started, and no other disk in reach is an old copy, run `tso member overrule %[1]s`", voter.Address)
 }

@@ -78,8 +78,8 @@
 // that without its help. If the member then stops, a restart of the store finds the record, and writes off that disk:
 // it needs a majority of the others. A diskless member takes no part in a restart.
 //
-// A member whose disk is only slow does the same, once every commit needs it, and saves the record itself. No vote waits for a
-// disk, except to save a new era (votes.go).
+// A member whose disk is only slow does the same during a failover that needs it, and saves the record itself. No vote waits for
+// a disk, except to save a new era (votes.go).
 //
 // The leader withdraws the record once the member has saved its whole log, or is out of reach. From cluster version 6,
 // the first entry of a later era voids it too. While every commit needs the member, the leader records the rest of that

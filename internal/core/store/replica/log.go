@@ -53,6 +53,7 @@ func (r *Replica) persist(request *pb.Message) {
 	r.log.SetHard(hard)
 	//plant:unsynced-ack after for _, m := range request.Responses { if m.GetTo() != r.peers.Self.ID { r.deliver([]*pb.Message{m}) } }
 	r.sendVotesAhead(request)
+	r.sendRefusalsAhead(request)
 	node := r.node
 	r.log.EnqueueWith(w, next, func() {
 		if r.life.Installing() {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -36,9 +35,6 @@ func TestLossyLeaderMakesWayDuringARestart(t *testing.T) {
 func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			if seed == 0 && knownbug.Expect(t, `the whole recovery took 10\.[0-4]`) {
-				return
-			}
 			s := scene.NewScenario(t, scene.WithLease(3*time.Second), func(setup *sim.Setup) { setup.Seed += seed })
 			began, primary := s.Now(), s.Primary(2)
 			scene.Each(s.Members, func(m *sim.Machine) { m.SlowDisk(200 * sim.Milli); reboot(m) })

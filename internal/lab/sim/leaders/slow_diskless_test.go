@@ -27,9 +27,11 @@ func withSlowDiskOfSix(t *testing.T, sync time.Duration) slowDisk {
 }
 
 func (s slowDisk) loseZone() {
-	scene.Each(s.lost, (*sim.Machine).PowerOff)
+	primary := s.Primary(2)
+	scene.Each(append(s.lost, primary), (*sim.Machine).PowerOff)
 	s.Until("the slow member votes from memory", func() bool { return s.Catalog().Diskless.Member == s.slow.Address })
-	s.Run(3 * time.Second)
+	s.Run(time.Second)
+	primary.Start()
 }
 
 func TestLeadersZoneFailsOverInTimeBesideASlowDisk(t *testing.T) {
@@ -45,8 +47,9 @@ func TestLeadersZoneFailsOverInTimeBesideASlowDisk(t *testing.T) {
 
 func TestSlowMemberSavesAgainOnceItCanOrIsNotNeeded(t *testing.T) {
 	for name, mend := range map[string]func(slowDisk){
-		"the zone returns":   func(s slowDisk) { scene.Each(s.lost, (*sim.Machine).Start) },
-		"the disk is mended": func(s slowDisk) { s.slow.RepairDisk() },
+		"the failover is over": func(slowDisk) {},
+		"the zone returns":     func(s slowDisk) { scene.Each(s.lost, (*sim.Machine).Start) },
+		"the disk is mended":   func(s slowDisk) { s.slow.RepairDisk() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := withSlowDiskOfSix(t, 1300*sim.Milli)
@@ -73,6 +76,29 @@ func TestSlowMembersRecordHoldsUpNoBareMajority(t *testing.T) {
 			s := withSlowDiskOfSix(t, 800*sim.Milli)
 			s.loseZone()
 			fail(s)
+			s.Primary(2).PowerOff()
+			s.Get(s.Clients[0], 2)
+		})
+	}
+}
+
+// Only one of the three members that saved what the slow one skipped returns.
+func TestSlowDiskHoldsUpNoRestartOnceTheFailoverIsOver(t *testing.T) {
+	s := withSlowDiskOfSix(t, 800*sim.Milli)
+	s.loseZone()
+	s.Run(9 * time.Second)
+	scene.Each(s.Members, (*sim.Machine).PowerOff)
+	s.slow.RepairDisk()
+	scene.Each(append(s.lost, s.slow, s.quick[0]), (*sim.Machine).Start)
+	s.Get(s.Clients[0], 2)
+}
+
+func TestSecondFailoverIsInTimeAtAnyMomentOfTheSlowMembersReturnToItsDisk(t *testing.T) {
+	for wait := time.Duration(0); wait < 12*time.Second; wait += 1500 * sim.Milli {
+		t.Run(fmt.Sprint(wait), func(t *testing.T) {
+			s := withSlowDiskOfSix(t, 1900*sim.Milli)
+			s.loseZone()
+			s.Run(wait)
 			s.Primary(2).PowerOff()
 			s.Get(s.Clients[0], 2)
 		})

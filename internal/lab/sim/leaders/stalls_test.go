@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -114,9 +113,7 @@ func TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed(t *testing.T) {
 }
 
 // Found on real processes. The members' machines are busy, and each stalls now and then for longer than an election's timeout.
-// It fails under at most one value of -sim.seed in 3,500. The default is one, until a change to a core sends it another way.
 func TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
 	for failure, fail := range map[string]func(s scene.Scenario){
 		"the leader dies": func(s scene.Scenario) { s.Leader().Kill() },
 		"a blackout": func(s scene.Scenario) {
