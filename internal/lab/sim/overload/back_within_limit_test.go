@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
@@ -160,4 +161,19 @@ func TestCallsThatALargeCallsDebtHasStoppedKeepTheirTurns(t *testing.T) {
 		k.Run(sim.RecoveryLimit)
 		k.Expect(k.longest < sim.RecoveryLimit, "a debt of 4 s has cost a wait of %v", k.longest)
 	})
+}
+
+// Each client gets an even share for what is left of its burst, and the later calls need more than that.
+func TestCallsAfterABurstGoFirstThoughOneClientMakesThemAll(t *testing.T) {
+	if knownbug.Expect(t, `a call within the limit waited`) {
+		return
+	}
+	k := &taker{Scenario: scene.NewScenario(t)}
+	createLimited(k.Scenario, 100)
+	clients := []*sim.Machine{k.NewClient(), k.NewClient(), k.NewClient(), k.NewClient()}
+	k.pace(clients, 1000, 3*time.Second, time.Minute, false)
+	k.Run(time.Second)
+	k.pace(clients[:1], 60, 10*time.Second, sim.RecoveryLimit, true)
+	k.Run(sim.RecoveryLimit)
+	k.Expect(k.longest < sim.RecoveryLimit, "a call within the limit waited %v", k.longest)
 }
