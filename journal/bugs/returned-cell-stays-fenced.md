@@ -5,7 +5,7 @@ Date: 2027-01-10. Found by the test of cells, and that from other systems' repor
 - **How it showed.** After the steps of the guide, transfers hung, creations in the other cell failed, and
   `tso cell add` was refused on both sides.
 - **Cause,** by reading. `State.meet` fences the old generation for good.
-- **Fix.** `tso cell add`, on either side, gives the old cluster a generation above the later one's. It hears of that in any header, and starts over, as a store
+- **Fix.** `tso cell add` gives the old cluster a generation above the later one's. It hears of that in any header, and starts over, as a store
   does that has given up commands: it withholds its tenants and asks. The others take nothing from it until then. The leader refuses the command while a store
   answers as the later cluster, or turns it away, at that one's addresses.
 - **Not chosen.** Only to lift the fence: the old cluster would go on serving the tenants that the later one has sent away. To do it without an operator: old

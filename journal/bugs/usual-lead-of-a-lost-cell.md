@@ -11,5 +11,8 @@ Date: 2027-01-10. Found by the tester of [the rules for lost and retired cells](
 - **Cost.** A create that is forced past a silent cell takes about 7 s, where it took under 4. Others wait only in the 3 s after a forced removal.
 - **Below version 6** the catalog can keep no record of a loss, so the bug stayed. There the leader now holds a removal, or a forced create, until 7 s after
   the command began. That covers the tenants that an emptied cell has just deleted too. It costs every removal at that version 7 s.
-- **Tests.** `TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed`, `TestIDIsCreatedAgainAtOnceAfterACellThatHasJustRestartedIsLost` and
+- **A restored cell** released its tenants 2 s below that lead too, as the test of these fixes found (ZC6). Another cell's removal can end its wait as well, so the removal
+  of a lost cell now takes those 7 s at every version. An offset would have put every tenant ahead for good.
+- **Tests.** `TestRestoredTenantGoesOnAboveTheUsualLeadOfACellThatIsGivenUp`,
+  `TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed`, `TestIDIsCreatedAgainAtOnceAfterACellThatHasJustRestartedIsLost` and
   `TestSurvivorThatIsNotFinalizedCreatesAnIDAboveTheUsualLeadOfALostCell`.

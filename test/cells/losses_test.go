@@ -3,6 +3,7 @@ package cells
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -92,4 +93,26 @@ func TestIDIsCreatedAgainAtOnceAfterACellThatHasJustRestartedIsLost(t *testing.T
 	p.b.Operate("cell remove a --force")
 	p.b.Operate("tenant create 1")
 	p.serves(p.b, 1)
+}
+
+// The restored cluster is paused while the other restarts, which puts that one's tenants some seconds ahead.
+func TestRestoredTenantGoesOnAboveTheUsualLeadOfACellThatIsGivenUp(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 2).link()
+	backup := p.a.TakeBackup()
+	p.a.Operate("tenant transfer 1 --to b")
+	rig.KillAll(slices.Concat(p.a.Processes(), p.b.Processes()))
+	emptyDisks(p.a, false)
+	rig.Rejects(t, p.a.Cluster, fmt.Sprintf(rig.RestoreCommand, backup, "none"), "until it hears from cell b")
+	for _, member := range p.a.Members() {
+		member.Pause()
+	}
+	p.b.Restart(p.b.Processes()...)
+	p.serves(p.b, 1)
+	rig.KillAll(p.b.Processes())
+	for _, member := range p.a.Members() {
+		member.Resume()
+	}
+	p.a.Operate("cell remove b --force")
+	p.serves(p.a, 1)
 }

@@ -97,3 +97,14 @@ func TestManagedCallOutlastsARestartOfTheStore(t *testing.T) {
 	r.Restart(r.Members()...)
 	calling.Wait()
 }
+
+func TestManagedCreationIsNotForcedPastTheCellThatHasServedTheTenant(t *testing.T) {
+	rig.LongTest(t)
+	p := startPair(t, cluster.Config{}, 2).link()
+	p.a.Operate("tenant transfer 2 --to b")
+	p.b.Operate("tenant create 60")
+	agent := p.a.RunAgent("--manage", "--cell", p.b.StoreFlag())
+	expectManaged(t, agent, "GET 60", http.StatusOK)
+	rig.KillAll(p.b.Processes())
+	expectManaged(t, agent, `PUT 60 {"force": true}`, http.StatusServiceUnavailable)
+}

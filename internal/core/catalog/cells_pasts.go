@@ -59,9 +59,10 @@ func guessPast(a cells.Advances, until stamp.Timestamp) guessedPast {
 }
 
 // UsualLeadWait returns how long after a cell has stopped its tenants' timestamps may be ahead of this one's clocks, with no advance.
-// It is zero if the catalog sees to that. Below version 6 it keeps no record of a loss, so its leader waits.
-func (c *Catalog) UsualLeadWait() time.Duration {
-	if c.Version >= version.InheritedPasts {
+// A leader waits for that before an operation, unless the catalog sees to it. Below version 6 that keeps no record of a loss. And news of one
+// may at once end the wait of any restored cell.
+func (c *Catalog) UsualLeadWait(op Operation) time.Duration {
+	if c.Version >= version.InheritedPasts && (op.Kind != RemoveCell || !op.Cell.Lost) {
 		return 0
 	}
 	return time.Duration((usualLimit+ClockSkew)/stamp.Millisecond) * time.Millisecond

@@ -19,10 +19,17 @@ func (s *State) Glance(h Host, call *Call) *Answer {
 		}
 		return a
 	}
-	if a.Problem != "" || call.To == 0 || call.Turn == (ids.Position{}) && !call.Retire && !s.IsNews(h, call.Header) {
+	if a.Problem != "" || call.To == 0 {
 		return a
 	}
-	return nil
+	if call.Turn != (ids.Position{}) || call.Retire || s.IsNews(h, call.Header) {
+		return nil
+	}
+	trial := s.Frozen()
+	if _, err := trial.meet(inert{h}, call.Header, anyMessage); err != nil { // The caller's status must show that it is shut out.
+		a.Problem = err.Error()
+	}
+	return a
 }
 
 func (s *State) objection(h Host, call *Call) string {
@@ -53,7 +60,11 @@ func (s *State) Hear(h Host, call *Call) *Answer {
 }
 
 func (s *State) hear(h Host, call *Call, a *Answer) (problem string) {
-	t, err := s.meet(h, call.Header, !call.Retire) // A cell that is about to remove this one wants no link.
+	on := anyMessage
+	if call.Retire {
+		on = retirement
+	}
+	t, err := s.meet(h, call.Header, on)
 	if err != nil {
 		return err.Error()
 	}
@@ -167,7 +178,7 @@ func (s *State) judge(h Host, from *Cell, offer Record) Refusal {
 // here, from a backup that is older than their link, this is how it knows whom to ask.
 func (s *State) noteSeeker(h Host, call *Call) {
 	_, known := s.WithID(call.Header[0].ID)
-	t, err := s.meet(h, call.Header[:1], true)
+	t, err := s.meet(h, call.Header[:1], anyMessage)
 	if err == nil && (!known || s.Cells[t.sender()].Seeks != 0) {
 		c := &s.Cells[t.sender()]
 		c.Seeks = call.To

@@ -129,9 +129,17 @@ func (t translation) record(r Record) Record {
 
 var errTooManyCells = fmt.Errorf("a cell can know of %d others at most, removed ones included", MaxCells-1)
 
-// meet takes in the header of a message, and may link a sender that it has only heard of. After an error the rest of the message must
-// be ignored.
-func (s *State) meet(h Host, header Header, links bool) (translation, error) {
+// occasion is what a header has come with.
+type occasion int
+
+const (
+	anyMessage occasion = iota
+	retirement          // Its sender is about to remove this cell, and wants no link.
+	addition            // An operator adds its sender.
+)
+
+// meet takes in the header of a message. After an error the rest of the message must be ignored.
+func (s *State) meet(h Host, header Header, on occasion) (translation, error) {
 	s.begin(h)
 	sender := header[0]
 	if sender.ID == s.Cells[Here].ID {
@@ -151,7 +159,7 @@ func (s *State) meet(h Host, header Header, links bool) (translation, error) {
 	for i, l := range header {
 		var err error
 		if l.ID == s.Cells[Here].ID {
-			err = s.meetSelf(l, !known || !s.Cells[at].Asked)
+			err = s.meetSelf(l, !kept && (!known || !s.Cells[at].Asked))
 		} else {
 			t[i], err = s.meetOther(h, l)
 		}
@@ -161,15 +169,14 @@ func (s *State) meet(h Host, header Header, links bool) (translation, error) {
 	}
 	self := header.listingOf(s.Cells[Here].ID)
 	//plant:cells-returned-asks-nobody cond = false
-	if kept && self.Cluster == s.Cells[Here].Cluster && self.Generation > s.Cells[Here].Generation { // See returns.go [returned_asks].
-		s.Cells[Here].Generation = self.Generation
-		h.StartOver()
+	if kept && s.isToldOfReturn(self, on) {
+		s.startOverAs(h, self.Generation)
 	}
 	c := &s.Cells[t.sender()]
 	if !slices.Equal(c.Advertised, sender.Members) {
 		c.Members, c.Advertised = sender.Members, sender.Members
 	}
-	if c.Standing == Mentioned && links {
+	if c.Standing == Mentioned && on != retirement {
 		s.link(c)
 	}
 	//plant:common-not-told value = ids.Span{}
@@ -186,11 +193,13 @@ func (s *State) meet(h Host, header Header, links bool) (translation, error) {
 		//plant:pasts-advances-unheard drop
 		s.TakeSummaries(h, header)
 		s.releaseLostHeirs(header)
+		s.doubtRemovals(header)
 	}
 	return t, nil
 }
 
 // meetSelf takes in what another cell knows of this one. Wrong clocks may have given a restored cluster too low a generation.
+// Once it serves, that looks just like a cluster that has been replaced, so from version 6 it takes an operator: see returns.go.
 func (s *State) meetSelf(l Listing, unasked bool) error {
 	self := &s.Cells[Here]
 	if _, taken := s.Named(l.Name); self.Name == "" && !taken {
@@ -297,7 +306,7 @@ func (s *State) Add(h Host, name string, members []ids.Address, header Header) e
 	if !h.Founded() {
 		header = header[:1] // Which of the others it will be is not known yet.
 	}
-	t, err := s.meet(h, header, true)
+	t, err := s.meet(h, header, addition)
 	if err != nil {
 		return err
 	}
@@ -317,6 +326,8 @@ func (s *State) Add(h Host, name string, members []ids.Address, header Header) e
 func (s *State) Remove(h Host, at Index) {
 	c := &s.Cells[at]
 	c.Standing, c.Offered, c.Refused, c.Leaving, c.Open, c.AskFrom, c.HandFrom = Removed, Column{}, Column{}, nil, false, 0, 0
+	_, kept := h.Advances()
+	c.GivenUp = kept && s.Withholding
 	s.forgetPromises(h, c)
 	s.Distrust(c.Name, c.ID)
 }
@@ -330,7 +341,7 @@ func (inert) StartOver()                {}
 // IsNews reports whether a header would change the state. If not, a greeting or its answer needs no entry in the log.
 func (s *State) IsNews(h Host, header Header) bool {
 	trial := s.Frozen()
-	_, _ = trial.meet(inert{h}, header, true)
+	_, _ = trial.meet(inert{h}, header, anyMessage)
 	return !slices.EqualFunc(s.Cells, trial.Cells, func(a, b Cell) bool {
 		return a.Cluster == b.Cluster && a.Generation == b.Generation && a.Name == b.Name && a.Standing == b.Standing && slices.Equal(a.Members, b.Members) &&
 			a.Common == b.Common && a.Advances == b.Advances && a.LostAt == b.LostAt && a.EmptiedAt == b.EmptiedAt && a.ReopensAt == b.ReopensAt &&

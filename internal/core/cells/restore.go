@@ -137,6 +137,18 @@ func (s *State) askAgain() {
 	}
 }
 
+// doubtRemovals has a restored cell ask those that its backup has as removed, if another cell is linked to them. They may have been
+// added again since. An operator who gives one up meanwhile has the last word.
+func (s *State) doubtRemovals(from Header) {
+	for i := 1; i < len(s.Cells) && s.Withholding; i++ {
+		//plant:cells-removal-outranks-a-link cond = false
+		if c := &s.Cells[i]; c.Standing == Removed && !c.GivenUp && from.listingOf(c.ID).Linked {
+			c.Standing = Mentioned
+			s.askAgain()
+		}
+	}
+}
+
 // Asking reports whether some cell has yet to tell this one all that it knows.
 func (s *State) Asking() bool {
 	return slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.AskFrom != 0 })
@@ -259,7 +271,7 @@ func (s *State) Release() (tenants owners.Table, untold []Cell, released bool) {
 		if c := s.Cells[i]; c.Untold && !c.Asked {
 			untold = append(untold, c)
 		}
-		s.Cells[i].Unsure, s.Cells[i].Untold = nil, false
+		s.Cells[i].Unsure, s.Cells[i].Untold, s.Cells[i].GivenUp = nil, false, false
 		s.Cells[i].Common.recheck(ids.EveryTenant) // Third cells may have told of arrivals since the last comparison.
 		//plant:cells-nothing-handed-on cond = false
 		if s.Cells[i].Asked {

@@ -22,11 +22,28 @@ func (e *replacedError) Error() string {
 		"with both cells at cluster version 6", e.cluster.Hex(), e.later.Cluster.Hex())
 }
 
+// isToldOfReturn reports whether a listing of this cell gives its own cluster a later generation. To start over exposes every tenant to the
+// others' word. So a cell that trusts some other authority does that only at its own operator's command.
+func (s *State) isToldOfReturn(self Listing, on occasion) bool {
+	own := s.Cells[Here]
+	return self.Cluster == own.Cluster && self.Generation > own.Generation && (on == addition || len(s.Authorities) == 0)
+}
+
+// startOverAs asks the others what has moved [returned_asks]. It may have heard of their restores since it came back, and not of their offsets.
+func (s *State) startOverAs(h Host, generation uint64) {
+	s.Cells[Here].Generation = generation
+	h.StartOver()
+	for i := range s.Cells {
+		//plant:cells-returned-covers-restores drop
+		s.Cells[i].Covered = 0
+	}
+}
+
 // Reinstated returns the header with which to Add a cell, if its cluster or this one has been replaced, and the cluster that is thereby
 // given up. Otherwise it returns nil.
 func (s *State) Reinstated(h Host, header Header) (_ Header, later Contact) {
 	trial := s.Frozen()
-	_, err := trial.meet(inert{h}, header, true)
+	_, err := trial.meet(inert{h}, header, anyMessage)
 	replaced, is := errors.AsType[*replacedError](err)
 	if _, kept := h.Advances(); !is || !kept || replaced.later.ID == header[0].ID && !header[0].Summarized {
 		return nil, Contact{}

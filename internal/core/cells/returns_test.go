@@ -2,10 +2,13 @@ package cells_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // addAgain is add, with the step that a leader takes for a cluster that was replaced.
@@ -118,4 +121,83 @@ func TestAnyScheduleWithReturnsLeavesEachTenantInOneCell(t *testing.T) {
 			s.judgeHealed()
 		})
 	}
+}
+
+// returnsPast has a later cluster replace the cell's, calls meanwhile, and goes back to the old one.
+func (c *cell) returnsPast(meanwhile func()) {
+	old := *c
+	c.restore(c.backup())
+	c.w.heal()
+	meanwhile()
+	*c = old
+}
+
+func TestReturnedClusterThatWasRestoredOnceAsksThoughItMeetsANewCell(t *testing.T) {
+	w := newWorld(t, 1, 0, 0, 0)
+	a, b, c := w.cells[0], w.cells[1], w.cells[2]
+	a.add(b)
+	b.add(a)
+	a.restore(a.backup())
+	w.heal()
+	a.returnsPast(func() {
+		w.linkAll().heal()
+		w.transfer(a, b, 1)
+	})
+	w.heal()
+	if err := a.addAgain(c); err != nil {
+		t.Fatal(err)
+	}
+	w.heal()
+	w.expect(1, "b")
+}
+
+func TestReturnedClusterIsToldTheAdvancesOfACellThatWasRestoredMeanwhile(t *testing.T) {
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	var saved *catalog.Backup
+	to := w.now + hour
+	a.returnsPast(func() {
+		saved = b.backup()
+		w.transfer(a, b, 1)
+		b.must(advance(1, to))
+		w.ask(1, true)
+	})
+	b.restore(w.told(saved, to+stamp.Second*10, nil))
+	w.heal()
+	if err := a.addAgain(b); err != nil {
+		t.Fatal(err)
+	}
+	w.heal()
+	w.expect(1, "a")
+	w.ask(1, false)
+}
+
+func TestNoCellOfAnotherAuthorityMakesThisOneStartOver(t *testing.T) {
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	a.trust(b)
+	call := b.Greeting(a.id)
+	call.Header[1].Generation = 5
+	w.deliver(letter{from: b, to: a, call: call})
+	w.expect(1, "a")
+}
+
+func TestReplacedClusterIsToldWhyItIsShutOut(t *testing.T) {
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	a.returnsPast(func() {})
+	if answer := b.Glance(a.Greeting(b.id)); !strings.Contains(answer.Problem, "tso cell add") {
+		t.Errorf("its greeting gets %q", answer.Problem)
+	}
+}
+
+func TestReturnedClusterServesNoTenantThatHasLeftBeforeItIsAddedAgain(t *testing.T) {
+	if knownbug.Expect(t, `is served by "ab"`) {
+		return
+	}
+	w := newWorld(t, 1, 0, 0).linkAll()
+	a, b := w.cells[0], w.cells[1]
+	a.returnsPast(func() { w.transfer(a, b, 1) })
+	w.heal()
+	w.expect(1, "b")
 }

@@ -79,7 +79,7 @@ func (s *State) Take(h Host, a *Answer) (from Index, placed []ids.TenantID) {
 	if a.Check() != nil {
 		return Here, nil
 	}
-	t, err := s.meet(h, a.Header, true)
+	t, err := s.meet(h, a.Header, anyMessage)
 	if err != nil {
 		return Here, nil
 	}

@@ -108,6 +108,8 @@ type Cell struct {
 	Unsure *ids.Span `cbor:"34,keyasint,omitempty" since:"6"`
 	// Untold is set while they are withheld, if it has been lost since the backup. It may have had any of them.
 	Untold bool `cbor:"35,keyasint,omitempty" since:"6"`
+	// GivenUp is set while they are withheld, if an operator has removed it since the restore.
+	GivenUp bool `cbor:"36,keyasint,omitempty" since:"6"`
 
 	// How many tenants have gone there, and come from there, since this cluster began.
 	Sent     uint64 `cbor:"40,keyasint,omitempty"`

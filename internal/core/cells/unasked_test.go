@@ -100,3 +100,30 @@ func TestLossThatTheBackupKnowsOfRaisesNoTenant(t *testing.T) {
 	w.expect(2, "a")
 	a.expectNoOffset(2)
 }
+
+func TestRestoreAsksARemovedCellThatAnotherIsLinkedTo(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		w := newWorld(t, 1, 0, 0, 0).linkAll()
+		a, b, c := w.cells[0], w.cells[1], w.cells[2]
+		a.retire(c)
+		b.retire(c)
+		old := a.backup()
+		w.linkAll().transfer(a, c, 1)
+		c.must(advance(1, w.now+hour))
+		w.ask(1, true)
+		w.heal()
+		holder := "c"
+		if lost {
+			w.lose(c)
+			holder = "a"
+		}
+		a.restore(old)
+		w.heal()
+		if lost {
+			w.lose(c, a)
+			w.heal()
+		}
+		w.expect(1, holder)
+		w.ask(1, false)
+	}
+}

@@ -96,6 +96,10 @@ var cellBugs = []bug{
 		caughtBy(cellsPackage, "TestCellsWordOnItsAuthorityYieldsToTheOperators"),
 	plant("common-runs-miss-a-doubt", "a namesake that arrives between two IDs in common is vouched for").
 		caughtBy(cellsPackage, "TestArrivalBetweenTwoIDsInCommonTakesItsDoubtAlong"),
+	plant("cells-removal-outranks-a-link", "a restore does not ask a cell that has been added again since its backup").
+		caughtBy(cellsPackage, "TestRestoreAsksARemovedCellThatAnotherIsLinkedTo"),
+	plant("cells-returned-covers-restores", "a cluster that has returned is not told the offsets of a cell that was restored meanwhile").
+		caughtBy(cellsPackage, "TestReturnedClusterIsToldTheAdvancesOfACellThatWasRestoredMeanwhile"),
 	plant("pasts-usual-lead-ignored", "an ID starts at the clock, though its cell has only just failed").
 		caughtBy(cellsPackage, "TestIDGoesOnAboveTheUsualLeadOfACellThatHasJustFailed"),
 	plant("pasts-restored-below-namesake", "a restore brings back a tenant below what its ID has since had in another cell").

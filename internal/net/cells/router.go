@@ -350,6 +350,14 @@ func (f finder) Begin(calls ...*async.Call) {
 	f.Router.Begin(calls...)
 }
 
+// LastHome returns the number of the cell in which a tenant was last found, unless it has said since that it lacks the tenant.
+func (r *Router) LastHome(id ids.TenantID) (_ int, known bool) {
+	if home := r.homeOf(id); home != nil {
+		return home.index, true
+	}
+	return 0, false
+}
+
 func (r *Router) homeOf(id ids.TenantID) *cell {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -121,6 +121,9 @@ func (m *manager) findFor(ctx context.Context, router *cells.Router, tenant tso.
 	if err == nil || brief.Err() == nil {
 		return found, err
 	}
+	if home, known := router.LastHome(ids.TenantID(tenant)); known { // The caller's word that the ID is free there is wrong.
+		return m.cells[home : home+1], nil
+	}
 	live := router.Live()
 	for _, i := range live[1:] { // The first cell may not be linked to one that answers, and has the tenant.
 		if m.cells[i].showsTenant(ctx, tenant) {

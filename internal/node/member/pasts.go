@@ -183,13 +183,13 @@ func (n *Node) PrepareRemoval(ctx context.Context, op *catalog.Operation, dryRun
 	if dryRun {
 		return nil
 	}
-	return n.awaitUsualLead(ctx, began)
+	return n.awaitUsualLead(ctx, *op, began)
 }
 
 // awaitUsualLead returns once a new tenant starts above the timestamps that another cell had given by some time, with no advance.
-func (n *Node) awaitUsualLead(ctx context.Context, since clock.Instant) error {
+func (n *Node) awaitUsualLead(ctx context.Context, op catalog.Operation, since clock.Instant) error {
 	var wait time.Duration
-	n.Do(func(now clock.Instant) { wait = n.member.Catalog().UsualLeadWait() - now.Sub(since) })
+	n.Do(func(now clock.Instant) { wait = n.member.Catalog().UsualLeadWait(op) - now.Sub(since) })
 	dial.Sleep(ctx, wait)
 	return ctx.Err()
 }

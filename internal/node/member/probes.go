@@ -80,7 +80,7 @@ func (n *Node) create(ctx context.Context, op catalog.Operation) (catalog.Outcom
 	for began := clock.Now(); ; {
 		probed, err := n.probeAll(ctx, op, own)
 		if err == nil && probed.Unasked != 0 && probed.Refusal == nil && op.To == 0 {
-			err = n.awaitUsualLead(ctx, began)
+			err = n.awaitUsualLead(ctx, op, began)
 		}
 		if err == nil {
 			err = n.coverForgotten(ctx, &probed, op)
