@@ -22,8 +22,10 @@ Seen again by a check of a record against every promise (RE7). Fixed on 2027-01-
 Both were found by the test of that fix.
 
 - **ZA5.** A large call left a debt of 4 s, beside calls at 75% of the limit. The oldest of those then waited over 10 s, since
-  the newest went first. Calls that have been offered nothing for a second now keep their turns. Test:
-  `TestCallsThatALargeCallsDebtHasStoppedKeepTheirTurns`.
+  the newest went first. Calls that have been offered nothing for a second now keep their turns. A brief burst beside such a
+  load starved likewise. So the oldest also go first once they have waited 5 s, if that still serves all within 10 s. New calls
+  can then wait for some seconds. Tests: `TestCallsThatALargeCallsDebtHasStoppedKeepTheirTurns`,
+  `TestBriefBurstBesideASteadyLoadIsServedInTime`.
 - **ZA6.** Beside a caller that took all it could, an agent of 0.4.0 never got a second large call: nothing went unused, so its
   deferred loan stayed. A request that waits for that loan now has up to half of the limit repay it. Test:
   `TestOlderClientsLargeCallIsServedBesideACallerThatTakesAll`.

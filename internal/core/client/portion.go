@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/client/batch"
@@ -10,6 +11,9 @@ import (
 
 // A primary lends a limited tenant no backlog. It refuses the request, and offers a portion: some number of values. The tenant
 // asks at once for the calls that fit, and for no others. It pauses when they are served, and then asks for all again.
+
+// promised is the time within which a call must be served.
+const promised = 10 * time.Second
 
 // portion is the calls that a limited tenant asks for in place of all.
 type portion struct {
@@ -71,7 +75,7 @@ func (c *Core) takeThrottling(t *tenant, e *entry, reply *wire.Reply) {
 	case reply.Reason == wire.OverLimit && !e.portion && t.mayHaveLostOldest(e):
 		c.askForPortion(t, t.calls.First(0, 1), true)
 	case offered > 0 && offered < e.Count && e.Calls == wire.SeveralCalls:
-		c.askForPortion(t, t.choosePortion(offered), false)
+		c.askForPortion(t, t.choosePortion(c.now, offered), false)
 	default:
 		t.portion.refused = cmp.Or(t.portion.refused, c.now)
 		t.portion.stopped = t.portion.stopped || !t.portion.refused.Within(maxTimeout, c.now)
@@ -89,11 +93,22 @@ func (t *tenant) mayHaveLostOldest(e *entry) bool {
 // choosePortion returns the calls that get so many values. Those are the oldest while the client's calls begin as fast as
 // they are served, so that each has its turn. Otherwise they are the newest: a burst that is over then delays no later call,
 // and what is left of it takes what those leave. Calls that a large call's debt has stopped are no burst, and keep their turns.
-func (t *tenant) choosePortion(values uint32) span {
-	if !t.portion.stopped && t.portion.gainUpTo(t.calls.End()) > batch.Place(values/spread) {
+func (t *tenant) choosePortion(now clock.Instant, values uint32) span {
+	if !t.portion.stopped && t.portion.gainUpTo(t.calls.End()) > batch.Place(values/spread) && !t.canRescueOldest(now, values) {
 		return t.calls.Last(values)
 	}
 	return t.calls.First(0, values)
+}
+
+// canRescueOldest reports whether the oldest call has used up half of the promised time, and portions of so many values would
+// still serve all the waiting calls within it. Newer calls can then better afford to wait.
+func (t *tenant) canRescueOldest(now clock.Instant, values uint32) bool {
+	for _, oldest := range t.calls.Waiting(t.calls.First(0, 1)) {
+		waited := now.Sub(oldest.began)
+		needed := time.Duration(t.calls.Wanted(batch.All())/values) * maxBackoff
+		return waited >= promised/2 && waited+needed < promised
+	}
+	return false
 }
 
 // askForPortion has a tenant ask for some of its calls alone.

@@ -177,3 +177,13 @@ func TestCallsAfterABurstGoFirstThoughOneClientMakesThemAll(t *testing.T) {
 	k.Run(sim.RecoveryLimit)
 	k.Expect(k.longest < sim.RecoveryLimit, "a call within the limit waited %v", k.longest)
 }
+
+// The steady calls leave a quarter of the limit, at which the burst would take 12 s.
+func TestBriefBurstBesideASteadyLoadIsServedInTime(t *testing.T) {
+	ways(t, func(k *taker, clients []*sim.Machine) {
+		k.pace(clients, 500, time.Second, sim.RecoveryLimit, true)
+		k.pace(clients, 75, 25*time.Second, sim.RecoveryLimit, true)
+		k.Run(sim.RecoveryLimit)
+		k.Expect(k.longest < sim.RecoveryLimit, "a call waited %v", k.longest)
+	})
+}
