@@ -7,5 +7,6 @@ Date: 2027-01-10. Found by an independent test of real processes (YA3).
 - **Cause.** That rule compared a server with no other. Its successors lacked the same delta of 2 MB, and each failover's delta waited behind it.
 - **Fix.** Its time does not run while most servers lack that entry too. Merely to suspend the rule was not enough: a primary was then dismissed the moment that the others had the delta.
 - **Cost.** If most servers lag for another reason, the moved tenants wait for the usual judgement of a stuck view, of a second.
-- **What stays.** The delta is still as large, and as slow on such a path. The last servers to get it can still be dismissed. The real case was not run again.
+- **What stays: the real case.** Run again, each of three merges still had 4 to 6 failovers, and waits of 5.8 to 7.4 s. The delta is as large as before, and servers
+  that get it later than most are still dismissed. So this mends only a delay that is even. The cure is a smaller delta.
 - **Test.** `TestChangeThatReachesEveryServerLateDismissesNone`.
