@@ -16,15 +16,11 @@ KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first.
   The first two were built, and lost. The product grew by about 2,200 lines.
 - **Not rerun:** LI1 and LI2's own scripts, KN11, KN18, KN21, and a pause of the store among 350 servers. A restore of ten million tenants had one clean run and one election.
 - NC1 still shows on real links of 4 Mbit/s. Repeats by detours and heartbeats are [the suspects](../bugs/large-command-blocks-thin-links.md).
-- A fleet that is always strained never follows its clients. On full cores, 79 tenants of 120 had reached their zone after 32 s, where 0.4.0 took 10.
 - Where hosts overload several servers each second, the simulator's balancer still makes 15 moves a second. A new leader forgets all shares.
-- `NoteSilentMember` ignores the member's zone, so any silent member shortens the wait for another zone's servers.
 - A client of 0.4.0 whose noise is all on its own side can still name a zone. With exactly two descriptors free, `Dial` fails.
 - A client with small datagrams and 20,000 tenants waited 13 s once at 7f0a0d2c, after two of three servers died 125 ms from the store. That was not traced.
 - With a server stopped for 20 ms in every 40, the longest wait of 2,400 HTTPS callers was 633 ms, and 70 ms at 0.4.0. That is one run of each.
 - A server with a slow path is dismissed outside the budget. Try an overload that delays only some servers' round trips.
-- `TestQuietServersThatFallSickBeyondTheBudgetHandTheirGroupsOver` still fails under seeds 11, 12 and 20 of 32, with a fourth dismissal that comes too soon. That is
-  untraced and unmarked. It failed under four seeds before the 3 s were set.
 - `TestLargeCommandOnThinLinksCostsNoElection` fails under one seed of 300, and `TestJitterAloneMovesNoTenant` under those that tell clients their zones.
 
 ## Restores and commands

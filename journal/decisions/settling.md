@@ -68,7 +68,7 @@ second. That variant is commit 149ced5b0.
 
 **What it costs.** Once the allowance is spent, a server's lighter groups leave up to 0.6 s later than its heavy ones. A
 fleet that is always strained never follows its clients, even between real zones, and merges nothing. Jitter of over 20
-ms at half of the busy servers is enough for that.
+ms at half of the busy servers is enough for that. ([Superseded](../bugs/strained-fleet-never-follows.md): it now follows them.)
 
 **Wrong guesses.**
 - That changes of standbys should count against the allowance. Those after a zone's return spent it, and the returned
