@@ -9,3 +9,6 @@ Date: 2027-01-10
    ten generators. Run `experiments/fleet` three times.
 2. **Does one failover still lead to the next?** That took 100 servers of two cores and 50,000 whole clients, whose queues are in the machines'
    network. Loopback has none. Run `experiments/peak` as [it was run then](where-the-time-goes.md#one-failover-leads-to-the-next).
+3. **The generators of that run were full, and seconds late by themselves. Is any call late if they have room?** Give them over twice the cores for each
+   request, at the whole size.
+4. **One generator's own stall made the only late calls among 1,000 servers. Are any late if the same load has twice the machines?**
