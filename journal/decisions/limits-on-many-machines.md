@@ -12,3 +12,4 @@ Date: 2027-01-10
 3. **The generators of that run were full, and seconds late by themselves. Is any call late if they have room?** Give them over twice the cores for each
    request, at the whole size.
 4. **One generator's own stall made the only late calls among 1,000 servers. Are any late if the same load has twice the machines?**
+5. **The members of that run had four cores, where the manual asks for eight, and were full. Does the case hold with eight?**

@@ -126,7 +126,7 @@ const forkInterval = 20 * lease.Max
 func (s *Server) handleFork(m *member) {
 	voters, working := s.store.voters(), 0
 	for _, other := range voters {
-		if other != m && other.canCommit && s.heardRecently(other) {
+		if other != m && s.memberCanCommit(other) {
 			working++
 		}
 	}
