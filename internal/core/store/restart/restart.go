@@ -175,11 +175,9 @@ func (f Facts) enter() Verdict {
 func (f Facts) wait() time.Duration {
 	running, inTouch := func(m Member) bool { return m.Running }, func(m Member) bool { return m.InTouch }
 	// If the members that kept running are one short of a majority, two of them have each committed entry, or one and this disk.
-	oneShort := f.Members.count(inTouch) >= quorum.Of(len(f.Members)).Size()-1
-	// After an outage a successor may be calling from another region, and each of its calls takes three round trips. Those members
-	// have been listening all along.
-	allBack := f.Members.allInReach() && !f.Entry.AfterOutage
-	if f.Entry.Forming || (oneShort || allBack) && !f.Members.majority(running) {
+	hasEveryEntry := f.Members.allInReach() || f.Members.count(inTouch) >= quorum.Of(len(f.Members)).Size()-1
+	// After an outage a successor may be calling from another region, and each of its calls takes three round trips.
+	if f.Entry.Forming || hasEveryEntry && !f.Members.majority(running) && !f.Entry.AfterOutage {
 		return ListenTime
 	}
 	return AbsentWait

@@ -114,3 +114,13 @@ func TestReplacedStoreHaltsWhateverItsLogShowsOfTheRestore(t *testing.T) {
 		expectHalted(s, "was restored in place of this one")
 	})
 }
+
+// The members that kept running have heard nothing, because their site was cut off until now.
+func TestReplacedStoreListensThoughHalfOfItsMembersKeptRunning(t *testing.T) {
+	s := scene.NewStory(t, withFiles, scene.WithMembers(6))
+	scene.Each(s.Members[3:], (*sim.Machine).PowerOff)
+	s.Run(20 * time.Second)
+	s.Members[3].Start()
+	s.Run(1400 * sim.Milli)
+	s.Expect(!s.Members[0].Member().Serving() || s.Members[0].Member().Ready() != nil, "the store serves before a successor could be heard")
+}

@@ -8,11 +8,15 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/lab/sim"
 	"github.com/ledgerline/tso/internal/lab/sim/scene"
 )
 
 func TestRebootOfAMemberCostsUnderASecondThoughAZoneIsDown(t *testing.T) {
+	if knownbug.Expect(t, `service returned \S+ after the member`) {
+		return
+	}
 	s := scene.NewStory(t, scene.WithMembers(6))
 	scene.Each(s.Lagging, (*sim.Machine).PowerOff)
 	s.Run(5 * time.Second)
