@@ -8,3 +8,7 @@ Date: 2027-01-10. Found by the third test of the operator's tools (YC1). It is a
 - **Fix.** That condition is gone.
 - **Cost.** An operator who stops the old servers for good must start them once, or run `tso member overrule --files`. The refusal says so.
 - **Test.** `TestStoreAwaitsTheFilesOfServersThatStoppedBeforeItFormed`.
+- **What the test of the fix found** (ZD1). Each member kept such a witness only in its own memory, and only the leader's counted. A member that
+  started late, or restarts in turn, lost the guard. Members now tell each other of servers that the catalog lacks:
+  `TestStoreAwaitsTheFilesOfWitnessesThoughItsMembersRestartInTurn`. If all members stop together, the new store has heard of no such server,
+  just as if it had first started then. That is R9, and the guide says so. An entry for each witness would outlast that too, and was not built.

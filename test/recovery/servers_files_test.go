@@ -159,6 +159,7 @@ func TestDryRunOfARestoreFailsBesideWitnessesOrWithoutAServer(t *testing.T) {
 	r, file := hearWitnesses(t)
 	dryRun := fmt.Sprintf(rig.RestoreCommand+" --dry-run", file, "none")
 	rig.Rejects(t, r.Cluster, dryRun, "remember an earlier one")
+	rig.Rejects(t, r.Cluster, dryRun+" --overrule", "remember an earlier one")
 	rig.KillAll(r.Processes())
 	for _, member := range r.Members() {
 		r.Must(os.RemoveAll(member.DataDir))
@@ -189,4 +190,22 @@ func hearWitnesses(t *testing.T) (r *rig.Rig, file string) {
 		})
 	}
 	return r, file
+}
+
+func TestStoreAwaitsTheFilesOfWitnessesThoughItsMembersRestartInTurn(t *testing.T) {
+	rig.LongTest(t)
+	t.Parallel()
+	r, file := hearWitnesses(t)
+	rig.KillAll(r.Servers())
+	fresh := r.Servers()[0]
+	r.Must(os.RemoveAll(rig.StateDirOf(fresh)))
+	r.Must(fresh.Start())
+	rig.Eventually(t, "the server has registered", func() bool { return len(r.StatusNow().Servers) == 1 })
+	for _, member := range r.Members() {
+		member.Kill()
+		r.Must(member.Start())
+		r.Must(member.WaitReady(rig.Deadline(t, rig.Patience)))
+		time.Sleep(2 * time.Second) // The others tell it meanwhile.
+	}
+	rig.Rejects(t, r.Cluster, fmt.Sprintf(rig.RestoreCommand, file, "none"), r.Servers()[1].Address+" (it has not answered)")
 }

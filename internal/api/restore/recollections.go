@@ -46,7 +46,7 @@ const filesPatience = 5 * time.Second
 // been read, or refuses.
 func (a *attempt) checkServers(ctx context.Context) (err error) {
 	status := a.before
-	if a.isRepeat() || a.Overrule && len(status.Store.Witnesses) > 0 { // Servers join only once those are overruled.
+	if a.isRepeat() {
 		return nil
 	}
 	for began := time.Now(); a.lackOfServers(status) != nil; {
@@ -65,7 +65,8 @@ func (a *attempt) lackOfServers(status report.Status) error {
 	unread := status.Store.UnreadFiles
 	switch {
 	case len(status.Store.Witnesses) > 0:
-		return fmt.Errorf("this store is new, but running processes remember an earlier one: %s\nrestart or stop them, or give --overrule",
+		return fmt.Errorf("this store is new, but running processes remember an earlier one: %s\n"+
+			"restart or stop them, or run `tso member overrule` on them; a dry run overrules nobody",
 			report.Abridge(slices.Sorted(maps.Keys(status.Store.Witnesses))))
 	case len(unread) > 0 && !a.Drill:
 		servers := convert.Strings[string](slices.Sorted(maps.Keys(unread)))

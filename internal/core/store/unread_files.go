@@ -86,12 +86,30 @@ func (m *Member) tickFiles() {
 	for _, s := range m.catalog.ServersWhere(nil) {
 		m.expectFilesAt(s.Address)
 	}
+	var unregistered []ids.Address
 	for _, address := range slices.Sorted(maps.Keys(m.recollections.servers)) {
-		if m.recollections.servers[address].reading.isOpen() {
+		server := m.recollections.servers[address]
+		if server.reading.isOpen() {
 			m.askForFiles(address)
 		}
+		if server.reading.since != 0 && m.catalog.Servers[address] == nil {
+			unregistered = append(unregistered, address)
+		}
 	}
+	m.tellMembersOf(unregistered)
 	m.revokeRecollectedKeys()
+}
+
+// tellMembersOf passes on servers that are on no disk. Any member may come to lead, and one that restarts forgets them.
+func (m *Member) tellMembersOf(servers []ids.Address) {
+	if len(servers) == 0 || m.catalog.Version < version.AskedFiles {
+		return
+	}
+	for _, p := range m.peers.Members {
+		if p != m.peers.Self {
+			m.replica.Send(p.Address, &msg.Message{HaveFiles: servers})
+		}
+	}
 }
 
 func (m *Member) handleFiles(from ids.Address, files *msg.Files) {

@@ -32,13 +32,17 @@ func TestLongListWaitsForNoFailoverThatOnlyTheLeaderWants(t *testing.T) {
 
 func TestStatusCallsNoServerDownThatOnlyTheLeaderDoesNotHear(t *testing.T) {
 	s, server := cutFromLeader(t)
-	status := s.Leader().Member().Status(s.Leader().Perform)
-	s.Expect(len(status.AtRisk(report.NoPrimary)) == 0, "the status says %q", status.Problems)
+	var status report.Status
+	for range 100 {
+		s.Run(100 * sim.Milli)
+		status = s.Leader().Member().Status(s.Leader().Perform)
+		s.Expect(len(status.AtRisk(report.NoPrimary)) == 0, "the status says %q", status.Problems)
+	}
 	named := func(problem string) bool {
 		return strings.HasPrefix(problem, "Not heard by") && strings.Contains(problem, string(server.Address))
 	}
 	s.Expect(slices.ContainsFunc(status.Problems, named), "the status does not name the cut link: %q", status.Problems)
-	server.PowerOff()
+	scene.Each(s.Servers, (*sim.Machine).PowerOff)
 	s.Run(8 * time.Second)
 	status = s.Leader().Member().Status(s.Leader().Perform)
 	s.Expect(!slices.ContainsFunc(status.Problems, named), "a dead server is said to be heard: %q", status.Problems)
