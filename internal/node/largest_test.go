@@ -21,7 +21,8 @@ const maxAncestry = 3*view.MaxMembers + 2
 // longest has the limit of each list, map and long string in a message. A zero means that no sender sets the field there.
 var longest = map[string]int{
 	"Message.Requests": msg.MaxBatch, "Message.Replies": msg.MaxBatch, "Message.Watch": msg.MaxWatched, "Message.Savings": msg.MaxSavings,
-	"Route.Members": ids.GroupSize, "MovedTo.Store": cells.MaxAddresses,
+	"Message.HaveFiles": ids.MaxServers,
+	"Route.Members":     ids.GroupSize, "MovedTo.Store": cells.MaxAddresses,
 
 	"Membership.Members": view.MaxMembers, "Membership.Unsaved": view.MaxMembers + 2, "Membership.Earlier": ids.MaxChanges,
 	"Succession.Ancestry": maxAncestry, "Descent.Ancestry": maxAncestry, "Descent.Cells": catalog.CellsInDescent, "Contact.Members": cells.MaxAddresses,

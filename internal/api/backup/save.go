@@ -25,7 +25,7 @@ func CheckPlace(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
+	if err := unix.Faccessat(unix.AT_FDCWD, filepath.Dir(path), unix.W_OK, unix.AT_EACCESS); err != nil {
 		return &fs.PathError{Op: "write to", Path: filepath.Dir(path), Err: err}
 	}
 	return nil
