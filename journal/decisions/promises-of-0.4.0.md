@@ -7,7 +7,8 @@ Date: 2027-01-10
 - **Choice.** A promise goes back into the manual if the code keeps it. If the product is weaker, the manual says what
   holds, and the table says **weaker** unless a fix for a wrong answer needed that.
 - **Method.** Each line was read against the manuals of 0.3.0 and 0.4.0, and against the code or test that the table
-  names. Those tests were read, and not run for this. No figure was measured again.
+  names. No test was run for this, and some were only seen to exist with no mark of a known bug. No figure was measured
+  again.
 
 The other option was to leave the rules in package comments, and link to them. That stays for how the client paces its
 datagrams. It does not for anything that an operator or a caller must act on.
@@ -29,7 +30,7 @@ correction that belongs in help texts, Go comments or other documents, and is no
 | W10 | Finalizing refuses an odd store | Not restored. The guard went because finalizing now works there. | `TestReleasedStoreOfSixRollsBothWaysWhileItShrinks` |
 | W11 | 60 bytes a tenant on a member | **Weaker:** 70. The doubled room on XFS keeps another promise, that a full volume fails no save, and the changelog has it. | docs/performance.md |
 | W12, D12 | Stated figures | Left to the next measurement. The peak's median is back at 60 to 66 ms, and the README's longest wait agrees with its table. **Weaker,** as last measured: one client's rate, a light call, and a large restore. | docs/performance.md |
-| W13, D20 | The outside check's list | Outside the manual. Its 34, 52, 77, 116 and 126 differ from the manual, and it cites a page that is gone. | test/outside/PROMISES.md |
+| W13, D20 | The outside check's list | Outside the manual. Its 52, 77 and 116 differ from the manual, and it cites a page that is gone. | test/outside/PROMISES.md |
 | W14, D2 | `Recent` in a paused machine | Now a known issue, which promise 13 and the sentence on monotonic clocks name. | KN5 |
 | W15 | A restored cell and a lost one | Narrowed by fixes. The rest is listed. | R9, VC2 |
 | W16, D4 | A cell that is down; "no call fails" | The guarantees say what promise 4 needs of other cells. The guide says that the caller needs both cells. | CE1, CE3 |
@@ -40,12 +41,12 @@ correction that belongs in help texts, Go comments or other documents, and is no
 | W21 | Clocks that are put right are followed at once | Restored. **Weaker** only after a blackout of over 5 s under those clocks. | `TestMembersThatStartedUnderLongSlowClocksFollowThemBackAndNoFurther` |
 | W22, D13 | One member from a snapshot; when timestamps lag | R56, J52, J58 and R260 are fixed, and the guarantees no longer name them. The exception for a failed disk stays, since a restart there could undo an advance. | D241, [without-a-save](without-a-save.md) |
 | W23 | A disk that failed just before a zone | **Weaker,** and listed as open. | D240 |
-| W24 | "Unknown" at a member that no server hears | Holds again, by way of another member. | It has left P65. |
+| W24 | "Unknown" at a member that no server hears | Holds again, by way of another member. | `TestMemberCallsATenantUnknownThoughNoServerHearsIt` |
 | W25 | Rules that only comments had | All restored: the damaged log, another cluster's disk, the 3 s for a server's file, the second of a forwarded call, `Retry-After`, the socket's directory, the choice of a cluster, the balancer's 7% and 20 s, how a lead passes, and TiKV's moves and 9 s. | `damagedName`, `memoryWait`, `remoteLimit`, api/http.go, net/local's tests, `TestChoice`, `zoneSlack`, `cooldown`, package walltime, `TestTransfersCostTiKVsClientNotOneError` |
 | W26 | The page on the client, and figures of 0.2.0 | The page is the comment of core/client, which the API now links. Restored from 0.3.0: the 4,096 revoked keys, when a member redirects, what a restore cannot see, and the 400 ms of its calls. The manual of 0.2.0 was not compared. | `MaxRevokedKeys`, api/forward.go, package restore |
 | D1 | A revocation lets a backward value through | Fixed in the code. The manual names the one value that a client still gives up. | `givesUpMark` |
 | D3 | An ID in two cells is final in Go, and retryable elsewhere | The guides now say that no retry helps. The answers still differ. | `wire.Namesakes` |
-| D5 | "A thousand servers can start at once" | No longer in the changelog. | P350 |
+| D5 | "A thousand servers can start at once" | The manual is right to keep to 500. The sentence is in the changelog of 0.4.0, outside the manual. | P350 |
 | D6, D7, D15, D16 | Help texts: "below min", "two things", "drain first", "6 connections", "halfway" | The manual is right, and now says that SIGTERM needs no drain. The help is outside the manual. | cmd/internal/cli |
 | D11 | Order holds "whatever happens" | The guarantees say which faults are covered, and what more it takes. The package's comment is outside the manual. | tso.go |
 | D14 | Most servers' files have a command | The recovery guide says when five are enough. | package serve, R5 |
