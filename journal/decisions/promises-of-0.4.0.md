@@ -62,6 +62,7 @@ correction that belongs in help texts, Go comments or other documents, and is no
 | N7 | A tenant leads its limit by a second and one call | **Weaker** by one loan. The manual says so. | server/allowance.go |
 | N8 | What another cell's stolen key can do | **Weaker:** it can name authorities for its own cell, until it is revoked. | docs/threat-model.md |
 | N9 | A starting member reaches a majority directly | No longer needed. A server still must. | [relayed-hearing](relayed-hearing.md) |
+| N10 | With a zone down, a member's restart costs under a second | Only after an absence of up to 10 s, as in 0.4.0. The shorter wait was built, sent timestamps back, and was undone. The guarantees now give the condition. | CO4, `AfterOutage` |
 
 ## Is every known way to break a promise listed?
 
