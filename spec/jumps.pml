@@ -89,7 +89,7 @@ proctype setback() {
 	received_wall = (kept(reached) && !restarted && wall <= real ||
 		kept(logged) && (log_time > real - back || !kept(log_ahead)) && (wall <= log_time + SMALL || !kept(near_log)) -> wall : real - back);
 	assert(received_wall <= real + (back > 0 -> SMALL : 0));
-	assert(received_wall == real || wall != real || back == 0 || restarted && uncounted)
+	assert(received_wall == real || wall != real || back == 0 || restarted && uncounted && (real > log_time + SMALL || log_time <= real - back))
 }
 
 init {

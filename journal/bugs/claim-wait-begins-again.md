@@ -9,7 +9,6 @@ Date: 2027-01-07. Found by a sweep of the simulator, with seed 891522344667228 a
   with its incarnation. The restored member refused the standby's links, so the standby registered anew at 17.7, 21.2 and
   25.8 s, and began the wait again. `handleFork` allows one member to cause that only once a minute, but only while a
   majority of the others can commit and has been heard recently. Late grants can break that condition for a moment.
-- **Fix.** None yet. The standby could keep its record of a silent primary across its own incarnations, or `handleFork`
-  could give the other members longer to be heard.
-- **Tests.** `TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew` is expected to fail. It passes if
-  the restores are left out. The seed itself now takes another course.
+- **Fix.** Both of the remedies are made: [the wait outlasts an incarnation](pausing-server-never-claims.md), and
+  [`handleFork` gives the others longer](cloned-member-costs-a-second-registration.md).
+- **Tests.** `TestHiddenPrimaryLosesItsGroupThoughRestoresMakeItsStandbyRegisterAnew`. The seed itself now takes another course.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 var (
@@ -22,7 +23,7 @@ func TestDatagramsThatAFullDeviceQueueDropsAreCounted(t *testing.T) {
 		return
 	}
 	if said, err := exec.Command("tc", "qdisc", "add", "dev", "tun0", "root", "tbf", "rate", "200kbit", "burst", "2k", "limit", "2k").CombinedOutput(); err != nil {
-		t.Skipf("this needs tc, and the kernel's module sch_tbf: %v: %s", err, said)
+		lacking.Skip(t, "this needs tc, and the kernel's module sch_tbf: %v: %s", err, said)
 	}
 	time.Sleep(2 * time.Second)
 	if queue := r.run("tc", "-s", "qdisc", "show", "dev", "tun0"); !droppedByKernel.MatchString(queue) {

@@ -195,6 +195,7 @@ func TestRetiredCellReopensOnceAnHeirThatRunsOnIsRemoved(t *testing.T) {
 	w.heal()
 	b.retire(c)
 	a.retire(c)
+	a.must(remove("c", true))
 	b.add(a)
 	w.heal(a, b)
 	a.createsAgain(2)

@@ -31,7 +31,7 @@ func TestPauseOfTheWholeStoreDismissesNoServer(t *testing.T) {
 			f.Run(pause)
 			scene.Each(f.Members, (*sim.Machine).Resume)
 			for _, m := range sim.Shuffled(f.Rand, f.Servers)[:3] {
-				f.After(600*sim.Milli, f.stallBriefly(m))
+				f.After(600*sim.Milli, f.starve(m, 0.5, func() time.Duration { return 21 * sim.Milli }))
 			}
 			f.Run(5 * time.Second)
 			f.expectNoFailover()
