@@ -43,6 +43,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Half-broken members, and successors that fail](decisions/half-broken.md) †
 - [Judging a server by its service](decisions/judging.md) †
 - [A zone that falls silent](decisions/silent-zone.md)
+- [Sick servers, resting servers, and the last one in reach](decisions/sick-and-resting-servers.md)
 
 ### The store
 
@@ -78,6 +79,9 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [One gate for all that is asked about tenants](decisions/gate-of-reads.md)
 - [Evidence that is unread holds the command](decisions/unread-evidence.md)
 - [A member does slow work outside its events](decisions/busy-members.md)
+- [Votes wait for no disk, and a slow disk that is needed is skipped](decisions/slow-disks.md)
+- [What can be done while no majority can save](decisions/without-a-save.md)
+- [Why zones that fail in turn cost seconds](decisions/zones-in-turn.md)
 
 ### Moving tenants
 
@@ -113,6 +117,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A seal is confirmed to every member, and the leader sends its end](decisions/ending-seals.md)
 - [A balancer that acts on what it knows, and settles](decisions/settling.md)
 - [A cell that cannot be asked is lost, whatever was known of it](decisions/silent-cell-is-lost.md)
+- [A link outlasts a return, a new authority and a cut](decisions/links-that-last.md)
 
 ### A request
 
@@ -159,6 +164,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Telling a client why it is refused](decisions/rejections.md)
 - [Safer defaults for what was called unfixable](decisions/safer-defaults.md)
 - [When a client gives up a mark](decisions/marks-and-thieves.md)
+- [A starting member hears the others through a relay](decisions/relayed-hearing.md)
 
 ### The network
 
@@ -191,6 +197,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What a client's remedies cost, and the tail at a weak server](decisions/clients-budget.md)
 - [A budget for a large fleet's remedies](decisions/fleets-budget.md)
 - [A budget for dismissals of running servers](decisions/one-budget.md)
+- [A limited tenant's backlog is served in portions](decisions/portions.md)
 
 ### Measuring and watching
 
@@ -239,6 +246,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Figures of earlier builds](earlier-figures.md)
 - [What the fixes after 0.2.0 cost](decisions/cost-of-fixes.md)
 - [The peak on many machines, without needless moves](decisions/peak-without-moves.md)
+- [The two cases that broke the 10 s, at cluster version 6](decisions/limits-on-many-machines.md)
 
 ### Checking
 
@@ -319,7 +327,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A claim waited for a primary that completed no round](bugs/claim-waits-for-a-leaseless-primary.md)
 - [A lease too short for the network hid a lossy primary](bugs/short-lease-hides-a-lossy-primary.md)
 - [One member's broken link held back a standby's claim for a whole lease](bugs/claim-held-by-one-member.md)
-- [A standby that kept registering anew never finished its wait to claim a group](bugs/claim-wait-begins-again.md) (**open**)
+- [A standby that kept registering anew never finished its wait to claim a group](bugs/claim-wait-begins-again.md)
 - [Overloaded servers were revoked by the hundred, and one server got their groups](bugs/revocation-storm.md)
 - [A server that was too slow for its share kept it, unless it failed twice](bugs/slow-server-kept-its-share.md)
 - [A lossy server was now and then replaced late, or given groups again](bugs/lossy-server-kept.md)
@@ -328,7 +336,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Members' brief stalls added up, and put off a failover](bugs/stalls-added-up.md)
 - [A long lease does not ride out every stall](bugs/long-lease-is-cut.md) (**limit**)
 - [A standby that nobody heard took groups from a working primary](bugs/claim-by-a-mute-standby.md)
-- [Hidden forwarders claimed a very busy tenant's group from the one healthy primary](bugs/claims-by-hidden-forwarders.md) (**open** in part)
+- [Hidden forwarders claimed a very busy tenant's group from the one healthy primary](bugs/claims-by-hidden-forwarders.md)
 - [A quiet server's repeated requests excused its bad link](bugs/quiet-lossy-server.md)
 - [Two failovers under a long lease were slower than they had to be](bugs/slow-long-lease.md)
 - [Clients on many islands starved, because claims were not fair](bugs/unfair-claims.md) (**open** for very many or far ones)
@@ -339,18 +347,24 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A primary that woke only for moments kept its groups under a long lease](bugs/woke-for-a-moment.md)
 - [One of many troubled servers was dismissed as if it had died alone](bugs/short-lease-among-troubled.md)
 - [Jitter alone moved tenants](bugs/jitter-moves-tenants.md)
-- [The bound `min` stands still behind a resting primary](bugs/min-stands-still.md) (**open**)
-- [The only server in reach never serves if it keeps pausing](bugs/pausing-server-never-claims.md) (**open**)
+- [The bound `min` stood still behind a resting primary](bugs/min-stands-still.md)
+- [The only server in reach never served if it kept pausing](bugs/pausing-server-never-claims.md)
 - [With a zone down, a member's reboot costs 2.2 s](bugs/reboot-beside-a-lost-zone.md) (**open**)
-- [A server that keeps stalling counts as well once it rests](bugs/resting-server-seems-well.md) (**open**)
-- [Stalls that all servers share move groups](bugs/shared-stalls-move-groups.md) (**open**)
-- [A drain or a restore gives groups to a sick server](bugs/sick-server-is-given-groups.md) (**open**)
+- [A server that kept stalling counted as well once it rested](bugs/resting-server-seems-well.md)
+- [Stalls that all servers shared moved groups](bugs/shared-stalls-move-groups.md) (**open** in part)
+- [A drain or a restore gave groups to a sick server](bugs/sick-server-is-given-groups.md)
 - [Short stalls made a nearly idle server keep new callers out](bugs/stalls-kept-newcomers-out.md)
 - [A large fleet rested in step after a command](bugs/resting-in-step-after-a-command.md)
 - [An idle server's own renewal undid its rousing](bugs/resting-server-undid-its-rousing.md)
 - [Chance gave quiet tenants a home](bugs/chance-gave-tenants-a-home.md)
 - [One slow process held sealed tenants, with no deadline (RV3)](bugs/slow-member-holds-seals.md)
-- [A leader on a lossy link can last for 7 s, if every disk is slow](bugs/lossy-leader-lasts-by-chance.md) (**open**)
+- [A leader on a lossy link can last for 7 s, if every disk is slow](bugs/lossy-leader-lasts-by-chance.md)
+- [While a member was dead, another's slow clock slowed failovers](bugs/crawling-clock-slowed-failovers.md)
+- [A silent member shortened the wait for another zone's servers](bugs/silent-member-of-another-zone.md)
+- [A change that reached every server late dismissed its primaries](bugs/slow-change-dismisses-its-primaries.md) (**open** in part)
+- [A primary behind a slow link kept its groups if the members stalled now and then](bugs/slow-link-beside-stalling-members.md)
+- [Servers were dismissed for stalls in the start of a large fleet](bugs/start-of-a-large-fleet-looks-sick.md)
+- [A fleet that was always strained never followed its clients](bugs/strained-fleet-never-follows.md)
 
 ### Elections, restarts and the members of the store
 
@@ -403,7 +417,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [In a chaos run, the waiting callers held up the network](bugs/callers-held-up-the-network.md)
 - [Every command had a field that members of 0.4.0 do not know](bugs/empty-list-in-every-command.md)
 - [A successor with a backlog dropped the leader's handover](bugs/handover-dropped-behind-a-backlog.md)
-- [A large command held up every other entry on thin links](bugs/large-command-blocks-thin-links.md) (**open** in part)
+- [A large command stalls the store on thin links](bugs/large-command-blocks-thin-links.md) (**open** in part)
 - [Large commands and snapshots held members up until they lost their leader](bugs/large-commands-depose-the-leader.md)
 - [Members that were short of CPU kept no leader](bugs/starved-members-keep-no-leader.md) (**open** in part)
 
@@ -452,11 +466,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member does not start on a disk that has become read-only](bugs/read-only-disk.md)
 - [A member that could not save said that it was ready](bugs/ready-with-a-full-disk.md)
 - [No tenant is called unknown while full disks leave no leader](bugs/unknown-tenant-without-a-leader.md)
-- [Large batches run out while the store cannot save](bugs/batches-run-out.md) (**open**)
-- [The record of a failed disk outlives its need](bugs/diskless-record-outlives-its-need.md) (**open**)
+- [Large batches ran out while the store could not save (RE3)](bugs/batches-run-out.md)
+- [The record of a failed disk outlived its need](bugs/diskless-record-outlives-its-need.md) (**open** in part)
 - [A member could overstate the room on its volume](bugs/free-room-in-the-wrong-unit.md)
 - [Concurrent creates passed the check for room](bugs/sharers-unchecked.md)
-- [A call for an unknown tenant hangs while the store cannot save](bugs/unknown-tenant-hangs.md) (**open**)
+- [A call for an unknown tenant hung while the store could not save (RE11)](bugs/unknown-tenant-hangs.md) (**open** in part)
+- [One slow disk made the loss of the leader's zone cost 18 s](bugs/slow-disk-delayed-a-zones-failover.md)
+- [A disk that was only slow kept a majority from restarting](bugs/slow-disk-held-up-a-restart.md)
+- [Slow disks on busy machines could miss the 10 s](bugs/slow-disks-and-stalls-delayed-restarts.md)
+- [Nothing said that no majority could save (RE4)](bugs/status-hid-a-store-that-cannot-save.md)
 
 ### Real time
 
@@ -478,9 +496,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An empty disk asked only one member for the log that a restart needed](bugs/empty-disk-asked-one-member.md)
 - [A member's room ignored the tenants that a small command had made](bugs/room-ignored-a-large-init.md)
 - [A passing I/O error cost a member its room for good](bugs/passing-error-cost-the-room.md)
-- [A member that reaches no server gives no bounds](bugs/bounds-at-a-member-without-servers.md) (**open**)
-- [A replacement that has timed out shrinks the store later](bugs/half-done-replacement-shrinks.md) (**open**)
-- [Under TLS, a member that restarts beside a cut link stops a bare majority](bugs/revoked-keys-take-no-detour.md) (**open**)
+- [A member that reached no server gave no bounds](bugs/bounds-at-a-member-without-servers.md)
+- [A replacement that had timed out shrank the store later](bugs/half-done-replacement-shrinks.md)
+- [Under TLS, a member that restarts beside a cut link stopped a bare majority](bugs/revoked-keys-take-no-detour.md)
 - [One clock that was under a second slow held every timestamp back](bugs/slightly-slow-clock.md)
 - [Seeded runs judged less than was promised](bugs/weak-judges.md)
 - [Seeded runs excused more than the promises do](bugs/wide-excuses.md) (**open** in part)
@@ -490,20 +508,21 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A lossy leader kept a group vacant until the 10 s were over](bugs/lossy-leader-kept-a-group-vacant.md)
 - [Clocks that jumped dragged every tenant ahead](bugs/clocks-that-jumped.md) (**limit**)
 - [One member's history defeated the rule against jumps](bugs/jumps-in-turn.md)
-- [A server took an old time from grants](bugs/old-time-from-grants.md) (**open**)
+- [A server took an old time from grants](bugs/old-time-from-grants.md)
 - [One primary's stall cost the next its lease](bugs/second-stall.md)
 - [Timestamps lagged when ceilings were raised late](bugs/lag-after-a-cut.md) (**limit**)
 - [A leader on slow disks was deposed for a save that had ended](bugs/leader-judged-by-a-past-save.md)
-- [Timestamps stay behind for a moment after the store can save again](bugs/lag-outlasts-its-cause.md) (**open**)
+- [Timestamps stayed behind for a moment after the store could save again (J58, RE12)](bugs/lag-outlasts-its-cause.md)
 - [One member whose clock raced set timestamps ahead](bugs/racing-clock-set-the-time.md)
-- [A member that started under slow clocks kept their time](bugs/started-under-slow-clocks.md)
+- [A member that started under slow clocks kept their time](bugs/started-under-slow-clocks.md) (**open** in part)
 - [A raise seemed a minute old, so a new server made its callers wait 3 s](bugs/raise-aged-by-two-clocks.md)
 - [A dead member and a crawling or racing clock left no leader](bugs/clock-rate-left-no-leader.md)
 - [A restart waited for as long as two clocks differed](bugs/restart-waited-for-clocks.md) (**limit**)
 - [The balancer stopped after the clocks were set back](bugs/balancer-waited-for-clocks.md)
 - [A slow leader of three votes for a dead member's clock](bugs/slow-leader-voted-for-a-dead-member.md)
 - [A member that restarted followed a wrong jump, or doubted a right one](bugs/jump-forgotten-by-a-restart.md)
-- [Greedy tenants that keep moving put their neighbours ahead](bugs/moves-renew-greed.md) (**open**)
+- [Greedy tenants that keep moving put their neighbours ahead](bugs/moves-renew-greed.md)
+- [A primary whose raises were lost fell behind real time (J52)](bugs/lost-raises-held-time-back.md)
 
 ### Copied memory
 
@@ -517,6 +536,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restart misjudged its witnesses' marks](bugs/restart-misjudged-marks.md)
 - [The store gave bounds that it did not know](bugs/bounds-guessed.md)
 - [A member went on from old memory though its kernel knew of the snapshot](bugs/resumed-member-ignored-the-notice.md)
+- [A cloned member cost a server its incarnation twice within a minute](bugs/cloned-member-costs-a-second-registration.md)
 
 ### Backups and restores
 
@@ -590,9 +610,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A restore's dry run passed where the restore was refused](bugs/restore-dry-run-passed.md)
 - [Older callers could still restore without a go-ahead](bugs/restore-without-a-go-ahead.md)
 - [A long list of revoked keys silenced every server's file](bugs/revoked-keys-silenced-the-files.md)
-- [The status names no copy while the store waits on three old ones](bugs/status-hides-old-copies.md) (**open**)
+- [The status named no copy while the store waited on three old ones](bugs/status-hides-old-copies.md)
 - [Running callers do not follow a third restore of the first backup](bugs/third-restore-is-not-followed.md) (**open**)
 - [The libraries said "do not retry" during a restore](bugs/wrong-cluster-during-a-restore.md)
+- [A restore's dry run passed beside witnesses, or with no server](bugs/dry-run-passes-without-servers.md)
+- [A restore did not wait for the files of servers that were heard before the store formed](bugs/witness-is-forgotten-before-the-store-forms.md)
 
 ### Several cells
 
@@ -600,7 +622,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An arrival waited for clocks that had been set back](bugs/arrival-after-step.md)
 - [A backup from before the first link brings back tenants that have left](bugs/backup-from-before-the-link.md) (**limit**)
 - [A cell was its own namesake](bugs/cell-was-its-own-namesake.md)
-- [One cut link between two cells' leaders strands tenants in transfer](bugs/cut-between-cells-leaders.md) (**open**)
+- [One cut link between two cells' leaders strands tenants in transfer](bugs/cut-between-cells-leaders.md)
 - [A tenant that has left waits while its destination is down](bugs/dead-destination-strands-tenants.md) (**limit**)
 - [First calls for a dead cell's tenants held up a healthy cell's](bugs/first-calls-filled-the-connection.md)
 - [A restore brought back a tenant whose ID another cell had taken](bugs/forgotten-deletion.md)
@@ -614,18 +636,18 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A cell vouched for an ID whose namesake had gone to a third](bugs/moved-namesake.md)
 - [Moves between cells whose clocks differ add up to a lead](bugs/moves-add-up-to-a-lead.md) (**open**)
 - [A restarted agent knew nothing of cells and clusters that were gone](bugs/new-agent-knew-no-past.md)
-- [Replacing an authority cuts the links to other cells](bugs/new-authority-cuts-links.md) (**open**)
+- [Replacing an authority cuts the links to other cells](bugs/new-authority-cuts-links.md)
 - [Without TCP, one dead cell stopped all first calls](bugs/no-vouching-without-tcp.md)
 - [A repeated delete, --must-be-new and a dry run spoke for one cell alone](bugs/one-cells-word.md)
 - [An overruled loss undid one half of a transfer](bugs/overruled-move.md)
 - [The agent's readiness probe left a namesake's mark](bugs/probe-marked-a-namesake.md)
-- [Running callers do not follow a tenant to a cell at a removed one's addresses](bugs/rebuilt-cell-is-not-followed.md) (**open**)
+- [Running callers do not follow a tenant to a cell at a removed one's addresses](bugs/rebuilt-cell-is-not-followed.md)
 - [Records of moves between cells are never dropped](bugs/records-of-moves-pile-up.md) (**open**)
 - [An agent answered for a removed cell that ran on](bugs/removed-cell-is-answered-for.md) (**limit** below version 6)
 - [A repeated delete gave the bound of the wrong cell](bugs/repeated-delete-took-the-first-cell.md)
 - [Callers noticed a cell's replacement only while looking for a tenant](bugs/replaced-cell-stayed-replaced.md)
 - [Retiring a cell sent its deleted tenants back](bugs/retired-pasts.md)
-- [A cell that returns to its replaced cluster cannot be linked again](bugs/returned-cell-stays-fenced.md) (**open**)
+- [A cell that returns to its replaced cluster cannot be linked again](bugs/returned-cell-stays-fenced.md)
 - [A leader believed another cell's revoked keys](bugs/revoked-cell-was-believed.md)
 - [With a second cell, an agent failed calls in an ordinary failover](bugs/second-cell-shed-a-failover.md)
 - [A cell without servers took a healthy tenant](bugs/serverless-destination.md)
@@ -646,7 +668,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An offset was left to an heir that sent no summary](bugs/heir-without-a-summary.md)
 - [A repeated removal kept the first one's date](bugs/repeated-removal-kept-its-date.md)
 - [A cell that was once retired never counted as lost](bugs/retired-for-good.md)
-- [A create noted its highest advance for all its tenants](bugs/create-noted-the-highest-advance.md) (**open**)
+- [A create noted its highest advance for all its tenants](bugs/create-noted-the-highest-advance.md)
 - [A second retirement stranded the first cell's callers](bugs/second-retirement.md)
 - [Three pieces of advice could not, or must not, be followed](bugs/advice-in-a-circle.md)
 - [A lost cell's bound did not cover the tenants that its removal released](bugs/bound-skipped-the-withheld.md)
@@ -657,12 +679,19 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The bound of a cell whose trust was awaited was dropped, or not checked](bugs/bound-of-an-awaited-cell.md)
 - [A cell was closed for good by a promise that nobody could end](bugs/promise-that-nobody-could-end.md)
 - [A cell that was only known by hearsay was removed unasked](bugs/mentioned-cell-was-not-asked.md)
-- [Restoring an heir undoes its removal of a cell that still runs](bugs/restore-undoes-a-removal.md) (**open**)
+- [Restoring an heir undoes its removal of a cell that still runs](bugs/restore-undoes-a-removal.md)
 - [A removal took any bound that was ahead, and a refused one retired its cell](bugs/slips-of-a-removal.md)
 - [A cell ignored a third's summary of a lost one](bugs/summary-was-doubted.md)
 - [An ID went back if it was created just after its cell was lost](bugs/usual-lead-of-a-lost-cell.md) (**limit** below version 6)
-- [A cell that has left keeps a retired one closed](bugs/cell-that-left-keeps-one-closed.md) (**open**)
-- [To remove a cell that is known only by hearsay links it to the remover](bugs/removal-links-a-cell.md) (**open**)
+- [A cell that has left keeps a retired one closed](bugs/cell-that-left-keeps-one-closed.md) (**limit**)
+- [To remove a cell that is known only by hearsay links it to the remover](bugs/removal-links-a-cell.md)
+- [Four holes in the return to a replaced cluster](bugs/holes-in-a-return.md) (**open** in part)
+- [A dead cell held up every ID between two that were in common](bugs/ids-between-namesakes-were-in-doubt.md) (**open** in part)
+- [Removing a cell stranded libraries that it had never served](bugs/library-was-named-another-tenants-cell.md) (**open** in part)
+- [A managed create hid its advance, or could not be forced](bugs/managed-create-beside-a-silent-cell.md)
+- [A restored tenant went back, though a third cell knew how far a lost one had advanced it](bugs/restore-ignored-a-lost-cell.md)
+- [A restore did not ask a cell that had been added again since its backup](bugs/restore-kept-an-undone-removal.md)
+- [A restore put a tenant ahead, and a second one sent it back](bugs/restore-raised-without-a-record.md)
 
 ### Second stores, and clients that follow a change of members
 
@@ -752,7 +781,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A revocation was confirmed before the servers' files had its key](bugs/mark-was-saved-without-its-key.md)
 - [Members that were certified by the guide lost the store's alias](bugs/new-members-lost-the-alias.md)
 - [An operator's client went on with its old key](bugs/operator-kept-its-old-key.md)
-- [A revocation counted a member that had just been removed](bugs/revocation-counted-a-removed-member.md) (**open** in part)
+- [A revocation counted a member that had just been removed](bugs/revocation-counted-a-removed-member.md)
 - [Any revocation lifted the guard against backward timestamps](bugs/revocation-lifted-the-guard.md)
 - [Two revocations could together leave the store no majority](bugs/revocations-add-up.md)
 - [Any user could enter the agent's socket as it started](bugs/socket-open-before-its-mode.md)
@@ -805,17 +834,22 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A call to members that were all paused never gave up](bugs/paused-members-unreachable.md)
 - [`--above 0` was silently ignored](bugs/above-zero.md)
 - [A call of `admin` never gave up once one member had answered](bugs/admin-never-unreachable.md)
-- [The history lists backups that were never saved](bugs/backups-that-never-were.md) (**open**)
+- [The history listed backups that were never saved](bugs/backups-that-never-were.md)
 - [A create of new tenants brought back one that was being deleted](bugs/create-overtakes-delete.md)
-- [A flood of creations pushes other commands out of the events](bugs/creations-push-out-commands.md) (**open**)
+- [A flood of creations pushed other commands out of the events](bugs/creations-push-out-commands.md)
 - [A server behind a full port can still be taken for a failed one](bugs/full-port-looks-quiet.md) (**open**)
 - [IDs with grouped digits named other tenants](bugs/grouped-digits.md)
 - [`tso status` advised a restore on a newcomer's word](bugs/newcomer-speaks-for-the-store.md)
 - [The upgrade step for a program with an old `admin` did not work](bugs/old-admin-could-not-force.md)
 - [The refusal of TiKV's bare client can stop a wrapped one without warning](bugs/refusal-of-bare-clients-comes-unwarned.md) (**open**)
-- [A spare cluster pages while an agent knows it](bugs/spare-cluster-pages.md) (**open**)
+- [A spare cluster pages while an agent knows it](bugs/spare-cluster-pages.md)
 - [A store that did not know its tenants answered as if it did](bugs/store-answers-before-it-knows.md)
-- [Waits at a paused server leave no event](bugs/waits-missing-from-events.md) (**open**)
+- [Waits at a paused server left no event](bugs/waits-missing-from-events.md)
+- [Overlapping advances of one tenant timed out (YR5, RE9)](bugs/advances-took-turns.md)
+- [A deleted tenant could not be created again (J41, RE17)](bugs/no-place-for-a-returning-tenant.md)
+- [What only the leader suspected counted as a failure](bugs/one-members-suspicion-counts-as-a-failover.md)
+- [A waiting replacement seemed to advise emptying the healthy old member](bugs/replacement-blames-the-old-member.md)
+- [The status said "All is well" while no server could save its file](bugs/unsaved-files-are-not-in-the-status.md)
 
 ### The Go client's retries
 
@@ -834,6 +868,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client never forgot a server](bugs/client-forgets-no-server.md)
 - [After an outage, clients asked servers for members that were answering](bugs/needless-questions-for-members.md)
 - [A client spent all its tokens on dead primaries](bugs/tokens-spent-on-dead-primaries.md)
+- [`Dial` failed with exactly two descriptors free](bugs/dial-failed-with-two-descriptors.md)
+- [A patient tenant skipped the standby that had last served it](bugs/patience-cost-a-standby-its-turn.md)
 
 ### Transports and names
 
@@ -895,7 +931,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A key for a few tenants could take all of a server's room for waiting requests](bugs/seventeen-floods-filled-a-server.md)
 - [The leader sends more than a link queues](bugs/appends-outrun-the-link.md)
 - [A member that fell behind was taken for blocked UDP, and the copies kept it behind](bugs/copies-keep-members-down.md)
-- [A full device queue is counted nowhere](bugs/device-drops-are-uncounted.md) (**open**)
+- [A full device queue was counted nowhere](bugs/device-drops-are-uncounted.md)
 - [After a spell of starved servers, clients' dials kept the fleet down](bugs/dials-keep-servers-down.md)
 - [A server never caught up with a stream of large deltas](bugs/large-deltas-starved-a-view.md)
 - [A busy member had two processors for all its other work](bugs/two-processors.md)
@@ -926,13 +962,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client with many tenants was late if few of many servers got its datagrams](bugs/relay-waited-for-tokens.md)
 - [A limited tenant paid twice where UDP was blocked on the way back](bugs/limited-tenant-paid-twice.md)
 - [A limited tenant paid for values that its primary threw away](bugs/limit-paid-for-dropped-values.md)
-- [A burst over a limit on values becomes a long debt](bugs/burst-became-a-long-debt.md) (**open**)
-- [A resumed agent takes values for calls that have timed out](bugs/paused-agent-served-abandoned-frames.md) (**open**)
+- [A burst over a limit on values becomes a long debt](bugs/burst-became-a-long-debt.md)
+- [A resumed agent takes values for calls that have timed out](bugs/paused-agent-served-abandoned-frames.md)
 - [The refusal of a repeated datagram overtook a limited tenant's values](bugs/refusal-overtook-its-values.md)
-- [A quiet caller needs two round trips](bugs/quiet-caller-needs-two-round-trips.md) (**open**)
+- [A quiet caller needs two round trips](bugs/quiet-caller-needs-two-round-trips.md) (**open** in part)
 - [A limited tenant pays twice for a slow call](bugs/slow-call-paid-twice.md) (**open**)
 - [A limited tenant paid for every repeat whose reply was lost](bugs/limit-paid-for-lost-replies.md)
 - [One hasty caller ended a tenant's proofs of its path for good](bugs/one-hasty-caller.md)
+- [Dozens of greedy tenants left their neighbours nothing](bugs/dozens-of-greedy-tenants.md) (**open** in part)
+- [New calls can wait behind what is left of a burst](bugs/new-calls-behind-a-burst.md) (**open**)
 
 ### HTTP, gRPC, PD's protocol and the agent
 
@@ -981,14 +1019,15 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An abandoned change undid a later one](bugs/abandoned-change-undid-a-later-one.md)
 - [`NextAbove` called values out of reach that were not](bugs/ahead-for-a-value-in-reach.md)
 - [TiKV's bare client was served, and returned timestamp 0](bugs/bare-pd-client.md)
-- [An agent that fails every call raises no alert](bugs/failing-agent-raises-no-alert.md) (**open**)
+- [An agent that failed every call raised no alert](bugs/failing-agent-raises-no-alert.md)
 - [One tenant shut the others out of `NextAbove`](bugs/full-agent-refused-next-above.md)
 - [A log handler that called the client deadlocked it](bugs/log-under-the-lock.md)
 - [`--manage` had its own idea of the cluster](bugs/manager-had-its-own-cluster.md)
 - [`--manage` ignored a misspelt header, and chunks in HTTP/1.0](bugs/manager-ignored-input.md)
 - [`--manage` gave final answers in passing states](bugs/manager-made-outages-final.md)
-- [An HTTP caller at the last standby rouses no resting primary](bugs/plain-call-rouses-nobody.md) (**open**)
+- [An HTTP caller at the last standby roused no resting primary](bugs/plain-call-rouses-nobody.md)
 - [`Recent` and `Validate` went by marks that were in doubt](bugs/recent-used-doubtful-marks.md)
+- [A managed call gave up after 3 s of a restart of the store](bugs/managed-call-gave-up-in-a-restart.md)
 
 ### Deployment files and examples
 
