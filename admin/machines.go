@@ -22,7 +22,7 @@ func (c *Client) UndrainServer(ctx context.Context, server string) error {
 	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_UndrainServer{UndrainServer: op}})
 }
 
-// RemoveServer forgets a server that has been drained and stopped.
+// RemoveServer forgets a server that has stopped.
 func (c *Client) RemoveServer(ctx context.Context, server string) error {
 	op := &tsov1.RemoveServer{Address: server}
 	return c.change(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveServer{RemoveServer: op}})

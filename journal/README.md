@@ -250,6 +250,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 ### Checking
 
+- [Which promises of 0.3.0 and 0.4.0 hold again](decisions/promises-of-0.4.0.md)
 - [Models of the protocols](decisions/models.md) †
 - [The simulator, and what it first found](decisions/simulator.md) †
 - [The 10 s, as the promise words it](decisions/promise.md) †

@@ -4,20 +4,41 @@ Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reprod
 
 ## Wrong answers that are still open
 
-KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first.
+ZC3, KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first. These were only read, or seen once:
+
+- A cell that is silent during a restore, and raises a tenant later, leaves no receipt. A second restore with `none` then sent that tenant back 51 s.
+- A return goes unnoticed if the other cell is itself restored to before it heard of the later cluster. ZC4 and ZC6 may also apply after a return.
+- A note of an advance that cannot be written is dropped with no warning, and `--manage` may leave none under the shipped systemd unit.
+- An agent that first hears a lagging member may serve TiKV's bare client for 2 s.
+
+**No independent test has seen the mends of** ZA2 to ZA6, ZC1 to ZC6 and ZD1 to ZD3, nor relayed handshakes, new authorities between cells, or crawling and set-back clocks.
+
+## Ordinary faults and limits
+
+- **Not fixed, though owed:** tenants in the middle of a move when saves stop (D39; [a design](without-a-save.md) is written down), and new calls behind a burst (ZA1).
+- **Not tried:** D35, D37, D41, EA4, O230, O265, O270, KN10, KN28, P54, XK5, M26, P330, B25, CA5, B50, B51, I30, C44 and VA4. AD4, AD5, VC9, CE4 and CE5 were judged only on paper.
+- The remainders of RE11, KN23, CO3, KN26 and DB5, and all of YA3, are sentences in other entries, with no marked test of their own. YA3 needs a merge's delta to say "all of a group".
+- `member replace` did not finish in 60 s beside a disk of 0.8 s a sync. Operators' reads of the whole catalog, and the bounds, wait behind an entry that cannot be saved.
+- `restore --overrule` waits out its timeout, and blames the members, if the witnesses are the only servers. `init --dry-run` hangs beside witnesses. A restore may lift a pause of the balancer unsaid.
+- A forced PUT said that 64 other calls were waiting while the cell at `--store` was down. After an agent's restart under a new ID, TiKV's client cannot update its members.
+- Debts are not passed to a successor. With over 1,024 limited tenants on a server, the word on savings may come late.
+- A datagram key that is marked unknown may keep a path from falling back on TCP.
+- **Late on full cores, and not repeated on idle ones:** 10.5 to 11.2 s after a blackout during an upgrade; 12.8 s under overlapping faults; a lag of 43 s after a thaw of six members; and
+  33 s for a client of a killed agent in `TestChaosWithOtherStores`, on two cores.
+- On a build that never landed, `--failed-disk` seed 57 jumped by 108 ms, and `TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember` lagged under seed 9. Neither was traced.
+- The seeded runs' judge still forgives 1.5 s of lag after saves resume, so only a scenario guards J58.
 
 ## The peak and overloads
 
 [The peak's table](peak-without-moves.md) says what stands in the way there.
 
-- **Not run on many machines:** `experiments/fleet` with 1,000 servers, and the case of "One failover leads to the next". Run the first at version 6, and let servers keep
-  their data over the blackout. With 104 servers on three cores, a blackout cost 72 and 18 s, and 37 before [the budget](fleets-budget.md); that needs more cores.
+- **The two cases that broke the 10 s** [still do, by less](limits-on-many-machines.md). That page says what to try next.
 - **Not done:** a repeat that costs less than its original; deleting the detector's excuses; P32, P160, K22 and KN15; a case of either collapse on real processes in CI.
   The first two were built, and lost. The product grew by about 2,200 lines.
-- **Not rerun:** LI1 and LI2's own scripts, KN11, KN18, KN21, and a pause of the store among 350 servers. A restore of ten million tenants had one clean run and one election.
+- **Not rerun:** KN11, KN18, KN21, and a pause of the store among 350 servers. A restore of ten million tenants had one clean run and one election.
 - NC1 still shows on real links of 4 Mbit/s. Repeats by detours and heartbeats are [the suspects](../bugs/large-command-blocks-thin-links.md).
 - Where hosts overload several servers each second, the simulator's balancer still makes 15 moves a second. A new leader forgets all shares.
-- A client of 0.4.0 whose noise is all on its own side can still name a zone. With exactly two descriptors free, `Dial` fails.
+- A client of 0.4.0 whose noise is all on its own side can still name a zone.
 - A client with small datagrams and 20,000 tenants waited 13 s once at 7f0a0d2c, after two of three servers died 125 ms from the store. That was not traced.
 - With a server stopped for 20 ms in every 40, the longest wait of 2,400 HTTPS callers was 633 ms, and 70 ms at 0.4.0. That is one run of each.
 - A server with a slow path is dismissed outside the budget. Try an overload that delays only some servers' round trips.
@@ -25,7 +46,7 @@ KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first.
 
 ## Restores and commands
 
-- A witness that stops before a new store forms is not waited for. `tenant list` of 0.4.0 is empty at a store that is not served.
+- `tenant list` of 0.4.0 is empty at a store that is not served.
 - A dry run passes when a noted cell is down. `restore /dev/stdin` has no good place for its receipt. `TSO_DRY` is ignored.
 - The remedies of K73, KN34 and I4 were judged only on paper. The notice of a resumed machine has not met a real hypervisor.
 
@@ -41,9 +62,8 @@ KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first.
 
 ## Checks
 
-- The outside check has not run on these changes.
+- [The outside check](outside-check.md) last ran whole at 23bbd44c, before the fixes of limits, sick servers and lost zones.
 - These have had only a short independent test: the fixes of rousing, of the objection to a new leader's log, and the last fixes of cells.
-- `TestRemovalJustAfterARevocationLeavesTheStoreAMajority` has never been seen to fail. Only a script of real commands has shown VZ3.
 - `TestEmptyingACellWaitsForTenantsThatHaveLeft` and `TestOperatorWhoReachesOneMemberIsToldHowToGetABackup` each failed once on overloaded cores, untraced.
 - `TestRemovedCellThatRunsOnIsNeitherGivenUpNorAnsweredFor` failed once in ten runs on two overloaded cores: a tenant was served just after its
   members were paused. Perhaps one had not stopped yet. That was not traced.

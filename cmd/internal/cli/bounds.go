@@ -16,7 +16,7 @@ func init() {
 		Use:   "bounds",
 		Short: "Get a timestamp below all future ones, and one above all past ones",
 		Long: `Bounds prints two timestamps that hold for every tenant. No call that begins after
-this command gets a value below min. No tenant had received a value above max when
+this command gets a value at or below min. No tenant had received a value above max when
 the command began, even a tenant that has been deleted since.
 
 Both are within 7.5 s of real time, unless a tenant has been advanced or a group has

@@ -18,7 +18,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	// admits nobody else. See journal/decisions/security.md.
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	hostsFlag(cmd.Flags(), &network.Hosts, "http-host", "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
-	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", port.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
+	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", port.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 gRPC streams or 15 HTTP connections")
 	admitUnwrappedFlag(cmd, &network.AdmitUnwrapped)
 }
 

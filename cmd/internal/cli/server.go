@@ -35,7 +35,7 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		Use:   "remove SERVER",
 		Short: "Forget a server that has left",
 		Long: `Remove forgets a server that has stopped, so that status and alerts no longer count it as down.
-Drain the server and stop it first. If it is ever started again, it registers as a new server.`,
+Stop the server first, with SIGTERM. If it is ever started again, it registers as a new server.`,
 		Example: `  tso server remove 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {
 		server, err := serverNamed(args[0], req.before)
