@@ -65,7 +65,8 @@ func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T)
 	}
 }
 
-// The member has not heard that the entry is committed, and the last thing that it saves is its vote for the next leader.
+// The member has not heard that the entry is committed. Up to release 0.4.0, the last thing that it saved could be its vote for
+// the next leader. This build saves that term only with a later write.
 func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *testing.T) {
 	s := scene.NewScenario(t)
 	leader, survivor := s.Leader(), s.Follower()
@@ -74,11 +75,15 @@ func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *t
 	s.Until("the survivor has saved the entry", func() bool { return survivor.Drive.Catalog().Owners.Of(99) != 0 })
 	heal := s.Disturb(s.Others(survivor), []*sim.Machine{survivor}, sim.Noise{Loss: 1})
 	s.Perform(scene.Create(99))
+	voted := imageOfDisk(survivor)
+	s.Expect(voted.HardState.GetCommit() < uint64(sim.LastOf(voted).Revision), "the disk has no uncommitted entry, so this test proves nothing")
+	voted.HardState.Term = new(voted.HardState.GetTerm() + 1)
+	s.Expect(assert.Must(store.BackupOf(voted)).Tenants() == 7, "the backup of a disk that ends with a vote lacks the new tenant")
 	leader.PowerOff()
 	s.Run(10 * sim.Milli)
 	heal()
 	term := s.Catalog().Applied.Term
-	s.Until("the survivor has voted", func() bool { return imageOfDisk(survivor).HardState.GetTerm() > term })
+	s.Until("the survivor has saved the next term", func() bool { return imageOfDisk(survivor).HardState.GetTerm() > term })
 	s.Expect(backupOfDisk(survivor).Tenants() == 7, "the backup lacks the new tenant")
 }
 
