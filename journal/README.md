@@ -619,6 +619,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Several cells
 
+- [More holes in returns and restores of cells](bugs/more-holes-in-returns-and-restores.md) (**open**)
 - [An agent answered under the ID of a cell that it lacked](bugs/agent-answered-for-any-linked-cell.md)
 - [An arrival waited for clocks that had been set back](bugs/arrival-after-step.md)
 - [A backup from before the first link brings back tenants that have left](bugs/backup-from-before-the-link.md) (**limit**)

@@ -11,3 +11,5 @@ Date: 2027-01-10. Found by the test of [portions](../decisions/portions.md) (ZA1
   value still leave no room. It was not built.
 - **Cost.** None, since no fix is in this build.
 - **Test.** `TestCallsAfterABurstGoFirstThoughOneClientMakesThemAll` is expected to fail.
+- **A further case** (ZG2), which the mend of ZA5 brought, is open too. After a large call's debt, `portion.stopped` holds until the tenant has no call at all, so new calls waited 20 s behind
+  a burst. It could hold only while all can be served in 10 s, as `canRescueOldest` does. No test shows it yet.

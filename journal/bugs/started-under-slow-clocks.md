@@ -17,3 +17,4 @@ Date: 2027-01-10. Found by seed 850 of the simulator.
 - **Tests.** `TestMemberThatStartedUnderSlowClocksFollowsThemBackToWhereItsLogHasBeen`, and
   `TestMembersThatStartedUnderLongSlowClocksFollowThemBackAndNoFurther`. The second replaces a test of package `walltime` alone,
   which gave the member no evidence by which any rule could tell the return from a wrong jump.
+- **Also open** (ZG1), with no test yet. Clocks that were set back by 10 s for 25 s were not followed back. `Tick` replaces `highest` once the slow clocks pass it, where it should first carry it forward.

@@ -4,14 +4,15 @@ Date: 2027-01-10. [Known issues](../../docs/known-issues.md) has what was reprod
 
 ## Wrong answers that are still open
 
-ZC3, KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first. These were only read, or seen once:
+[ZF1 to ZF5](../bugs/more-holes-in-returns-and-restores.md), ZC3, KN5, and the remainders of VA8, CE2, VC2, CL1 and R9. They go first. These were only read, or seen once:
 
 - A cell that is silent during a restore, and raises a tenant later, leaves no receipt. A second restore with `none` then sent that tenant back 51 s.
-- A return goes unnoticed if the other cell is itself restored to before it heard of the later cluster. ZC4 and ZC6 may also apply after a return.
+- ZC6 may also apply after a return. A cluster that asks only after it has released its tenants seems to skip inherited offsets.
+- A forced PUT for a tenant that was last seen in a lost, removed cell may give 503 until the agent restarts.
 - A note of an advance that cannot be written is dropped with no warning, and `--manage` may leave none under the shipped systemd unit.
 - An agent that first hears a lagging member may serve TiKV's bare client for 2 s.
 
-**No independent test has seen the mends of** ZA2 to ZA6, ZC1 to ZC6 and ZD1 to ZD3, nor relayed handshakes, new authorities between cells, or crawling and set-back clocks.
+ZG1 and ZG2, in the known issues under J59 and ZA1, have a fix to try and no marked test. The second is a regression.
 
 ## Ordinary faults and limits
 
