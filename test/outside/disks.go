@@ -142,15 +142,15 @@ func (c *cluster) slowDisks(delay time.Duration, machines ...*machine) {
 // fillDisks leaves members none of the room that they have taken beforehand, as a file system that copies on write would.
 func (c *cluster) fillDisks(machines ...*machine) {
 	c.note("fill the disks of", machines, func(m *machine) { m.cannotSave = true })
+	addBallast(machines...) // First, so that little is left to write while a member is stopped.
 	for _, m := range those(machines, (*machine).isMember) {
-		freeRoom(m)
+		takeRoom(m)
 	}
-	addBallast(machines...)
 }
 
-// freeRoom turns the zeros at the ends of a running member's files into holes, which read the same.
-func freeRoom(m *machine) {
-	m.process.Process.Signal(syscall.SIGSTOP) // So that nothing is written there meanwhile.
+// takeRoom turns the zeros at the ends of a running member's files into holes, which read the same, and fills what that frees.
+func takeRoom(m *machine) {
+	m.process.Process.Signal(syscall.SIGSTOP) // So that it neither writes there meanwhile, nor takes the room back.
 	defer m.process.Process.Signal(syscall.SIGCONT)
 	m.process.awaitStop()
 	for _, info := range filesOf(m) {
@@ -161,6 +161,7 @@ func freeRoom(m *machine) {
 			check(file.Close())
 		}
 	}
+	addBallast(m)
 }
 
 // requireFailedSaves makes the run invalid unless full disks, which excuse waits, have really failed so many members.
@@ -181,7 +182,9 @@ func shrinkVolumes(size string, machines ...*machine) {
 func addBallast(machines ...*machine) {
 	for _, m := range machines {
 		ballast := must(os.OpenFile(m.disk()+"/ballast", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
-		ballast.Write(make([]byte, 128<<20)) // It fails when the disk is full.
+		for zeros, err := make([]byte, 1<<20), error(nil); err == nil; { // It fails when the disk is full.
+			_, err = ballast.Write(zeros)
+		}
 		ballast.Close()
 	}
 }

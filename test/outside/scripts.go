@@ -365,6 +365,7 @@ func disksHang(c *cluster) {
 }
 
 func disksFill(c *cluster) {
+	shrinkVolumes("16m", c.members...)
 	c.fillDisks(c.store()[:c.minority()]...)
 	sleep(3)
 	serverDies(c)
