@@ -93,13 +93,14 @@ func (j *judge) judgeBounds() {
 	})
 }
 
-// afterHighest pairs each later call with the highest of the earlier ones that had ended when it was asked.
+// afterHighest pairs each later call with the highest of the earlier ones that had ended when it was asked, or
+// for Recent so much before.
 func afterHighest(earlier []*call, height func(*call) uint64, later []*call, visit func(highest, later *call)) {
 	slices.SortFunc(earlier, func(a, b *call) int { return cmp.Compare(a.Done, b.Done) })
-	slices.SortFunc(later, func(a, b *call) int { return cmp.Compare(a.Asked, b.Asked) })
+	slices.SortFunc(later, func(a, b *call) int { return cmp.Compare(a.Asked-a.MaxAge, b.Asked-b.MaxAge) })
 	var highest *call
 	for _, c := range later {
-		for ; len(earlier) > 0 && earlier[0].Done < c.Asked; earlier = earlier[1:] {
+		for ; len(earlier) > 0 && earlier[0].Done < c.Asked-c.MaxAge; earlier = earlier[1:] {
 			if highest == nil || height(earlier[0]) > height(highest) {
 				highest = earlier[0]
 			}

@@ -90,6 +90,8 @@ func (l *load) furtherSources(ctx context.Context) []source {
 	case travelers: // One cell's bounds say nothing of the other's tenants.
 		sources = those(sources, func(s source) bool { return !strings.HasPrefix(s.kind, "bounds-") || s.kind == "bounds-go" })
 		sources = append(sources, l.travelSources(ctx)...)
+	case snapshots:
+		sources = append(sources, l.snapshotSources(ctx)...)
 	case manyBounds:
 		sources[slices.IndexFunc(sources, func(s source) bool { return s.kind == "bounds-http" })].rate = 40
 	case faultyCaller:
@@ -136,23 +138,26 @@ func (l *load) dial(ctx context.Context, options ...tso.Option) *tso.Client {
 func reserving(reserve func(context.Context, tso.TenantID, int) (tso.Timestamp, error)) caller {
 	return func(ctx context.Context, c *call) {
 		first, err := reserve(ctx, tso.TenantID(c.Tenant), int(c.Count))
-		switch {
-		case err == nil:
-			c.Outcome, c.First = issued, uint64(first)
+		if err != nil {
+			c.Outcome, c.Note = goFailure(ctx, err), err.Error()
 			return
-		case errors.Is(err, tso.ErrUnknownTenant):
-			c.Outcome = unknown
-		case errors.Is(err, tso.ErrRejected):
-			c.Outcome = rejected
-		case errors.Is(err, tso.ErrWrongCluster):
-			c.Outcome = wrongCluster
-		case ctx.Err() != nil:
-			c.Outcome = unanswered
-		default:
-			c.Outcome = illegal
 		}
-		c.Note = err.Error()
+		c.Outcome, c.First = issued, uint64(first)
 	}
+}
+
+func goFailure(ctx context.Context, err error) outcome {
+	switch {
+	case errors.Is(err, tso.ErrUnknownTenant):
+		return unknown
+	case errors.Is(err, tso.ErrRejected):
+		return rejected
+	case errors.Is(err, tso.ErrWrongCluster):
+		return wrongCluster
+	case ctx.Err() != nil:
+		return unanswered
+	}
+	return illegal
 }
 
 func dialPD(ctx context.Context, tenant uint64, addresses []string, certificates string) pd.Client {
@@ -297,8 +302,8 @@ func (l *load) retry(ctx context.Context, c *call, waiting *atomic.Int64, attemp
 			}
 			time.Sleep(min((l.now()-c.Began)/4, 200*time.Millisecond) - took)
 		case redirected:
-		case issued:
-			c.Outcome, c.First, c.Server = issued, a.first, a.from
+		case issued, stale, safe, ahead:
+			c.Outcome, c.First, c.Server = a.outcome, a.first, a.from
 		default:
 			c.Outcome, trail = a.outcome, append(trail, a.err.Error())
 		}

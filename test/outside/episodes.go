@@ -193,6 +193,9 @@ func episodes() []episode {
 		{name: "cells-leaders", about: "tenants move to and fro, while each cell's leader and a server are killed, paused or cut off", script: traveling(cellsLoseLeaders), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 2},
 		{name: "cells-outage", about: "likewise, while one cell loses power and then the other is paused; new agents start each time", script: traveling(cellsGoDown), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 2},
 		{name: "cells-cut", about: "likewise, while the cells are cut apart, briefly and for long, in one direction or both", script: traveling(cellsAreCutApart), shows: transfersAreSafe, extra: travelers, servers: 3, goClients: 24, extraSlots: 2},
+
+		{name: "snapshots-mixture", about: "mixture-wild, with calls for snapshots", script: mixture(false, nil), extra: snapshots, onlyUDP: true, dialled: true},
+		{name: "snapshots-outage", about: "calls for snapshots, also of advanced tenants, while no member can save for 18 s", script: timeStandsStill, extra: snapshots, onlyUDP: true, dialled: true},
 	}))
 }
 

@@ -19,7 +19,7 @@ var (
 	little = binary.LittleEndian
 )
 
-const reserveFrame, boundsFrame = 1, 2
+const reserveFrame, boundsFrame, nextAboveFrame, recentFrame, validateFrame = 1, 2, 3, 4, 5
 
 func callFrame(kind byte, tenant, count uint64) frame {
 	f := frame{kind}
@@ -108,14 +108,22 @@ func (f *framer) receive(conn net.Conn) {
 
 // reserve is an asker.
 func (f *framer) reserve(ctx context.Context, _ string, tenant, count uint64) answer {
-	got, err := f.exchange(ctx, callFrame(reserveFrame, tenant, count))
+	request := callFrame(reserveFrame, tenant, count)
+	got, err := f.exchange(ctx, request)
 	if err != nil {
 		return broken(ctx, err)
 	}
-	a := answer{outcome: illegal, first: little.Uint64(got[16:]), err: fmt.Errorf("the frame %x", got)}
-	said, known := map[byte]outcome{1: issued, 2: refused, 3: refused, 4: refused, 5: unknown, 7: rejected, 8: wrongCluster}[got[1]]
-	retryable := got[2]&1 == 1
-	if known && got[0] == reserveFrame && uint64(little.Uint32(got[4:])) == count && retryable == (said == refused) {
+	return got.answerTo(request)
+}
+
+func (f frame) answerTo(request frame) answer {
+	a := answer{outcome: illegal, first: little.Uint64(f[16:]), err: fmt.Errorf("the frame %x", f)}
+	said, known := map[byte]outcome{1: issued, 2: refused, 3: refused, 4: refused, 5: unknown, 7: rejected, 8: wrongCluster, 11: ahead}[f[1]]
+	fits := said != ahead || request[0] != recentFrame
+	if request[0] == reserveFrame {
+		fits = said != ahead && little.Uint32(f[4:]) == little.Uint32(request[4:])
+	}
+	if retryable := f[2]&1 == 1; known && f[0] == request[0] && fits && retryable == (said == refused) {
 		a.outcome = said
 	}
 	return a

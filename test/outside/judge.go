@@ -44,6 +44,7 @@ func judgeRecord(r *record, into verdict) *judge {
 	}
 	j.judgeCommands(answered)
 	j.judgeBounds()
+	j.judgeSnapshots(answered)
 	j.judgeSamples()
 	j.judgeTime(answered)
 	j.judgeWaits()
@@ -56,6 +57,9 @@ func (c *call) String() string {
 	text := fmt.Sprintf("%s on %s, tenant %d, %.3f to %.3f s: %s", c.Kind, c.Machine, c.Tenant, c.Began.Seconds(), c.Done.Seconds(), c.Outcome)
 	if c.Outcome == issued {
 		text += fmt.Sprintf(" %d×%d %s", c.First, c.Count, c.Server)
+	}
+	if c.Method != "" {
+		text += fmt.Sprintf(" for %s(%d, %v)", c.Method, c.Value, c.MaxAge)
 	}
 	if c.Outcome == bounded {
 		text += fmt.Sprintf(" %d to %d", c.Min, c.Max)

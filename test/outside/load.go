@@ -44,6 +44,7 @@ const (
 	busyAgent    extra = "busy agent"    // See keepBusy.
 	quietCallers extra = "quiet callers" // See callQuietly.
 	travelers    extra = "travelers"     // There is a second cell. See travelSources.
+	snapshots    extra = "snapshots"     // See snapshotSources.
 )
 
 // loadConfig describes a client machine's load.

@@ -65,6 +65,7 @@ func missedPlants(original *record) (missed []string) {
 	if r.cells != nil {
 		add("go", firstTraveler, unanswered, 0, promisedWait+1)
 	}
+	r.calls = append(r.calls, snapshotPlants(&r, at)...)
 	highest := slices.MaxFunc(r.calls, func(a, b call) int { return cmp.Compare(a.First+a.Count, b.First+b.Count) })
 	at += 2 * promisedWait
 	r.calls = append(r.calls, call{Machine: "c1", Began: at, Asked: at, Done: at, Outcome: bounded, Min: highest.last(), Max: highest.last() - 1})
@@ -80,9 +81,28 @@ func missedPlants(original *record) (missed []string) {
 		noDuplicate, inOrder, noGuess, goWait, agentWait, shortWait, longWait, pdWait, staysDone,
 		unknownIsTrue, advanced, deleteBound, anyClocks, notFarAhead, nearRealTime, revocation, staysWithStore,
 		haltsGoneBack, plannedShift, truthful, readersAreFree, noLag, minIsTrue, maxIsTrue,
+		aboveIsAbove, aheadIsTrue, recentIsRecent, safeIsSafe, receivedIsSafe,
 	}
 	if r.cells != nil {
 		planted = append(planted, travelWait)
 	}
 	return those(planted, func(promise string) bool { return after.breaches(promise) <= before.breaches(promise) })
+}
+
+// snapshotPlants returns calls, from some moment on, that break each promise of the calls for snapshots once, and no other.
+func snapshotPlants(r *record, at time.Duration) (calls []call) {
+	const tenant = scratch - 2 // No episode has it.
+	add := func(c call) {
+		c.Machine, c.Tenant, c.Count, c.Began, c.Asked, c.Done = "c1", tenant, 1, at, at, at+1
+		calls, at = append(calls, c), at+2
+	}
+	real := timestampAt(r.start.Add(at))
+	add(call{Method: nextAbove, Value: real, Outcome: issued, First: real})
+	at += time.Millisecond
+	add(call{Method: recent, MaxAge: time.Millisecond, Outcome: stale, Value: real - 1})
+	add(call{Method: validate, Value: real, Outcome: ahead})
+	add(call{Method: nextAbove, Value: timestampAt(r.start.Add(at + snapshotTimeout - time.Second - 1)), Outcome: ahead})
+	add(call{Method: validate, Value: real + 1, Outcome: safe})
+	add(call{Outcome: issued, First: real + 1})
+	return calls
 }

@@ -89,6 +89,12 @@ const (
 	transfersAreSafe = "180"
 	travelWait       = "181"
 	noNamesake       = "182"
+
+	aboveIsAbove   = "183"
+	aheadIsTrue    = "184"
+	recentIsRecent = "185"
+	safeIsSafe     = "186"
+	receivedIsSafe = "187"
 )
 
 var promises = []struct{ number, text string }{
@@ -169,6 +175,11 @@ var promises = []struct{ number, text string }{
 	{transfersAreSafe, "The promises hold while tenants move between cells"},
 	{travelWait, "Served within 10 s: a tenant that moves between cells"},
 	{noNamesake, "No caller of two cells is served an ID that both have"},
+	{aboveIsAbove, "NextAbove gives a timestamp above its value"},
+	{aheadIsTrue, "It refuses only what would outlast its deadline"},
+	{recentIsRecent, "Recent is no older than was asked"},
+	{safeIsSafe, "No later call gets what was called safe, or less"},
+	{receivedIsSafe, "What the tenant has received is called safe"},
 }
 
 const (
@@ -178,6 +189,9 @@ const (
 
 // These kinds of caller have promises of their own.
 const byFrames, byAsync = "agent-frames", "go-async"
+
+// waitsForValue begins the kind of a NextAbove whose value may be yet to come. No promise limits its wait.
+const waitsForValue = "waiting-"
 
 // waitPromise returns the promise by which a kind of caller's waits are judged. A probe does not try to be served.
 func waitPromise(kind string) string {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -103,15 +104,15 @@ func askByHTTP(secure *tls.Config, timeout time.Duration) asker {
 			a.outcome, a.first = issued, got.First
 		case code == 307 && location != nil:
 			a.outcome, a.route = redirected, []string{location.Host}
-		case code == 403:
-			a.outcome = rejected
-		case code == 404:
-			a.outcome = unknown
-		case code == 503:
-			a.outcome = refused
+		default:
+			a.outcome = httpFailure(code)
 		}
 		return a
 	}
+}
+
+func httpFailure(code int) outcome {
+	return cmp.Or(map[int]outcome{403: rejected, 404: unknown, 503: refused}[code], illegal)
 }
 
 func dialGRPC(address string, secure *tls.Config) *grpc.ClientConn {
@@ -173,18 +174,26 @@ func askByGRPC(secure *tls.Config, timeout time.Duration) asker {
 				return answer{outcome: redirected, route: route.Members[:1]}
 			}
 		}
-		switch code := s.Code(); {
-		case code == codes.Unavailable, code == codes.DeadlineExceeded, code == codes.Canceled:
-			return broken(ctx, err)
-		case code == codes.NotFound:
-			return answer{outcome: unknown, err: err}
-		case code == codes.PermissionDenied, code == codes.Unauthenticated:
-			return answer{outcome: rejected, err: err}
-		case strings.Contains(s.Message(), "another cluster"):
-			return answer{outcome: wrongCluster, err: err}
+		if err == nil {
+			return answer{outcome: illegal, err: fmt.Errorf("%v", got)}
 		}
-		return answer{outcome: illegal, err: fmt.Errorf("%v, %v", got, err)}
+		return grpcFailure(ctx, err)
 	})
+}
+
+func grpcFailure(ctx context.Context, err error) answer {
+	s := status.Convert(err)
+	switch code := s.Code(); {
+	case code == codes.Unavailable, code == codes.DeadlineExceeded, code == codes.Canceled:
+		return broken(ctx, err)
+	case code == codes.NotFound:
+		return answer{outcome: unknown, err: err}
+	case code == codes.PermissionDenied, code == codes.Unauthenticated:
+		return answer{outcome: rejected, err: err}
+	case strings.Contains(s.Message(), "another cluster"):
+		return answer{outcome: wrongCluster, err: err}
+	}
+	return answer{outcome: illegal, err: err}
 }
 
 var errStreamEnded = errors.New("the stream ended")
