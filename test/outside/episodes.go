@@ -196,6 +196,9 @@ func episodes() []episode {
 
 		{name: "snapshots-mixture", about: "mixture-wild, with calls for snapshots", script: mixture(false, nil), extra: snapshots, onlyUDP: true, dialled: true},
 		{name: "snapshots-outage", about: "calls for snapshots, also of advanced tenants, while no member can save for 18 s", script: timeStandsStill, extra: snapshots, onlyUDP: true, dialled: true},
+		{name: "agent-manages", about: "tenants are changed through `tso agent --manage`, under faults, a change of members and a blackout", script: agentManagesTenants, shows: agentManages, spares: 1, onlyUDP: true, dialled: true},
+		{name: "restore-followed", about: "a cluster is restored at its own addresses, and no Go client or agent restarts", script: callersFollow(false), shows: followsRestore, extra: snapshots, onlyUDP: true, extraSlots: 1},
+		{name: "restore-followed-elsewhere", about: "likewise, but the members have new addresses, which only the servers can tell", script: callersFollow(true), shows: followsRestore, extra: snapshots, spares: 4, onlyUDP: true, extraSlots: 1},
 	}))
 }
 

@@ -79,7 +79,7 @@ func (j *judge) judgeOutcome(c *call) {
 	case rejected:
 		j.count(noGuess, slices.ContainsFunc(j.commands, revoked), c.String)
 	case wrongCluster:
-		j.count(noGuess, j.restoreBegan != 0 && j.restoreBegan < c.Done, c.String)
+		j.count(noGuess, j.restoreBegan != 0 && j.restoreBegan < c.Done && !j.followed, c.String)
 	case unknown:
 		exists, by := j.settled(fact{"exists", c.Tenant}, c.Asked, c.Done)
 		j.count(unknownIsTrue, c.Tenant >= scratch && exists != "true", func() string { return fmt.Sprint(c, " after ", by) })

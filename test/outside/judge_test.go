@@ -212,3 +212,14 @@ func TestOnlyTheBalancersOwnTransferMayFollowAConfirmedMove(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACallerThatIsRestartedMayBeRefusedByARestoredCluster(t *testing.T) {
+	for _, followed := range []bool{false, true} {
+		r := calmRecord()
+		r.restoreBegan, r.followed = 20*time.Second, followed
+		r.calls = append(r.calls, call{Machine: "c1", Kind: "go", Tenant: 1, Began: 21 * time.Second, Done: 21 * time.Second, Outcome: wrongCluster})
+		if broken := judgeRecord(r, verdict{}).breaches(noGuess) > 0; broken != followed {
+			t.Errorf("callers must follow = %v, and one finds a wrong cluster: judged a breach = %v", followed, broken)
+		}
+	}
+}

@@ -95,6 +95,8 @@ const (
 	recentIsRecent = "185"
 	safeIsSafe     = "186"
 	receivedIsSafe = "187"
+	agentManages   = "188"
+	followsRestore = "189"
 )
 
 var promises = []struct{ number, text string }{
@@ -180,6 +182,8 @@ var promises = []struct{ number, text string }{
 	{recentIsRecent, "Recent is no older than was asked"},
 	{safeIsSafe, "No later call gets what was called safe, or less"},
 	{receivedIsSafe, "What the tenant has received is called safe"},
+	{agentManages, "An agent's changes of tenants take effect, once"},
+	{followsRestore, "Running Go clients and agents follow a restore"},
 }
 
 const (

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -76,6 +77,36 @@ func (c *cluster) restoreAndResume(order command) {
 	c.stopLoad(syscall.SIGINT)
 	c.startLoad()
 	c.look()
+}
+
+// The callers run on, and are owed service from when the restore is confirmed. So is an agent that manages tenants.
+func callersFollow(elsewhere bool) func(*cluster) {
+	return func(c *cluster) {
+		c.followed = true
+		m := c.startManager()
+		m.renew(kept)
+		c.stopOperator()
+		c.insist(words("backup %s", backupFile))
+		c.restart(c.primary())
+		sleep(3)
+		c.kill(c.nodes()...)
+		if elsewhere {
+			c.estrange(followsRestore, c.members...)
+			c.note("the new store is", c.spares, func(m *machine) { c.members, m.retired = c.spares, false })
+			c.formAfresh()
+		} else {
+			c.formAfresh(c.members...)
+		}
+		c.insist(restoreCommand("none"))
+		c.look()
+		c.note("the restored cluster owes service to", c.clients, func(m *machine) { m.barred = false })
+		c.startOperator()
+		var managing sync.WaitGroup
+		managing.Go(func() { m.renew(kept) })
+		hold()
+		serverDies(c)
+		managing.Wait()
+	}
 }
 
 // Half of the servers stay with the old store. The probes keep asking them, as clients that nobody told would.

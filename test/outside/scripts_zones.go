@@ -45,6 +45,9 @@ func tenantsGoHome(c *cluster) {
 	c.boot(lost...)
 	until(8*time.Second, allAreHome)
 	expectHome() // The balancer lets the operator's moves stand for 20 s, of which 8 are left at most.
+
+	text, _ := c.tsoCommand("status").Output() // It shows whether a zone was full, or its servers were relieved.
+	c.logf("the status is:\n%s", text)
 }
 
 // The others have 8 s to take note of the hung disk. From then on it excuses no wait.
