@@ -1149,3 +1149,82 @@ so the episode did not show what it is for. All seven runs of cells held, and so
 **The drain was not lost.** It stayed in force until it was undone. Within 0.1 s of it, another server stalled for lack of CPU and was dismissed,
 and the drained one then took seven groups. A drained server does take groups whose other members have just failed, as the command's help says.
 The episode expects no such failover. Its judge was left as it is.
+
+## The check of commit 23bbd44c4, with seed 1
+
+Date: 2027-01-10
+
+Commit 23bbd44c4 made all 523 runs, five at a time, in 1 h 52 min. The machine was crowded, with load averages in the hundreds.
+Release 0.4.0 was `-older`. **The product has changed since,** and the whole check has not been repeated.
+The runs had 44.5 million answers and 67,433 confirmed commands. **Only R5 gave a duplicate or a step back.**
+
+At first 457 runs held, and nine broke a promise. Three (`disk-full`) showed nothing, and 54 were starved. Those 54 were made again, one
+at a time: 52 held, and two broke a promise. **Two runs stayed starved,** since a run that shows a breach is not repeated:
+`clock-wrong-source` and `old-membership-unseen`, both in `6+tls`. Their waits are not judged.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership-unseen` | 4, 6+tls | 1, 2 and what follows: 24 and 18 duplicates | R5. |
+| `strict-restart` | 4, 6+tls | 4: to 16.9 s | M66. |
+| `clock-wrong-source` | 4+tls, 6+tls | 3 | K69. |
+| `clock-one-wrong` | 6; 6+tls and 6+tls+lease when repeated | 4d: four calls, to 12.8 s, and 16 | C77. The three that were read each spent three or four timeouts of 3 s at silent members. |
+| `thin-link` | 4+tls | 110: a member | O270. |
+| `follow-clients` | 6+tls | 127: one tenant of twelve | **Not settled.** See below. |
+
+### `disk-full` lost a race
+
+The episode turned a member's room into holes, let the member run on, and then wrote 128 MB of ballast. A member looks for lost room every
+250 ms, and writing the ballast took about half a second for each, and far more on busy cores. So the member took its room back first, and no save failed. The product did
+just what it should. Now the volume is filled first, and the freed room is filled while the member is still stopped. The volumes have 16 MB,
+as in `disk-overrun`. The episode's steps and sleeps are the same. It then held in `4`, `4+tls`, `6` and `6+lease`, each with the
+failed saves that it demands.
+
+### `follow-clients`
+
+The load was not starved. Eleven tenants were home within 23 s of the operator's moves, and the twelfth was not after 44 s. The balancer started
+nothing in the last 22 s. That tenant's home was the zone to which the busy tenant had just failed over, so only one server there could take it.
+The other had lost its lease for 41 ms a few seconds before.
+
+A build with prints in the balancer showed two things that would each explain it:
+
+- **A server whose share is lowered at all takes no strays,** however much room it has. In a starved run both servers of a zone were in that
+  state. The zone had room for 290 to 600 requests a second, and three strays of about 10 each waited for over 18 s.
+  A lowered share lasts for up to 40 s, which is longer than the episode's 30.
+- **The busy tenant's zone has little margin.** In a run that held, its other server stood at about 660 requests a second before its last stray of 50.
+  It takes none once it is 15% above the level, which is about 720.
+
+The manual allows both, since even load comes first. The broken run kept no status, so neither is proved.
+Five valid runs in `6+tls` on later commits all held, two of them with seed 1. The break may be KN22, though the load was not starved.
+The episode now logs the status at its end. Two wrong guesses: that the balancer's own move of a neighbour began a new 20 s of waiting, and that
+the episode's advances claimed the group. Another pair that shared a group came home a second apart, and only servers' claims count.
+
+## Calls for snapshots, agents that manage, and callers that follow
+
+Date: 2027-01-10
+
+The check made no call of `NextAbove`, `Recent` or `Validate`, changed no tenant through an agent, and restarted its callers after every restore.
+It now has promises 183 to 189, and five episodes for them.
+
+- **The new calls are in four episodes, and not in every run.** Every run would meet more faults, but would change the load of 523 runs that there
+  was no time to repeat. So no such call has yet met frozen clocks, old disks, a revocation or two cells.
+- **`ErrAhead` is judged by real time and confirmed advances,** less the second by which a tenant may lag. Judging it by what others received before the
+  deadline would blame the client for advances and failovers that it could not foresee.
+- **The wait for a value that is yet to come is not judged,** since a group that is ahead stands still for seconds. All other waits have the 10 s.
+- **The judge catches bugs.** An agent was built with five: `NextAbove` took an equal value, and ignored an advanced tenant's lag; `Recent` allowed 50 ms more;
+  and `Validate` allowed a second more, and refused some values that it had. One run of `snapshots-outage` broke each of 183 to 187, from 43 to 7,861 times.
+  188 and 189 have not been tried against a faulty build.
+
+These runs were of commits f0ba03d04 and 60013ed01, on three to eight cores that other work often shared. None had a wrong answer.
+
+| episode | held | starved | longest wait of a Go client, when it held |
+|---|---|---|---|
+| `snapshots-mixture` | 4, 6+tls | 4 | 3.6 s |
+| `snapshots-outage` | 4, 6+tls | | 0.4 s |
+| `agent-manages` | 4, 6+tls | 4 | 2.2 s |
+| `restore-followed` | 4 twice, 6+tls | 4, 6+tls | 0.7 s |
+| `restore-followed-elsewhere` | 4+tls, 6, 6+tls | 4+tls twice, 6, 6+tls | 6.3 s |
+
+**A lead: following a restore to new addresses is slow when CPU is short.** In its four starved runs, Go clients waited 11.3, 12.2, 12.4 and 33.6 s.
+At the same addresses they waited 3.3 s at most, starved as much. With eight cores the shape `6` took 0.6 s, against 12.4 s with four busy ones. That
+shape has no TLS, so handshakes (K22) are not the whole cause. In one run what looks like a single client followed 3 s after the rest, though the load had by
+then been on time for 4 s. It is not traced. The episode's load and timing were left as they were.
