@@ -63,7 +63,8 @@ ZG1 and ZG2, in the known issues under J59 and ZA1, have a fix to try and no mar
 
 ## Checks
 
-- [The outside check](outside-check.md) last ran whole at 23bbd44c, before the fixes of limits, sick servers and lost zones.
+- [The outside check](outside-check.md) last ran whole at 23bbd44c, before the fixes of limits, sick servers and lost zones. `follow-clients` broke once there, untraced.
+  In starved runs, Go clients that followed a restore to new addresses waited 11 to 34 s.
 - These have had only a short independent test: the fixes of rousing, of the objection to a new leader's log, and the last fixes of cells.
 - `TestEmptyingACellWaitsForTenantsThatHaveLeft` and `TestOperatorWhoReachesOneMemberIsToldHowToGetABackup` each failed once on overloaded cores, untraced.
 - `TestRemovedCellThatRunsOnIsNeitherGivenUpNorAnsweredFor` failed once in ten runs on two overloaded cores: a tenant was served just after its
