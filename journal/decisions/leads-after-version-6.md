@@ -22,6 +22,7 @@ ZG1 and ZG2, in the known issues under J59 and ZA1, have a fix to try and no mar
 - `member replace` did not finish in 60 s beside a disk of 0.8 s a sync. Operators' reads of the whole catalog, and the bounds, wait behind an entry that cannot be saved.
 - `restore --overrule` waits out its timeout, and blames the members, if the witnesses are the only servers. `init --dry-run` hangs beside witnesses. A restore may lift a pause of the balancer unsaid.
 - A forced PUT said that 64 other calls were waiting while the cell at `--store` was down. After an agent's restart under a new ID, TiKV's client cannot update its members.
+- `repay` gives an older client's backlog half of the limit, where the manual says that a loan is repaid from what goes unused. Two crawling clocks beside two dead members cost 15 s.
 - Debts are not passed to a successor. With over 1,024 limited tenants on a server, the word on savings may come late.
 - A datagram key that is marked unknown may keep a path from falling back on TCP.
 - **Late on full cores, and not repeated on idle ones:** 10.5 to 11.2 s after a blackout during an upgrade; 12.8 s under overlapping faults; a lag of 43 s after a thaw of six members; and
